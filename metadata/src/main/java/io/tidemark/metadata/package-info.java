@@ -1,0 +1,5 @@
+/** Task registry, membership and elections on ZooKeeper. */
+@NullMarked
+package io.tidemark.metadata;
+
+import org.jspecify.annotations.NullMarked;
