@@ -1,0 +1,36 @@
+package io.tidemark.api;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.ChangeMessage;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/** One committed version of a key. A null {@code value} is a delete; an empty one is not. */
+public record Change(Key key, long commitTs, @Nullable ByteString value) {
+  /** The order of stored files: ascending by key, then newest version first. */
+  public static final Comparator<Change> STORAGE_ORDER =
+      (first, second) -> {
+        int order = first.key.compareTo(second.key);
+        return order != 0 ? order : Long.compare(second.commitTs, first.commitTs);
+      };
+
+  public static Change fromMessage(ChangeMessage message) {
+    return new Change(
+        Key.of(message.getKey()),
+        message.getCommitTs(),
+        message.hasValue() ? message.getValue() : null);
+  }
+
+  public ChangeMessage toMessage() {
+    var message = ChangeMessage.newBuilder().setKey(key.toByteString()).setCommitTs(commitTs);
+    if (value != null) {
+      message.setValue(value);
+    }
+    return message.build();
+  }
+
+  /** Returns the size of the key plus the size of the value. */
+  public int getLogicalBytes() {
+    return key.size() + (value == null ? 0 : value.size());
+  }
+}

@@ -1,0 +1,35 @@
+package io.tidemark.api;
+
+/** Size limits of the store. Each check throws {@link InvalidInputException}. */
+public final class Limits {
+  public static final int MAX_KEY_BYTES = 4096;
+  public static final int MAX_VALUE_BYTES = 1 << 20;
+  public static final int MAX_TRANSACTION_KEYS = 100_000;
+  public static final long MAX_TRANSACTION_BYTES = 64L << 20;
+
+  private Limits() {}
+
+  public static void checkKeySize(int byteCount) {
+    if (byteCount == 0) {
+      throw new InvalidInputException(
+          "key is empty; the limit is 1 to " + MAX_KEY_BYTES + " bytes");
+    }
+    checkLimit("key", byteCount, MAX_KEY_BYTES, "bytes");
+  }
+
+  public static void checkValueSize(int byteCount) {
+    checkLimit("value", byteCount, MAX_VALUE_BYTES, "bytes");
+  }
+
+  public static void checkTransactionSize(int keyCount, long byteCount) {
+    checkLimit("transaction", keyCount, MAX_TRANSACTION_KEYS, "keys");
+    checkLimit("transaction", byteCount, MAX_TRANSACTION_BYTES, "bytes");
+  }
+
+  private static void checkLimit(String subject, long actual, long limit, String unit) {
+    if (actual > limit) {
+      throw new InvalidInputException(
+          "%s has %d %s; the limit is %d %s".formatted(subject, actual, unit, limit, unit));
+    }
+  }
+}

@@ -1,0 +1,214 @@
+package io.tidemark.api;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable sorted set of disjoint regions. Unlike {@link KeyRanges}, it keeps the boundary
+ * between adjacent regions.
+ *
+ * <p>Regions are stored in chunks, and a modified set shares every untouched chunk with its parent.
+ * An update copies one chunk and the chunk index, and {@link #diffFrom} skips shared chunks, so the
+ * cost of a watermark follows churn rather than the region count.
+ */
+public final class RegionSet implements Iterable<KeyRange> {
+  public static final RegionSet EMPTY = new RegionSet(List.of(), 0);
+
+  private static final int CHUNK_SIZE = 48;
+
+  private final List<Chunk> chunks;
+  private final int size;
+
+  /** The regions that one set has and another lacks, and the reverse, each in key order. */
+  public record Difference(List<KeyRange> removed, List<KeyRange> added) {}
+
+  private record Chunk(KeyRange bounds, List<KeyRange> regions) {
+    static Chunk of(List<KeyRange> regions) {
+      var bounds = new KeyRange(regions.getFirst().startKey(), regions.getLast().endKey());
+      return new Chunk(bounds, List.copyOf(regions));
+    }
+  }
+
+  private RegionSet(List<Chunk> chunks, int size) {
+    this.chunks = chunks;
+    this.size = size;
+  }
+
+  public static RegionSet of(KeyRange... regions) {
+    return copyOf(List.of(regions));
+  }
+
+  /** Returns the set of {@code regions}, which may be in any order but must be disjoint. */
+  public static RegionSet copyOf(Collection<KeyRange> regions) {
+    List<KeyRange> sorted = new ArrayList<>(regions);
+    sorted.sort(null);
+    for (int index = 1; index < sorted.size(); index++) {
+      checkDisjoint(sorted.get(index - 1), sorted.get(index));
+    }
+    return new RegionSet(createChunks(sorted), sorted.size());
+  }
+
+  /** Returns this set plus {@code region}, which must not overlap a member. */
+  public RegionSet with(KeyRange region) {
+    if (isEmpty()) {
+      return of(region);
+    }
+    int chunkIndex = findChunkIndex(region);
+    List<KeyRange> regions = new ArrayList<>(chunks.get(chunkIndex).regions());
+    int index = SortedRanges.findFirstEndingAfter(regions, region.startKey());
+    if (index < regions.size()) {
+      checkDisjoint(region, regions.get(index));
+    }
+    regions.add(index, region);
+    return replaceChunk(chunkIndex, regions);
+  }
+
+  /** Returns this set minus {@code region}, which must be a member. */
+  public RegionSet without(KeyRange region) {
+    checkArgument(findOverlapping(region).contains(region), "region %s is not in the set", region);
+    int chunkIndex = findChunkIndex(region);
+    List<KeyRange> regions = new ArrayList<>(chunks.get(chunkIndex).regions());
+    regions.remove(SortedRanges.findFirstEndingAfter(regions, region.startKey()));
+    return replaceChunk(chunkIndex, regions);
+  }
+
+  public RegionSet apply(Difference difference) {
+    if (isEmpty() && difference.removed().isEmpty()) {
+      return copyOf(difference.added());
+    }
+    RegionSet result = this;
+    for (KeyRange region : difference.removed()) {
+      result = result.without(region);
+    }
+    for (KeyRange region : difference.added()) {
+      result = result.with(region);
+    }
+    return result;
+  }
+
+  /** Returns the difference for which {@code parent.apply(difference)} equals this set. */
+  @SuppressWarnings("ReferenceEquality") // Identity is what makes a shared chunk cheap to skip.
+  public Difference diffFrom(RegionSet parent) {
+    List<KeyRange> oldRegions = new ArrayList<>();
+    List<KeyRange> newRegions = new ArrayList<>();
+    int oldIndex = 0;
+    int newIndex = 0;
+    while (oldIndex < parent.chunks.size() && newIndex < chunks.size()) {
+      Chunk oldChunk = parent.chunks.get(oldIndex);
+      Chunk newChunk = chunks.get(newIndex);
+      if (oldChunk == newChunk) {
+        oldIndex++;
+        newIndex++;
+      } else if (oldChunk.bounds().compareTo(newChunk.bounds()) <= 0) {
+        oldRegions.addAll(oldChunk.regions());
+        oldIndex++;
+      } else {
+        newRegions.addAll(newChunk.regions());
+        newIndex++;
+      }
+    }
+    Iterables.skip(parent.chunks, oldIndex).forEach(chunk -> oldRegions.addAll(chunk.regions()));
+    Iterables.skip(chunks, newIndex).forEach(chunk -> newRegions.addAll(chunk.regions()));
+    return new Difference(
+        subtractSorted(oldRegions, newRegions), subtractSorted(newRegions, oldRegions));
+  }
+
+  /** Returns the whole regions that overlap {@code range}, in key order. */
+  public List<KeyRange> findOverlapping(KeyRange range) {
+    List<KeyRange> overlapping = new ArrayList<>();
+    for (int index = findChunkIndex(range);
+        index < chunks.size() && chunks.get(index).bounds().overlaps(range);
+        index++) {
+      overlapping.addAll(SortedRanges.findOverlapping(chunks.get(index).regions(), range));
+    }
+    return overlapping;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public boolean isEmpty() {
+    return size == 0;
+  }
+
+  public Stream<KeyRange> stream() {
+    return chunks.stream().flatMap(chunk -> chunk.regions().stream());
+  }
+
+  @Override
+  public Iterator<KeyRange> iterator() {
+    return Iterables.concat(Lists.transform(chunks, Chunk::regions)).iterator();
+  }
+
+  @Override
+  public boolean equals(@Nullable Object object) {
+    return object instanceof RegionSet other && Iterables.elementsEqual(this, other);
+  }
+
+  @Override
+  public int hashCode() {
+    return stream().mapToInt(KeyRange::hashCode).sum();
+  }
+
+  @Override
+  public String toString() {
+    return Iterables.toString(this);
+  }
+
+  /** Returns the first chunk that ends after the start of {@code range}, else the last chunk. */
+  private int findChunkIndex(KeyRange range) {
+    int index =
+        SortedRanges.findFirstEndingAfter(Lists.transform(chunks, Chunk::bounds), range.startKey());
+    return Math.max(0, Math.min(index, chunks.size() - 1));
+  }
+
+  private RegionSet replaceChunk(int chunkIndex, List<KeyRange> regions) {
+    List<Chunk> newChunks = new ArrayList<>(chunks);
+    int newSize = size - newChunks.remove(chunkIndex).regions().size() + regions.size();
+    if (regions.size() < CHUNK_SIZE / 4 && chunkIndex < newChunks.size()) {
+      regions.addAll(newChunks.remove(chunkIndex).regions());
+    }
+    newChunks.addAll(chunkIndex, createChunks(regions));
+    return new RegionSet(newChunks, newSize);
+  }
+
+  private static List<Chunk> createChunks(List<KeyRange> regions) {
+    if (regions.isEmpty()) {
+      return List.of();
+    }
+    int evenSize = Math.ceilDiv(regions.size(), Math.ceilDiv(regions.size(), CHUNK_SIZE));
+    return Lists.partition(regions, evenSize).stream().map(Chunk::of).toList();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Identity avoids loading the keys of a shared region.
+  private static List<KeyRange> subtractSorted(List<KeyRange> minuend, List<KeyRange> subtrahend) {
+    List<KeyRange> result = new ArrayList<>();
+    int index = 0;
+    int otherIndex = 0;
+    while (index < minuend.size() && otherIndex < subtrahend.size()) {
+      KeyRange region = minuend.get(index);
+      KeyRange other = subtrahend.get(otherIndex);
+      int order = region == other ? 0 : region.compareTo(other);
+      if (order < 0) {
+        result.add(region);
+      }
+      index += order <= 0 ? 1 : 0;
+      otherIndex += order >= 0 ? 1 : 0;
+    }
+    result.addAll(minuend.subList(index, minuend.size()));
+    return result;
+  }
+
+  private static void checkDisjoint(KeyRange first, KeyRange second) {
+    checkArgument(!first.overlaps(second), "regions %s and %s overlap", first, second);
+  }
+}

@@ -1,0 +1,57 @@
+package io.tidemark.api.feed;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.UnavailableException;
+import java.util.Set;
+
+/**
+ * The changelogs of the replication groups on one node, as the backup agent sees them.
+ *
+ * <p>Implementations are thread-safe. Every call returns within a bounded time, and throws {@link
+ * UnavailableException} on a timeout or when the node does not lead the group. Safety never depends
+ * on leadership: a deposed leader may answer with any state that was once committed.
+ */
+public interface ChangeFeed {
+  /** Returns the groups that this node believes it leads. */
+  Set<GroupId> listLedGroups();
+
+  /** Registers a non-blocking callback that runs whenever this node starts to lead a group. */
+  void addLeadershipListener(Runnable listener);
+
+  /**
+   * Opens the incarnation's stream at the changelog's truncation point, unless it is already open.
+   * The stream is replicated state, and holds the changelog from its cursor onwards.
+   *
+   * @param registryVersion the version of the task registry at which the incarnation was registered
+   * @param floorTs the task's start time, or its published checkpoint
+   * @return the offset at which the stream was opened, and its committed cursor
+   * @throws HistoryUnavailableException if the stream is not open and {@code floorTs} is below the
+   *     group's retention timestamp
+   */
+  OffsetRange openStream(
+      GroupId group, IncarnationId incarnation, long registryVersion, long floorTs);
+
+  /**
+   * Resolves or pushes old locks under a deadline, closes a fresh timestamp, and returns the
+   * group's watermark. No later prewrite can commit at or below the closed timestamp.
+   */
+  Watermark closeTimestamp(GroupId group);
+
+  /**
+   * Returns a prefix of {@code offsets} of about {@code maxBytes}, which is empty only if {@code
+   * offsets} is. Any replica that has applied those offsets can answer, leader or not.
+   *
+   * @throws HistoryUnavailableException if the first offset has been truncated
+   */
+  ChangeBatch readChanges(GroupId group, OffsetRange offsets, int maxBytes);
+
+  /**
+   * Raises the stream's replicated cursor to {@code offset}, up to which the stream is in backup
+   * storage. Does nothing if the cursor is already higher or the stream is not open.
+   */
+  void commitCursor(GroupId group, IncarnationId incarnation, long offset);
+
+  /** Returns the approximate size of the changelog from {@code offset} to its end. */
+  long estimateBacklogBytes(GroupId group, long offset);
+}

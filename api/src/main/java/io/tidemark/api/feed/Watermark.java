@@ -1,0 +1,37 @@
+package io.tidemark.api.feed;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.api.RegionSet;
+import java.util.List;
+
+/**
+ * The progress of one replication group, read atomically at one applied position.
+ *
+ * <p>Invariant: every write to a region that commits at or below the region's timestamp is in this
+ * group's changelog below {@code offset}, or in a predecessor's changelog below the predecessor's
+ * offset, or has a commit timestamp at or below {@code retentionTs}. A region's timestamp is {@code
+ * closedTs} unless {@code lockedRegions} lowers it. The statement stays true for ever, whoever
+ * leads the group and wherever the region moves.
+ *
+ * @param offset the exclusive end of the changelog
+ * @param regions the installed, unreleased regions; derive each set from the previous one, so that
+ *     consecutive watermarks are cheap to compare
+ * @param lockedRegions the regions whose timestamp is below {@code closedTs}
+ * @param predecessors the predecessors of {@code regions}; each gates only its own range
+ * @param releasedRegions recently released regions
+ */
+public record Watermark(
+    GroupId group,
+    long offset,
+    long closedTs,
+    long retentionTs,
+    RegionSet regions,
+    List<RegionWatermark> lockedRegions,
+    List<Predecessor> predecessors,
+    List<FinalWatermark> releasedRegions) {
+  public Watermark {
+    lockedRegions = List.copyOf(lockedRegions);
+    predecessors = List.copyOf(predecessors);
+    releasedRegions = List.copyOf(releasedRegions);
+  }
+}
