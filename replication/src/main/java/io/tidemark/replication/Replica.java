@@ -1,0 +1,69 @@
+package io.tidemark.replication;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.UnavailableException;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * This process's member of one Raft group. Thread-safe. Members are identified by node name.
+ *
+ * <p>Every future completes. It fails with {@link NotLeaderException} if the request definitely had
+ * no effect, and with a plain {@link UnavailableException} if its outcome is unknown. Futures
+ * complete on Raft's threads, so dependent actions must not block.
+ *
+ * @param <R> the result of applying one entry
+ */
+public interface Replica<R> extends AutoCloseable {
+  int MAX_ENTRY_BYTES = 16 << 20;
+
+  GroupId getGroup();
+
+  /**
+   * Appends {@code data} to the log. Proposals from one thread keep their order. On success the
+   * future completes on the apply thread, after this entry and before the next one is applied.
+   *
+   * <p>The caller bounds the number and size of its outstanding proposals.
+   */
+  CompletableFuture<R> proposeEntry(ByteString data);
+
+  /**
+   * Completes once this leader has applied every entry that was committed before the call. It costs
+   * one round of heartbeats and no disk write, and does not depend on clocks.
+   */
+  CompletableFuture<Void> awaitReadBarrier();
+
+  /** Returns the term in which this replica believes it leads. Never blocks. */
+  OptionalLong findLeaderTerm();
+
+  default boolean isLeader() {
+    return findLeaderTerm().isPresent();
+  }
+
+  /** Returns the node that this replica believes to be the leader. Never blocks. */
+  Optional<String> findLeader();
+
+  /** Returns the members in the last applied configuration. Never blocks. */
+  List<String> getMembers();
+
+  ReplicaStatus getStatus();
+
+  /** Hands leadership to {@code targetNode}, and completes once that node is seen to lead. */
+  CompletableFuture<Void> transferLeadership(String targetNode);
+
+  /**
+   * Replaces the membership. Each added node must already run a replica of the group, and is caught
+   * up before the change takes effect. A leader that is not in {@code members} steps down.
+   */
+  CompletableFuture<Void> changeMembers(List<String> members);
+
+  /** Saves a snapshot now and truncates the log. This also happens as the log grows. */
+  CompletableFuture<Void> saveSnapshot();
+
+  /** Stops the replica and keeps its files. The state machine receives no call afterwards. */
+  @Override
+  void close();
+}

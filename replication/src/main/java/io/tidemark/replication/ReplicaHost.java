@@ -1,0 +1,42 @@
+package io.tidemark.replication;
+
+import io.grpc.BindableService;
+import io.tidemark.api.GroupId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+
+/** The replicas of one process, and the connections that they share. Thread-safe. */
+public interface ReplicaHost extends AutoCloseable {
+  /** Returns the service for peers. It never blocks, so it can run on the direct executor. */
+  BindableService getService();
+
+  /**
+   * Starts this node's replica of {@code group} from whatever is on disk, and returns after loading
+   * its snapshot. The same call serves a new group, a restart, a lost disk and a new member.
+   *
+   * <p>A started replica does not vote until it has caught up from a leader or heard from every
+   * other member. A new group therefore elects once all members run, normally its first member.
+   *
+   * @param members the group's nodes according to the group table, preferred leader first. The log
+   *     overrides this list. For an existing group it must include a node that has the data.
+   */
+  <R> Replica<R> startReplica(
+      GroupId group,
+      List<String> members,
+      ReplicatedStateMachine<R> stateMachine,
+      ReplicaListener listener);
+
+  /** Returns the groups that have files on this host, whether or not their replica runs. */
+  Set<GroupId> listStoredGroups();
+
+  /** Deletes the log and snapshots of {@code group}, whose replica must not be running. */
+  void deleteReplica(GroupId group);
+
+  /** Hands each led group to a caught-up follower, as far as possible within {@code timeout}. */
+  void transferAllLeaderships(Duration timeout);
+
+  /** Closes every replica and connection. */
+  @Override
+  void close();
+}

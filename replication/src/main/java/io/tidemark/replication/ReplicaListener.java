@@ -1,0 +1,19 @@
+package io.tidemark.replication;
+
+/**
+ * Receives the role changes of one replica. Calls arrive on the apply thread, ordered with the
+ * applied entries, and must not block.
+ */
+public interface ReplicaListener {
+  /** This replica leads in {@code term} and has applied every entry of earlier terms. */
+  void onLeadershipGained(long term);
+
+  /** This replica stopped leading or began a transfer. A failed transfer resumes the same term. */
+  void onLeadershipLost();
+
+  /**
+   * The replica stopped permanently because its disk or its state machine failed. Close it and
+   * start it again with an empty state machine, or exit the process.
+   */
+  void onFailure(Throwable cause);
+}

@@ -1,0 +1,36 @@
+package io.tidemark.replication;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The deterministic state that a Raft group replicates.
+ *
+ * <p>A state machine starts empty, and needs to make nothing durable except snapshots. Recovery
+ * calls {@link #loadSnapshot} if a snapshot exists, then applies every later entry again.
+ *
+ * <p>The methods are called one at a time, on the replica's apply thread. An exception from {@link
+ * #applyEntry} or {@link #loadSnapshot} stops the replica, so a rejected command must be a result.
+ *
+ * @param <R> the result of applying one entry
+ */
+public interface ReplicatedStateMachine<R> {
+  /** Applies a committed entry. On the proposer, the result completes the proposal's future. */
+  R applyEntry(CommittedEntry entry);
+
+  /**
+   * Saves the current state into {@code directory}, which is empty and on the file system of the
+   * host's directory, so hard links work. Subdirectories are allowed.
+   *
+   * <p>The state must be captured before this method returns; writing it may continue until the
+   * future completes. The caller syncs the files. They must not change afterwards.
+   */
+  CompletableFuture<Void> saveSnapshot(Path directory) throws IOException;
+
+  /**
+   * Replaces the whole state with the snapshot in {@code directory}. A lagging follower receives
+   * this call at any time. The directory is read-only and is deleted later: link or copy its files.
+   */
+  void loadSnapshot(Path directory) throws IOException;
+}
