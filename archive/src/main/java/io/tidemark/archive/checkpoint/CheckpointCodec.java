@@ -1,0 +1,78 @@
+package io.tidemark.archive.checkpoint;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.google.common.hash.Hashing;
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.TidemarkException;
+import java.util.HexFormat;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Converts a checkpoint to and from JSON. The {@code checksum} field is the CRC-32C of the compact
+ * encoding of all other fields, in their stored order.
+ */
+public final class CheckpointCodec {
+  private static final String CHECKSUM_FIELD = "checksum";
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .changeDefaultNullHandling(_ -> JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .build();
+
+  private CheckpointCodec() {}
+
+  public static byte[] encodeCheckpoint(Checkpoint checkpoint) {
+    ObjectNode fields = MAPPER.valueToTree(CheckpointDocument.fromCheckpoint(checkpoint));
+    return MAPPER.writeValueAsBytes(fields.put(CHECKSUM_FIELD, computeChecksum(fields)));
+  }
+
+  /**
+   * Parses and validates {@code content}.
+   *
+   * @param objectName names the object in error messages
+   * @throws DamagedBackupException if {@code content} is malformed or fails its checksum
+   * @throws TidemarkException if it is intact but has an unsupported format version
+   */
+  public static Checkpoint decodeCheckpoint(String objectName, byte[] content) {
+    try {
+      if (!(MAPPER.readTree(content) instanceof ObjectNode fields)) {
+        throw new IllegalArgumentException("the content is not a JSON object");
+      }
+      JsonNode storedChecksum = fields.remove(CHECKSUM_FIELD);
+      JsonNode computedChecksum = fields.stringNode(computeChecksum(fields));
+      checkArgument(
+          computedChecksum.equals(storedChecksum),
+          "checksum mismatch: stored=%s, computed=%s",
+          storedChecksum,
+          computedChecksum);
+      checkFormatVersion(objectName, fields.required("format_version").intValue());
+      return MAPPER.treeToValue(fields, CheckpointDocument.class).toCheckpoint();
+    } catch (JacksonException | IllegalArgumentException | InvalidInputException e) {
+      throw new DamagedBackupException(
+          "checkpoint %s is damaged: %s".formatted(objectName, e.getMessage()), e);
+    }
+  }
+
+  private static void checkFormatVersion(String objectName, int formatVersion) {
+    if (formatVersion != CheckpointDocument.FORMAT_VERSION) {
+      throw new TidemarkException(
+          "checkpoint %s has format_version %d, but this release reads only version %d"
+              .formatted(objectName, formatVersion, CheckpointDocument.FORMAT_VERSION));
+    }
+  }
+
+  private static String computeChecksum(ObjectNode fields) {
+    int checksum = Hashing.crc32c().hashBytes(MAPPER.writeValueAsBytes(fields)).asInt();
+    return HexFormat.of().toHexDigits(checksum);
+  }
+}

@@ -1,0 +1,13 @@
+package io.tidemark.archive.checkpoint;
+
+/** What to do about a {@link Transition}, given one version of the checkpoint. */
+public sealed interface Decision {
+  /** Write {@code next}, on condition that storage still holds the version that was examined. */
+  record Write(Checkpoint next) implements Decision {}
+
+  /** The checkpoint already reflects the transition, or a later one of its kind. */
+  record AlreadyApplied() implements Decision {}
+
+  /** The transition is illegal, and nothing may be written. */
+  record Reject(RejectionReason reason) implements Decision {}
+}

@@ -1,0 +1,19 @@
+package io.tidemark.archive.checkpoint;
+
+import java.util.Optional;
+
+/**
+ * A lifecycle state and the request that caused it.
+ *
+ * @param intentVersion orders the requests of one incarnation. A request is acknowledged once the
+ *     stored version reaches its own. Comparing states would not do: a timed-out resume could land
+ *     after a pause that found the object still paused.
+ * @param failureReason why the task failed, if it did
+ */
+public record Lifecycle(CheckpointState state, long intentVersion, Optional<String> failureReason) {
+  static final Lifecycle INITIAL = new Lifecycle(CheckpointState.RUNNING, 0);
+
+  public Lifecycle(CheckpointState state, long intentVersion) {
+    this(state, intentVersion, Optional.empty());
+  }
+}

@@ -1,0 +1,21 @@
+package io.tidemark.archive.checkpoint;
+
+import io.tidemark.api.IncarnationId;
+
+/** A change that an owner asks to make to one incarnation's checkpoint. */
+public sealed interface Transition {
+  IncarnationId incarnation();
+
+  Owner owner();
+
+  /** Raises the epoch, which deposes every earlier owner, and keeps everything else. */
+  record Claim(IncarnationId incarnation, Owner owner, String clusterId) implements Transition {}
+
+  /** Raises the checkpoint and extends the stream list. */
+  record Publish(IncarnationId incarnation, Owner owner, Publication publication)
+      implements Transition {}
+
+  /** Pauses, resumes, fails or removes the incarnation. */
+  record ChangeLifecycle(IncarnationId incarnation, Owner owner, Lifecycle lifecycle)
+      implements Transition {}
+}
