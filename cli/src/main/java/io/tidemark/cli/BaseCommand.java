@@ -1,0 +1,67 @@
+package io.tidemark.cli;
+
+import io.tidemark.runtime.Json;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/**
+ * The superclass of every executable command. Results go to standard output, everything else to
+ * standard error. A subclass lists its examples in the {@code footer} of its annotation.
+ */
+@Command(
+    sortOptions = false,
+    abbreviateSynopsis = true,
+    requiredOptionMarker = '*',
+    footerHeading = "%nExamples:%n")
+public abstract class BaseCommand implements Callable<Integer> {
+  @Spec private CommandSpec commandSpec;
+
+  @Option(names = "--json", order = Integer.MAX_VALUE, description = "Print the result as JSON.")
+  private boolean json;
+
+  /**
+   * Runs the command. It fails by throwing: {@link #createUsageError} exits with status 2, {@link
+   * io.tidemark.api.DamagedBackupException} with 3, and any other exception with 1.
+   */
+  protected abstract void execute() throws Exception;
+
+  @Override
+  public final Integer call() throws Exception {
+    execute();
+    return ExitCode.SUCCESS;
+  }
+
+  protected final boolean isJson() {
+    return json;
+  }
+
+  /** Returns standard output, which is buffered until it is flushed or the command ends. */
+  protected final PrintWriter getOut() {
+    return commandSpec.commandLine().getOut();
+  }
+
+  /** Prints {@code document} as JSON if {@code --json} was given, and {@code text} otherwise. */
+  protected final void printResult(Object document, String text) {
+    getOut().println(json ? Json.MAPPER.writeValueAsString(document) : text);
+    getOut().flush();
+  }
+
+  /** Prints one line of a JSON Lines stream, without flushing. Thread-safe. */
+  protected final void printJsonLine(Object document) {
+    getOut().println(Json.MAPPER.writeValueAsString(document));
+  }
+
+  /** Prints a line to standard error. */
+  protected final void printProgress(String message) {
+    commandSpec.commandLine().getErr().println(message);
+  }
+
+  protected final ParameterException createUsageError(String message) {
+    return new ParameterException(commandSpec.commandLine(), message);
+  }
+}

@@ -1,0 +1,43 @@
+package io.tidemark.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.cli.option.Converters;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintWriter;
+import picocli.CommandLine;
+
+/** The entry point of the {@code tidemark} program. */
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    // System.out would hide write errors, such as a full disk, from PrintWriter.checkError().
+    var out = new PrintWriter(new FileOutputStream(FileDescriptor.out), false, UTF_8);
+    System.exit(runCommand(out, new PrintWriter(System.err, true, UTF_8), arguments));
+  }
+
+  /** Runs one command and returns its {@link ExitCode}. */
+  public static int runCommand(PrintWriter out, PrintWriter err, String... arguments) {
+    int exitCode = createCommandLine().setOut(out).setErr(err).execute(arguments);
+    if (out.checkError() && exitCode == ExitCode.SUCCESS) {
+      err.println("error: cannot write to standard output; the output is incomplete");
+      return ExitCode.FAILURE;
+    }
+    return exitCode;
+  }
+
+  static CommandLine createCommandLine() {
+    var commandLine = new CommandLine(new TidemarkCommand());
+    var errorHandler = new ErrorHandler();
+    Converters.registerConverters(commandLine);
+    return commandLine
+        .setExpandAtFiles(false) // A key or value that starts with '@' is not a file name.
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setUsageHelpWidth(100)
+        .setUsageHelpLongOptionsMaxWidth(30)
+        .setParameterExceptionHandler(errorHandler)
+        .setExecutionExceptionHandler(errorHandler);
+  }
+}

@@ -1,0 +1,48 @@
+package io.tidemark.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.tidemark.cli.server.ServerCommand;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The root of the command tree. */
+@Command(
+    name = "tidemark",
+    description =
+        "Continuous log backup and point-in-time restore for a sharded transactional key-value store.",
+    versionProvider = TidemarkCommand.VersionProvider.class,
+    exitCodeListHeading = "%nExit status:%n",
+    exitCodeList = {
+      ExitCode.SUCCESS + ":Success",
+      ExitCode.FAILURE + ":Failure",
+      ExitCode.USAGE_ERROR + ":Usage error",
+      ExitCode.DAMAGED_BACKUP + ":The backup is damaged or incomplete"
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {"  tidemark demo", "  tidemark cluster up --directory ./cluster --nodes 3"},
+    subcommands = {
+      ServerCommand.class,
+    })
+final class TidemarkCommand {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help and exit.")
+  boolean helpRequested;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version and exit.")
+  boolean versionRequested;
+
+  /** Reads the version from the manifest of the JAR file. */
+  static final class VersionProvider implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = TidemarkCommand.class.getPackage().getImplementationVersion();
+      return new String[] {"tidemark " + requireNonNullElse(version, "(not packaged)")};
+    }
+  }
+}

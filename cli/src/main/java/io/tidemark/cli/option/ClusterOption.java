@@ -1,0 +1,31 @@
+package io.tidemark.cli.option;
+
+import io.tidemark.runtime.config.ClusterConfig;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** The {@code --cluster} option, which defaults to the variable {@code TIDEMARK_CLUSTER}. */
+public final class ClusterOption {
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec commandSpec;
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "FILE",
+      defaultValue = "${env:TIDEMARK_CLUSTER}",
+      description = "The cluster's TOML configuration. Default: the variable TIDEMARK_CLUSTER.")
+  private @Nullable Path configFile;
+
+  public ClusterConfig loadConfig() {
+    if (configFile == null) {
+      throw new ParameterException(
+          commandSpec.commandLine(),
+          "no cluster configuration: pass --cluster FILE or set TIDEMARK_CLUSTER");
+    }
+    return ClusterConfig.load(configFile);
+  }
+}

@@ -1,0 +1,72 @@
+package io.tidemark.cli.option;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Utf8;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Key;
+import java.util.HexFormat;
+
+/**
+ * The text form of keys and values. A conversion that would lose information throws {@link
+ * InvalidInputException}.
+ */
+public enum Encoding {
+  UTF8 {
+    @Override
+    public byte[] parseBytes(String text) {
+      if (!UTF_8.newEncoder().canEncode(text)) {
+        throw new InvalidInputException(
+            "text has an unpaired surrogate and no UTF-8 form; use --encoding hex: '%s'"
+                .formatted(abbreviateText(text)));
+      }
+      return text.getBytes(UTF_8);
+    }
+
+    @Override
+    public String formatBytes(byte[] bytes) {
+      if (!Utf8.isWellFormed(bytes)) {
+        throw new InvalidInputException(
+            "a key or value is not valid UTF-8; use --encoding hex: "
+                + abbreviateText(HEX.formatBytes(bytes)));
+      }
+      return new String(bytes, UTF_8);
+    }
+  },
+
+  HEX {
+    @Override
+    public byte[] parseBytes(String text) {
+      try {
+        return HexFormat.of().parseHex(text);
+      } catch (IllegalArgumentException e) {
+        throw new InvalidInputException(
+            "expected an even number of hex digits: '%s'".formatted(abbreviateText(text)), e);
+      }
+    }
+
+    @Override
+    public String formatBytes(byte[] bytes) {
+      return HexFormat.of().formatHex(bytes);
+    }
+  };
+
+  private static final int MAX_QUOTED_LENGTH = 80;
+
+  public abstract byte[] parseBytes(String text);
+
+  public abstract String formatBytes(byte[] bytes);
+
+  public Key parseKey(String text) {
+    return Key.wrap(parseBytes(text));
+  }
+
+  public String formatKey(Key key) {
+    return formatBytes(key.getBytes());
+  }
+
+  private static String abbreviateText(String text) {
+    return Ascii.truncate(text, MAX_QUOTED_LENGTH, "...");
+  }
+}

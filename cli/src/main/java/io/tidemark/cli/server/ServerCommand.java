@@ -1,0 +1,10 @@
+package io.tidemark.cli.server;
+
+import picocli.CommandLine.Command;
+
+/** The {@code server} command group. */
+@Command(
+    name = "server",
+    description = "Run one server process in the foreground.",
+    subcommands = {})
+public final class ServerCommand {}

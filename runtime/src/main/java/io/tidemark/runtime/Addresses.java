@@ -1,0 +1,56 @@
+package io.tidemark.runtime;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Throwables;
+import com.google.common.net.HostAndPort;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.TidemarkException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.regex.Pattern;
+
+/** The text form of network addresses: {@code HOST:PORT}, with an IPv6 host in brackets. */
+public final class Addresses {
+  public static final String LOOPBACK_HOST = "127.0.0.1";
+
+  private static final Pattern HOST = Pattern.compile("[A-Za-z0-9._:-]+");
+
+  private Addresses() {}
+
+  /** Parses {@code address} without resolving it, or throws {@link InvalidInputException}. */
+  public static HostAndPort parseAddress(String address) {
+    try {
+      HostAndPort parsed = HostAndPort.fromString(address);
+      checkArgument(parsed.hasPort() && HOST.matcher(parsed.getHost()).matches());
+      return parsed;
+    } catch (IllegalArgumentException e) {
+      throw new InvalidInputException("address must be HOST:PORT: '%s'".formatted(address), e);
+    }
+  }
+
+  public static String formatAddress(String host, int port) {
+    return HostAndPort.fromParts(host, port).toString();
+  }
+
+  /** Parses and resolves {@code address}, or throws {@link InvalidInputException}. */
+  public static InetSocketAddress resolveAddress(String address) {
+    HostAndPort parsed = parseAddress(address);
+    var resolved = new InetSocketAddress(parsed.getHost(), parsed.getPort());
+    if (resolved.isUnresolved()) {
+      throw new InvalidInputException("cannot resolve the host of address '" + address + "'");
+    }
+    return resolved;
+  }
+
+  public static boolean isLoopback(String address) {
+    return resolveAddress(address).getAddress().isLoopbackAddress();
+  }
+
+  /** Returns the error to report when a server socket cannot be bound to {@code address}. */
+  public static TidemarkException createBindError(String address, IOException cause) {
+    return new TidemarkException(
+        "cannot listen on %s: %s".formatted(address, Throwables.getRootCause(cause).getMessage()),
+        cause);
+  }
+}

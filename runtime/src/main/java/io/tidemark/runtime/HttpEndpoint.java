@@ -1,0 +1,96 @@
+package io.tidemark.runtime;
+
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import io.prometheus.metrics.exporter.httpserver.MetricsHandler;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
+
+/** The HTTP port of a server process: {@code /metrics}, {@code /healthz} and extra handlers. */
+public final class HttpEndpoint implements AutoCloseable {
+  private static final String PLAIN_TEXT = "text/plain; charset=utf-8";
+
+  private final HttpServer server;
+  private final Map<String, BooleanSupplier> healthChecks = new ConcurrentSkipListMap<>();
+  private volatile boolean serving;
+
+  private HttpEndpoint(HttpServer server) {
+    this.server = server;
+    addHealthCheck("serving", () -> serving);
+    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    server.createContext("/metrics", new MetricsHandler());
+    server.createContext("/healthz", this::reportHealth);
+    server.start();
+  }
+
+  /** Binds {@code listenAddress}. {@code /healthz} answers 503 until {@link #setServing}. */
+  public static HttpEndpoint start(String listenAddress) {
+    try {
+      return new HttpEndpoint(HttpServer.create(Addresses.resolveAddress(listenAddress), 0));
+    } catch (IOException e) {
+      throw Addresses.createBindError(listenAddress, e);
+    }
+  }
+
+  /** Sends a complete response and closes {@code exchange}. */
+  public static void sendResponse(
+      HttpExchange exchange, int statusCode, String contentType, byte[] body) throws IOException {
+    try (exchange) {
+      exchange.getResponseHeaders().set("Content-Type", contentType);
+      exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
+      if (exchange.getRequestMethod().equals("HEAD")) {
+        exchange.sendResponseHeaders(statusCode, -1);
+      } else {
+        exchange.sendResponseHeaders(statusCode, body.length);
+        exchange.getResponseBody().write(body);
+      }
+    }
+  }
+
+  public int getPort() {
+    return server.getAddress().getPort();
+  }
+
+  /** Serves every path that starts with {@code pathPrefix}, each request on a virtual thread. */
+  public void addHandler(String pathPrefix, HttpHandler handler) {
+    server.createContext(pathPrefix, handler);
+  }
+
+  /** Makes {@code /healthz} answer 503 and list {@code name} while {@code isHealthy} is false. */
+  public void addHealthCheck(String name, BooleanSupplier isHealthy) {
+    healthChecks.put(name, isHealthy);
+  }
+
+  /** Records whether the process is between the end of its start-up and its shutdown. */
+  public void setServing(boolean serving) {
+    this.serving = serving;
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+
+  private void reportHealth(HttpExchange exchange) throws IOException {
+    List<String> failedChecks =
+        healthChecks.entrySet().stream()
+            .filter(check -> !check.getValue().getAsBoolean())
+            .map(Map.Entry::getKey)
+            .toList();
+    if (failedChecks.isEmpty()) {
+      sendResponse(exchange, HTTP_OK, PLAIN_TEXT, "ok\n".getBytes(UTF_8));
+    } else {
+      String body = "failed checks: " + String.join(", ", failedChecks) + "\n";
+      sendResponse(exchange, HTTP_UNAVAILABLE, PLAIN_TEXT, body.getBytes(UTF_8));
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.tidemark.runtime;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.api.TidemarkException;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs an action on its own virtual thread: immediately, then {@code interval} after the end of
+ * each run. Runs never overlap. A failed run is logged and does not end the task.
+ */
+public final class PeriodicTask implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(PeriodicTask.class);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+  private static final double FAILURE_LOGS_PER_SECOND = 0.2;
+
+  /** One run of the task. It may block, and must end when its thread is interrupted. */
+  @FunctionalInterface
+  public interface Action {
+    void run() throws Exception;
+  }
+
+  private final Duration interval;
+  private final Action action;
+  private final Thread thread;
+  private final Semaphore runRequests = new Semaphore(0);
+  private final RateLimiter failureLogLimiter = RateLimiter.create(FAILURE_LOGS_PER_SECOND);
+  private volatile boolean closed;
+
+  private PeriodicTask(String name, Duration interval, Action action) {
+    this.interval = interval;
+    this.action = action;
+    this.thread = Thread.ofVirtual().name(name).unstarted(this::runUntilClosed);
+  }
+
+  public static PeriodicTask start(String name, Duration interval, Action action) {
+    var task = new PeriodicTask(name, interval, action);
+    task.thread.start();
+    return task;
+  }
+
+  /** Makes a run begin after this call, without waiting for the interval. Never blocks. */
+  public void requestRun() {
+    runRequests.release();
+  }
+
+  /** Interrupts the current run and waits for it to end. The action itself may call this. */
+  @Override
+  public void close() {
+    closed = true;
+    requestRun();
+    if (thread.equals(Thread.currentThread())) {
+      return;
+    }
+    thread.interrupt();
+    Uninterruptibles.joinUninterruptibly(thread, CLOSE_TIMEOUT);
+    if (thread.isAlive()) {
+      logger.warn("{} did not stop within {}", thread.getName(), CLOSE_TIMEOUT);
+    }
+  }
+
+  private void runUntilClosed() {
+    while (!closed) {
+      runAction();
+      try {
+        if (!closed && runRequests.tryAcquire(interval.toNanos(), NANOSECONDS)) {
+          runRequests.drainPermits();
+        }
+      } catch (InterruptedException _) {
+        // The loop condition decides: only close() ends the task.
+      }
+    }
+  }
+
+  private void runAction() {
+    try {
+      action.run();
+    } catch (Exception e) {
+      if (!closed && failureLogLimiter.tryAcquire()) {
+        logger
+            .atWarn()
+            .setCause(e instanceof TidemarkException ? null : e)
+            .log("{} failed and will run again: {}", thread.getName(), e.getMessage());
+      }
+    }
+  }
+}

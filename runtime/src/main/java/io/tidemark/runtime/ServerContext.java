@@ -1,0 +1,83 @@
+package io.tidemark.runtime;
+
+import static io.tidemark.runtime.Addresses.formatAddress;
+import static io.tidemark.runtime.Addresses.parseAddress;
+import static java.util.Objects.requireNonNullElse;
+
+import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.rpc.ChannelPool;
+import io.tidemark.runtime.rpc.RpcServer;
+import java.nio.file.Path;
+
+/**
+ * The identity, bound ports and outgoing channels of one server process. A role adds its services
+ * and handlers to the context, and is closed before it.
+ */
+public final class ServerContext implements AutoCloseable {
+  private final ServerSettings settings;
+  private final RpcServer rpcServer;
+  private final HttpEndpoint httpEndpoint;
+  private final ChannelPool channelPool;
+
+  private ServerContext(ServerSettings settings, RpcServer rpcServer) {
+    this.settings = settings;
+    this.rpcServer = rpcServer;
+    this.httpEndpoint = HttpEndpoint.start(settings.httpListenAddress());
+    this.channelPool = new ChannelPool(settings.config());
+  }
+
+  /** Binds both ports, so that a port in use is reported before the role changes anything. */
+  public static ServerContext open(ServerSettings settings) {
+    RpcServer rpcServer = RpcServer.start(settings.listenAddress());
+    try {
+      return new ServerContext(settings, rpcServer);
+    } catch (RuntimeException e) {
+      rpcServer.close();
+      throw e;
+    }
+  }
+
+  public String getName() {
+    return settings.name();
+  }
+
+  public ClusterConfig getConfig() {
+    return settings.config();
+  }
+
+  public Path getDataDirectory() {
+    return settings.dataDirectory();
+  }
+
+  /** Returns the RPC address that peers connect to. */
+  public String getAdvertisedAddress() {
+    return requireNonNullElse(
+        settings.advertisedAddress(),
+        formatAddress(parseAddress(settings.listenAddress()).getHost(), rpcServer.getPort()));
+  }
+
+  /** Returns the bound address of the HTTP endpoint. */
+  public String getHttpAddress() {
+    return formatAddress(
+        parseAddress(settings.httpListenAddress()).getHost(), httpEndpoint.getPort());
+  }
+
+  public RpcServer getRpcServer() {
+    return rpcServer;
+  }
+
+  public HttpEndpoint getHttpEndpoint() {
+    return httpEndpoint;
+  }
+
+  public ChannelPool getChannelPool() {
+    return channelPool;
+  }
+
+  @Override
+  public void close() {
+    rpcServer.close();
+    channelPool.close();
+    httpEndpoint.close();
+  }
+}

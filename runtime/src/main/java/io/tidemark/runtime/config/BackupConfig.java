@@ -1,0 +1,4 @@
+package io.tidemark.runtime.config;
+
+/** The {@code [backup]} section. */
+public record BackupConfig() {}

@@ -1,0 +1,4 @@
+package io.tidemark.runtime.config;
+
+/** The {@code [client]} section. */
+public record ClientConfig() {}

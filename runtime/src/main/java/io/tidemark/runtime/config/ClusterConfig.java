@@ -1,0 +1,100 @@
+package io.tidemark.runtime.config;
+
+import io.tidemark.api.Names;
+import io.tidemark.runtime.Addresses;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The configuration that all processes and clients of a cluster share. It contains no secrets.
+ *
+ * @param clusterId identifies the cluster in ZooKeeper and in checkpoints
+ * @param metadataAddresses the client addresses of the ZooKeeper servers
+ * @param tls null if the cluster uses no TLS
+ */
+public record ClusterConfig(
+    String clusterId,
+    List<String> metadataAddresses,
+    List<String> placementAddresses,
+    List<String> coordinatorAddresses,
+    @Nullable TlsConfig tls,
+    StoreConfig store,
+    BackupConfig backup,
+    ClientConfig client) {
+
+  public ClusterConfig {
+    Names.checkName("cluster_id", clusterId);
+    metadataAddresses = copyAddresses(metadataAddresses);
+    placementAddresses = copyAddresses(placementAddresses);
+    coordinatorAddresses = copyAddresses(coordinatorAddresses);
+  }
+
+  /** Returns a configuration without TLS in which every optional key has its default. */
+  public static ClusterConfig create(
+      String clusterId,
+      List<String> metadataAddresses,
+      List<String> placementAddresses,
+      List<String> coordinatorAddresses) {
+    return readDefaults()
+        .merge(
+            TomlDocument.fromValue(
+                Map.of(
+                    "cluster_id", clusterId,
+                    "metadata_addresses", metadataAddresses,
+                    "placement_addresses", placementAddresses,
+                    "coordinator_addresses", coordinatorAddresses)))
+        .bindTo(ClusterConfig.class, "cluster configuration");
+  }
+
+  /**
+   * Reads a TOML file. Paths in it are relative to its directory.
+   *
+   * @throws io.tidemark.api.InvalidInputException if the file is unreadable or malformed, or a key
+   *     is unknown, missing or has an invalid value
+   */
+  public static ClusterConfig load(Path file) {
+    ClusterConfig config =
+        readDefaults()
+            .merge(TomlDocument.readFile(file))
+            .bindTo(ClusterConfig.class, file.toString());
+    TlsConfig tls = config.tls();
+    return tls == null ? config : config.withTls(tls.resolveAgainst(file.toAbsolutePath()));
+  }
+
+  /** Returns a copy with values replaced by dotted key, such as {@code store.history_window}. */
+  public ClusterConfig withOverrides(Map<String, String> overrides) {
+    return overrides.isEmpty()
+        ? this
+        : TomlDocument.fromValue(this)
+            .merge(TomlDocument.fromDottedKeys(overrides))
+            .bindTo(ClusterConfig.class, "--set");
+  }
+
+  public ClusterConfig withTls(@Nullable TlsConfig newTls) {
+    return new ClusterConfig(
+        clusterId,
+        metadataAddresses,
+        placementAddresses,
+        coordinatorAddresses,
+        newTls,
+        store,
+        backup,
+        client);
+  }
+
+  /** Returns the text of a configuration file, without the keys that have their default. */
+  public String toToml() {
+    return TomlDocument.fromValue(this).subtract(readDefaults()).toString();
+  }
+
+  private static TomlDocument readDefaults() {
+    return TomlDocument.readResource("defaults.toml");
+  }
+
+  private static List<String> copyAddresses(List<String> addresses) {
+    addresses.forEach(Addresses::parseAddress);
+    return List.copyOf(addresses);
+  }
+}

@@ -1,0 +1,90 @@
+package io.tidemark.runtime.rpc;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.net.HostAndPort;
+import io.grpc.Channel;
+import io.grpc.ChannelCredentials;
+import io.grpc.ConnectivityState;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
+import io.tidemark.runtime.Addresses;
+import io.tidemark.runtime.PeriodicTask;
+import io.tidemark.runtime.config.ClusterConfig;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The outgoing connections of a process, one per address. Thread-safe.
+ *
+ * <p>Callbacks of asynchronous stubs run on virtual threads. A stub whose callbacks never block can
+ * stay on the event loop with {@code stub.withExecutor(MoreExecutors.directExecutor())}.
+ */
+public final class ChannelPool implements AutoCloseable {
+  private static final Duration RECONNECT_INTERVAL = Duration.ofMillis(250);
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+  private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+
+  private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
+  private final ChannelCredentials credentials;
+  private final PeriodicTask reconnectTask;
+  private volatile boolean closed;
+
+  public ChannelPool(ClusterConfig config) {
+    credentials =
+        config.tls() == null ? InsecureChannelCredentials.create() : TlsChannelCredentials.create();
+    reconnectTask =
+        PeriodicTask.start("rpc-reconnect", RECONNECT_INTERVAL, this::reconnectFailedChannels);
+  }
+
+  /** Returns the channel to {@code address}, which connects on first use. Never blocks. */
+  public Channel getChannel(String address) {
+    ManagedChannel channel = channels.computeIfAbsent(address, this::createChannel);
+    if (closed) {
+      channel.shutdownNow();
+    }
+    return channel;
+  }
+
+  /** Cancels all calls. Later calls fail with UNAVAILABLE. */
+  @Override
+  public void close() {
+    closed = true;
+    reconnectTask.close();
+    channels.values().forEach(ManagedChannel::shutdownNow);
+  }
+
+  private ManagedChannel createChannel(String address) {
+    HostAndPort target = Addresses.parseAddress(address);
+    return NettyChannelBuilder.forAddress(target.getHost(), target.getPort(), credentials)
+        .channelType(NioSocketChannel.class)
+        .eventLoopGroup(Transport.EVENT_LOOPS)
+        .executor(Transport.VIRTUAL_THREADS)
+        .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+        .maxInboundMessageSize(Transport.MAX_MESSAGE_BYTES)
+        .maxInboundMetadataSize(Transport.MAX_METADATA_BYTES)
+        .keepAliveTime(Transport.KEEPALIVE_INTERVAL.toMillis(), MILLISECONDS)
+        .keepAliveTimeout(Transport.KEEPALIVE_TIMEOUT.toMillis(), MILLISECONDS)
+        .idleTimeout(IDLE_TIMEOUT.toMillis(), MILLISECONDS)
+        .disableRetry()
+        .disableServiceConfigLookUp()
+        .build();
+  }
+
+  /**
+   * gRPC's reconnect backoff is not configurable and grows to two minutes, which would add to the
+   * lag after an outage. An address that is no longer called becomes idle and is not retried.
+   */
+  private void reconnectFailedChannels() {
+    for (ManagedChannel channel : channels.values()) {
+      if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
+        channel.resetConnectBackoff();
+      }
+    }
+  }
+}

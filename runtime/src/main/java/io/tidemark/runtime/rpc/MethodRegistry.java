@@ -1,0 +1,61 @@
+package io.tidemark.runtime.rpc;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.Empty;
+import io.grpc.HandlerRegistry;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallExecutorSupplier;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.Status;
+import io.grpc.protobuf.ProtoUtils;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The methods of a running server and the executor of each. A process binds its port before it adds
+ * its services, so an absent method answers with the retryable status UNAVAILABLE.
+ */
+final class MethodRegistry extends HandlerRegistry implements ServerCallExecutorSupplier {
+  private record Entry(ServerMethodDefinition<?, ?> definition, @Nullable Executor executor) {}
+
+  private final Map<String, Entry> entriesByName = new ConcurrentHashMap<>();
+
+  /** Adds a method that runs on {@code executor}, or on the event loop if that is null. */
+  void addMethod(ServerMethodDefinition<?, ?> definition, @Nullable Executor executor) {
+    String name = definition.getMethodDescriptor().getFullMethodName();
+    Entry previous = entriesByName.putIfAbsent(name, new Entry(definition, executor));
+    checkState(previous == null, "method %s is already registered", name);
+  }
+
+  @Override
+  public ServerMethodDefinition<?, ?> lookupMethod(String methodName, @Nullable String authority) {
+    Entry entry = entriesByName.get(methodName);
+    return entry == null ? createUnavailableMethod(methodName) : entry.definition();
+  }
+
+  @Override
+  public <Q, R> @Nullable Executor getExecutor(ServerCall<Q, R> call, Metadata headers) {
+    Entry entry = entriesByName.get(call.getMethodDescriptor().getFullMethodName());
+    return entry == null ? null : entry.executor();
+  }
+
+  private static ServerMethodDefinition<Empty, Empty> createUnavailableMethod(String methodName) {
+    var marshaller = ProtoUtils.marshaller(Empty.getDefaultInstance());
+    return ServerMethodDefinition.create(
+        MethodDescriptor.newBuilder(marshaller, marshaller)
+            .setType(MethodDescriptor.MethodType.UNKNOWN)
+            .setFullMethodName(methodName)
+            .build(),
+        (call, _) -> {
+          call.close(
+              Status.UNAVAILABLE.withDescription("the process is not serving " + methodName),
+              new Metadata());
+          return new ServerCall.Listener<>() {};
+        });
+  }
+}

@@ -1,0 +1,106 @@
+package io.tidemark.runtime.rpc;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.grpc.BindableService;
+import io.grpc.InsecureServerCredentials;
+import io.grpc.MethodDescriptor;
+import io.grpc.Server;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.tidemark.runtime.Addresses;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** The gRPC port of a process. Services are added while it runs. Thread-safe. */
+public final class RpcServer implements AutoCloseable {
+  private static final Duration DRAIN_TIMEOUT = Duration.ofMillis(200);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Server server;
+  private final MethodRegistry methods;
+
+  private RpcServer(Server server, MethodRegistry methods) {
+    this.server = server;
+    this.methods = methods;
+  }
+
+  /** Binds {@code listenAddress}. Calls fail with UNAVAILABLE until their service is added. */
+  public static RpcServer start(String listenAddress) {
+    var methods = new MethodRegistry();
+    Server server =
+        NettyServerBuilder.forAddress(
+                Addresses.resolveAddress(listenAddress), InsecureServerCredentials.create())
+            .channelType(NioServerSocketChannel.class)
+            .bossEventLoopGroup(Transport.EVENT_LOOPS)
+            .workerEventLoopGroup(Transport.EVENT_LOOPS)
+            .directExecutor()
+            .callExecutor(methods)
+            .fallbackHandlerRegistry(methods)
+            .maxInboundMessageSize(Transport.MAX_MESSAGE_BYTES)
+            // Longer than the client's interval, so that only one side pings a healthy connection.
+            .keepAliveTime(3 * Transport.KEEPALIVE_INTERVAL.toMillis(), MILLISECONDS)
+            .keepAliveTimeout(Transport.KEEPALIVE_TIMEOUT.toMillis(), MILLISECONDS)
+            .permitKeepAliveTime(Transport.KEEPALIVE_INTERVAL.toMillis() / 2, MILLISECONDS)
+            .permitKeepAliveWithoutCalls(true)
+            .build();
+    try {
+      return new RpcServer(server.start(), methods);
+    } catch (IOException e) {
+      throw Addresses.createBindError(listenAddress, e);
+    }
+  }
+
+  public int getPort() {
+    return server.getPort();
+  }
+
+  /** Adds a service whose handlers run on virtual threads and may block. */
+  public void addService(BindableService service, Role requiredRole) {
+    addService(service, requiredRole, Map.of());
+  }
+
+  /** As {@link #addService(BindableService, Role)}, with other roles for some methods. */
+  public void addService(
+      BindableService service, Role requiredRole, Map<MethodDescriptor<?, ?>, Role> methodRoles) {
+    for (ServerMethodDefinition<?, ?> method : service.bindService().getMethods()) {
+      Role role = methodRoles.getOrDefault(method.getMethodDescriptor(), requiredRole);
+      addMethod(method, role, Transport.VIRTUAL_THREADS);
+    }
+  }
+
+  /**
+   * Adds a service whose handlers run on the event loop, which saves a thread switch per message.
+   * They must never block: all connections of the process share as few as one event loop thread.
+   */
+  public void addDirectService(BindableService service, Role requiredRole) {
+    service.bindService().getMethods().forEach(method -> addMethod(method, requiredRole, null));
+  }
+
+  /** Lets calls that are about to complete do so, cancels the others and releases the port. */
+  @Override
+  public void close() {
+    try {
+      if (!server.shutdown().awaitTermination(DRAIN_TIMEOUT.toMillis(), MILLISECONDS)) {
+        server.shutdownNow().awaitTermination(CLOSE_TIMEOUT.toMillis(), MILLISECONDS);
+      }
+    } catch (InterruptedException _) {
+      server.shutdownNow();
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private <Q, R> void addMethod(
+      ServerMethodDefinition<Q, R> method, Role requiredRole, @Nullable Executor executor) {
+    var interceptor = new AuthorizationInterceptor(requiredRole);
+    methods.addMethod(
+        method.withServerCallHandler(
+            (call, headers) ->
+                interceptor.interceptCall(call, headers, method.getServerCallHandler())),
+        executor);
+  }
+}

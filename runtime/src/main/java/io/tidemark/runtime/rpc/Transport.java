@@ -1,0 +1,35 @@
+package io.tidemark.runtime.rpc;
+
+import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
+import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+
+/** The limits and threads that all servers and channels of a process share. */
+final class Transport {
+  /** Holds the largest transaction, 64 MiB, with its framing. */
+  static final int MAX_MESSAGE_BYTES = 96 << 20;
+
+  /** Holds an error description that quotes several keys of the maximum size. */
+  static final int MAX_METADATA_BYTES = 128 << 10;
+
+  /** The time without inbound data after which a connection is pinged; gRPC's minimum. */
+  static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(10);
+
+  static final Duration KEEPALIVE_TIMEOUT = Duration.ofSeconds(10);
+
+  /** gRPC's default of two threads per core is too many with hundreds of processes per machine. */
+  static final EventLoopGroup EVENT_LOOPS =
+      new MultiThreadIoEventLoopGroup(
+          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
+          new DefaultThreadFactory("rpc-event-loop", /* daemon= */ true),
+          NioIoHandler.newFactory());
+
+  static final Executor VIRTUAL_THREADS =
+      Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("rpc").factory());
+
+  private Transport() {}
+}
