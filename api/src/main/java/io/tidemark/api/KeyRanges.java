@@ -64,12 +64,7 @@ public record KeyRanges(List<KeyRange> ranges) implements Iterable<KeyRange> {
 
   /** Returns the parts of {@code range} that are in this set, in key order. */
   public List<KeyRange> clip(KeyRange range) {
-    if (encloses(range)) {
-      return List.of(range);
-    }
-    return SortedRanges.findOverlapping(ranges, range).stream()
-        .map(member -> member.intersect(range).orElseThrow())
-        .toList();
+    return encloses(range) ? List.of(range) : SortedRanges.clip(ranges, range);
   }
 
   public KeyRanges intersect(KeyRanges other) {

@@ -132,6 +132,11 @@ public final class RegionSet implements Iterable<KeyRange> {
     return overlapping;
   }
 
+  /** Returns the parts of {@code range} that regions cover, in key order. */
+  public List<KeyRange> clip(KeyRange range) {
+    return SortedRanges.clip(findOverlapping(range), range);
+  }
+
   public int size() {
     return size;
   }

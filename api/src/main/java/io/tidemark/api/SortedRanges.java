@@ -24,4 +24,11 @@ public final class SortedRanges {
     }
     return ranges.subList(fromIndex, toIndex);
   }
+
+  /** Returns the parts of {@code ranges} that are within {@code query}. */
+  public static List<KeyRange> clip(List<KeyRange> ranges, KeyRange query) {
+    return List.copyOf(
+        Lists.transform(
+            findOverlapping(ranges, query), range -> range.intersect(query).orElseThrow()));
+  }
 }

@@ -1,0 +1,190 @@
+package io.tidemark.coverage;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.RegionSet;
+import io.tidemark.api.feed.FinalWatermark;
+import io.tidemark.api.feed.FlushReport;
+import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.api.feed.Predecessor;
+import io.tidemark.api.feed.Watermark;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Computes, from flush reports alone, the highest timestamp up to which one incarnation's ranges
+ * are in backup storage. The owner feeds it live reports, and restore feeds it segment footers.
+ *
+ * <p>Reports may be lost, duplicated or reordered. An instance belongs to one owner epoch and one
+ * incarnation, and is replaced rather than reset. It has no threads, clock or I/O, and is not
+ * thread-safe.
+ */
+public final class Advancer {
+  /** Past this count a group's newest deferred report replaces the previous one. */
+  private static final int MAX_DEFERRED_REPORTS_PER_GROUP = 64;
+
+  private final IncarnationId incarnation;
+  private final CoverageMap map;
+  private final GatedSpans gatedSpans;
+  private final Map<GroupId, GroupCoverage> groups = new HashMap<>();
+  private final Map<GroupId, GroupReport> latestReports = new HashMap<>();
+  private final SortedMap<GroupId, OffsetRange> flushedOffsets = new TreeMap<>();
+  private final ListMultimap<GroupId, GroupReport> deferredReports =
+      MultimapBuilder.treeKeys().arrayListValues().build();
+  private long floorTs;
+
+  /**
+   * Creates an advancer in which all of {@code ranges} is unknown.
+   *
+   * @param floorTs the start time or the published checkpoint, whichever is higher
+   */
+  public Advancer(IncarnationId incarnation, KeyRanges ranges, long floorTs) {
+    this.incarnation = incarnation;
+    this.map = new CoverageMap(ranges);
+    this.gatedSpans = new GatedSpans(map, this::isFlushed);
+    this.floorTs = floorTs;
+  }
+
+  /** Merges {@code report}, or ignores it if it belongs to another incarnation. */
+  public void mergeReport(FlushReport report) {
+    if (report.incarnation().equals(incarnation)) {
+      report.streams().forEach(stream -> mergeGroupReport(new GroupReport(report.node(), stream)));
+    }
+  }
+
+  /** Records that every write up to {@code timestamp} is known to be in storage. */
+  public void raiseFloor(long timestamp) {
+    if (timestamp <= floorTs) {
+      return;
+    }
+    floorTs = timestamp;
+    List<GroupReport> reports = List.copyOf(deferredReports.values());
+    deferredReports.clear();
+    reports.forEach(this::mergeGroupReport);
+    gatedSpans.retryAllGroups();
+  }
+
+  public long getFloorTs() {
+    return floorTs;
+  }
+
+  /** Returns the timestamp that the reports prove, or empty if any range is unreported. */
+  public OptionalLong findMinimumTs() {
+    return map.findMinimumTs();
+  }
+
+  /** Returns the stored offsets of each stream on which the minimum depends. */
+  public ImmutableSortedMap<GroupId, OffsetRange> getStreams() {
+    return ImmutableSortedMap.copyOfSorted(flushedOffsets);
+  }
+
+  /** Returns up to {@code limit} ranges that hold the minimum. Scans the map. */
+  public List<Blocker> findBlockers(int limit) {
+    return new BlockerFinder(map, gatedSpans, latestReports).findBlockers(limit);
+  }
+
+  /** Returns the merged report with the highest closed timestamp of each group. */
+  public List<GroupReport> listLatestReports() {
+    return List.copyOf(latestReports.values());
+  }
+
+  /** Returns the regions that {@code group} last reported. */
+  public RegionSet findRegions(GroupId group) {
+    GroupReport report = latestReports.get(group);
+    return report == null ? RegionSet.EMPTY : report.getWatermark().regions();
+  }
+
+  /** Streams the coverage of {@code range}. The advancer must not change meanwhile. */
+  public Stream<Span> streamSpans(KeyRange range) {
+    return map.streamSpans(range);
+  }
+
+  private void mergeGroupReport(GroupReport report) {
+    Watermark watermark = report.getWatermark();
+    GroupId group = watermark.group();
+    if (watermark.retentionTs() > floorTs) {
+      // The group may have dropped predecessors whose writes are not known to be in storage.
+      deferReport(group, report);
+      return;
+    }
+    flushedOffsets.merge(group, report.stream().getOffsets(), OffsetRange::span);
+    latestReports.merge(
+        group,
+        report,
+        (old, _) -> old.getWatermark().closedTs() > watermark.closedTs() ? old : report);
+
+    List<ConditionalSpan> exceptions = listExceptions(watermark);
+    groups
+        .computeIfAbsent(group, _ -> new GroupCoverage(map, watermark.closedTs()))
+        .mergeRegions(
+            watermark, new KeyRanges(exceptions.stream().map(ConditionalSpan::range).toList()));
+    for (ConditionalSpan span : ConditionalSpan.overlaySpans(exceptions)) {
+      watermark
+          .regions()
+          .clip(span.range())
+          .forEach(part -> gatedSpans.mergeOrGate(span.withRange(part)));
+    }
+    watermark.releasedRegions().forEach(this::mergeFinalWatermark);
+    gatedSpans.retryGroup(group);
+  }
+
+  private void deferReport(GroupId group, GroupReport report) {
+    List<GroupReport> reports = deferredReports.get(group);
+    if (reports.size() == MAX_DEFERRED_REPORTS_PER_GROUP) {
+      reports.removeLast();
+    }
+    reports.add(report);
+  }
+
+  /** Returns the possibly overlapping ranges that a lock or an unflushed predecessor holds back. */
+  private List<ConditionalSpan> listExceptions(Watermark watermark) {
+    List<ConditionalSpan> spans = listGatedRanges(watermark.predecessors(), watermark.closedTs());
+    watermark
+        .lockedRegions()
+        .forEach(
+            region ->
+                spans.add(
+                    ConditionalSpan.of(
+                        region.range(), Math.min(region.resolvedTs(), watermark.closedTs()))));
+    return spans;
+  }
+
+  private void mergeFinalWatermark(FinalWatermark released) {
+    List<ConditionalSpan> spans = listGatedRanges(released.predecessors(), released.resolvedTs());
+    spans.add(ConditionalSpan.of(released.range(), released.resolvedTs()));
+    for (ConditionalSpan span : ConditionalSpan.overlaySpans(spans)) {
+      span.range()
+          .intersect(released.range())
+          .ifPresent(part -> gatedSpans.mergeOrGate(span.withRange(part)));
+    }
+  }
+
+  private List<ConditionalSpan> listGatedRanges(List<Predecessor> predecessors, long timestamp) {
+    List<ConditionalSpan> spans = new ArrayList<>();
+    for (Predecessor predecessor : predecessors) {
+      if (!isFlushed(predecessor)) {
+        spans.add(ConditionalSpan.of(predecessor, timestamp));
+      }
+    }
+    return spans;
+  }
+
+  private boolean isFlushed(Predecessor predecessor) {
+    if (predecessor.handoffTs() <= floorTs) {
+      return true;
+    }
+    OffsetRange offsets = flushedOffsets.get(predecessor.group());
+    return offsets != null && offsets.last() >= predecessor.offset();
+  }
+}

@@ -1,0 +1,131 @@
+package io.tidemark.coverage;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Streams;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.coverage.SpanValue.Absent;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Maps every key of a set of ranges to the highest timestamp reported for it, indexed by key and by
+ * value. A key that was never reported is unknown, and the map has no minimum while any key is.
+ *
+ * <p>Invariant: no operation lowers the timestamp of a key. Not thread-safe.
+ */
+public final class CoverageMap {
+  private final ValueIndex valueIndex = new ValueIndex();
+  private final KeyIndex keyIndex = new KeyIndex(valueIndex);
+
+  /** Creates a map in which all of {@code ranges} is unknown. */
+  public CoverageMap(KeyRanges ranges) {
+    checkArgument(!ranges.isEmpty(), "ranges must not be empty");
+    ranges.forEach(range -> keyIndex.updateRange(range, (_, _) -> Absent.UNKNOWN));
+  }
+
+  /** Raises each tracked key of {@code range} to at least {@code timestamp}. */
+  public void merge(KeyRange range, long timestamp) {
+    keyIndex.updateRange(
+        range,
+        (part, value) -> {
+          if (value == Absent.UNTRACKED
+              || (value instanceof TimestampCell cell && cell.timestamp >= timestamp)) {
+            return value;
+          }
+          recordDisplacement(part, value);
+          return valueIndex.getConstantCell(timestamp);
+        });
+  }
+
+  /** Returns the lowest timestamp, or empty if any range is unknown. */
+  public OptionalLong findMinimumTs() {
+    return valueIndex.findMinimumTs();
+  }
+
+  /** Returns the ranges that were never reported. Takes time linear in the number of spans. */
+  public KeyRanges listUnknownRanges() {
+    return new KeyRanges(
+        streamSpans(KeyRange.ALL, value -> value == Absent.UNKNOWN).map(Span::range).toList());
+  }
+
+  /** Streams the tracked spans within {@code range}. The map must not change meanwhile. */
+  public Stream<Span> streamSpans(KeyRange range) {
+    return streamSpans(range, value -> value != Absent.UNTRACKED);
+  }
+
+  private Stream<Span> streamSpans(KeyRange range, Predicate<SpanValue> filter) {
+    return Streams.stream(keyIndex.iterateSpans(range, filter))
+        .map(entry -> new Span(entry.getKey(), getTimestamp(entry.getValue())));
+  }
+
+  /**
+   * Streams the unknown spans within {@code range} or, if the map has none, those at its minimum.
+   */
+  Stream<Span> streamLowestSpans(KeyRange range) {
+    OptionalLong minimumTs = findMinimumTs();
+    return streamSpans(
+        range, value -> value != Absent.UNTRACKED && getTimestamp(value).equals(minimumTs));
+  }
+
+  SharedTimestamp createSharedTimestamp(long timestamp) {
+    return valueIndex.createSharedTimestamp(timestamp);
+  }
+
+  /**
+   * Merges {@code range} at the shared timestamp and makes it follow later advances. A span follows
+   * only one shared timestamp, the highest; the other records the span as displaced.
+   */
+  void attachRange(KeyRange range, SharedTimestamp shared) {
+    keyIndex.updateRange(
+        range,
+        (part, value) -> {
+          if (value == Absent.UNTRACKED || value.equals(shared)) {
+            return value;
+          }
+          if (value instanceof TimestampCell cell && cell.timestamp > shared.timestamp) {
+            recordDisplacement(part, shared);
+            return value;
+          }
+          recordDisplacement(part, value);
+          return shared;
+        });
+  }
+
+  /** Stops {@code range} from following the shared timestamp, leaving it at the current value. */
+  void detachRange(KeyRange range, SharedTimestamp shared) {
+    keyIndex.updateRange(
+        range,
+        (_, value) -> value.equals(shared) ? valueIndex.getConstantCell(shared.timestamp) : value);
+  }
+
+  /** Raises every attached span, in time independent of their number. */
+  void advanceSharedTimestamp(SharedTimestamp shared, long timestamp) {
+    checkArgument(
+        timestamp >= shared.timestamp,
+        "timestamp %s is below the current %s",
+        timestamp,
+        shared.timestamp);
+    valueIndex.setTimestamp(shared, timestamp);
+  }
+
+  private static void recordDisplacement(KeyRange range, SpanValue value) {
+    if (value instanceof SharedTimestamp shared) {
+      shared.displacedRanges.add(range);
+    }
+  }
+
+  private static OptionalLong getTimestamp(SpanValue value) {
+    return value instanceof TimestampCell cell
+        ? OptionalLong.of(cell.timestamp)
+        : OptionalLong.empty();
+  }
+
+  @Override
+  public String toString() {
+    return streamSpans(KeyRange.ALL).map(Span::toString).collect(joining(" "));
+  }
+}

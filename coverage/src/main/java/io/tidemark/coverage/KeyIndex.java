@@ -1,0 +1,174 @@
+package io.tidemark.coverage;
+
+import static com.google.common.collect.Comparators.min;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.AbstractIterator;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Partitions the whole key space into spans, sorted by key.
+ *
+ * <p>A span is stored as its start key and its value, and ends where the next one starts, so a gap
+ * or an overlap cannot be represented. Spans are packed into array leaves, which costs two
+ * references a span and fewer cache misses than a tree node each. Every reference is counted in the
+ * value index.
+ */
+@SuppressWarnings("ReferenceEquality") // Span values are compared by identity.
+final class KeyIndex {
+  private static final int LEAF_CAPACITY = 64;
+
+  private final TreeMap<Key, Leaf> leaves = new TreeMap<>();
+  private final ValueIndex valueIndex;
+
+  KeyIndex(ValueIndex valueIndex) {
+    this.valueIndex = valueIndex;
+    var leaf = new Leaf();
+    leaf.insertSpan(0, Key.MINIMUM, SpanValue.Absent.UNTRACKED);
+    leaves.put(Key.MINIMUM, leaf);
+  }
+
+  /**
+   * Replaces the value of each span's part within {@code range} by the result of {@code mapper}.
+   */
+  void updateRange(KeyRange range, BiFunction<KeyRange, SpanValue, SpanValue> mapper) {
+    Key position = range.startKey();
+    while (position != range.endKey()) {
+      Leaf leaf = findLeaf(position);
+      int index = leaf.findSpan(position);
+      var part = new KeyRange(position, min(range.endKey(), leaf.getEndKey(index)));
+      SpanValue value = mapper.apply(part, leaf.values[index]);
+      if (value != leaf.values[index]) {
+        leaf.assignPart(index, part, value);
+        leaf.rebalance();
+      }
+      position = part.endKey();
+    }
+  }
+
+  /** Iterates in key order over the parts within {@code range} of the spans that match. */
+  Iterator<Map.Entry<KeyRange, SpanValue>> iterateSpans(
+      KeyRange range, Predicate<SpanValue> filter) {
+    Leaf firstLeaf = findLeaf(range.startKey());
+    return new AbstractIterator<>() {
+      private @Nullable Leaf leaf = firstLeaf;
+      private int nextIndex = firstLeaf.findSpan(range.startKey());
+
+      @Override
+      protected Map.@Nullable Entry<KeyRange, SpanValue> computeNext() {
+        while (leaf != null && leaf.startKeys[0].compareTo(range.endKey()) < 0) {
+          while (nextIndex < leaf.size) {
+            int index = nextIndex++;
+            SpanValue value = leaf.values[index];
+            if (filter.test(value)) {
+              var part =
+                  new KeyRange(leaf.startKeys[index], leaf.getEndKey(index)).intersect(range);
+              return part.isPresent() ? Map.entry(part.get(), value) : endOfData();
+            }
+          }
+          leaf = leaf.next;
+          nextIndex = 0;
+        }
+        return endOfData();
+      }
+    };
+  }
+
+  private Leaf findLeaf(Key key) {
+    return requireNonNull(leaves.floorEntry(key)).getValue();
+  }
+
+  /** Consecutive spans. The first start key never changes, because it is the key in the tree. */
+  private final class Leaf {
+    // One assignment adds at most two spans before the leaf is rebalanced.
+    final Key[] startKeys = new Key[LEAF_CAPACITY + 2];
+    final SpanValue[] values = new SpanValue[LEAF_CAPACITY + 2];
+    int size;
+    @Nullable Leaf next;
+
+    int findSpan(Key key) {
+      int index = Arrays.binarySearch(startKeys, 0, size, key);
+      return index >= 0 ? index : -index - 2;
+    }
+
+    Key getEndKey(int index) {
+      if (index + 1 < size) {
+        return startKeys[index + 1];
+      }
+      return next == null ? Key.MAXIMUM : next.startKeys[0];
+    }
+
+    /**
+     * Sets {@code part} of the span at {@code spanIndex}, and coalesces it with equal neighbors.
+     */
+    void assignPart(int spanIndex, KeyRange part, SpanValue value) {
+      SpanValue oldValue = values[spanIndex];
+      int index = spanIndex;
+      if (!part.endKey().equals(getEndKey(index))) {
+        insertSpan(index + 1, part.endKey(), oldValue);
+      }
+      if (!part.startKey().equals(startKeys[index])) {
+        insertSpan(++index, part.startKey(), oldValue);
+      }
+      values[index] = value;
+      valueIndex.addReference(value);
+      valueIndex.removeReference(oldValue);
+      coalesceWithPrevious(index + 1);
+      coalesceWithPrevious(index);
+    }
+
+    void insertSpan(int index, Key startKey, SpanValue value) {
+      copySpans(index, this, index + 1);
+      size++;
+      startKeys[index] = startKey;
+      values[index] = value;
+      valueIndex.addReference(value);
+    }
+
+    void coalesceWithPrevious(int index) {
+      if (0 < index && index < size && values[index - 1] == values[index]) {
+        valueIndex.removeReference(values[index]);
+        copySpans(index + 1, this, index);
+        truncateSpans(size - 1);
+      }
+    }
+
+    void rebalance() {
+      if (size > LEAF_CAPACITY) {
+        var right = new Leaf();
+        copySpans(size / 2, right, 0);
+        right.size = size - size / 2;
+        right.next = next;
+        next = right;
+        truncateSpans(size / 2);
+        leaves.put(right.startKeys[0], right);
+      } else if (size < LEAF_CAPACITY / 4 && next != null && size + next.size <= LEAF_CAPACITY) {
+        int boundaryIndex = size;
+        leaves.remove(next.startKeys[0]);
+        next.copySpans(0, this, size);
+        size += next.size;
+        next = next.next;
+        coalesceWithPrevious(boundaryIndex);
+      }
+    }
+
+    void copySpans(int fromIndex, Leaf target, int targetIndex) {
+      System.arraycopy(startKeys, fromIndex, target.startKeys, targetIndex, size - fromIndex);
+      System.arraycopy(values, fromIndex, target.values, targetIndex, size - fromIndex);
+    }
+
+    void truncateSpans(int newSize) {
+      Arrays.fill(startKeys, newSize, size, null);
+      Arrays.fill(values, newSize, size, null);
+      size = newSize;
+    }
+  }
+}
