@@ -1,0 +1,133 @@
+package io.tidemark.metadata;
+
+import dev.failsafe.Failsafe;
+import dev.failsafe.RetryPolicy;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Names;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.metadata.election.Election;
+import io.tidemark.metadata.election.TimestampBound;
+import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.metadata.topology.GroupTable;
+import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.metadata.topology.Membership;
+import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.metadata.zookeeper.ZooKeeperSession;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entry point to a cluster's metadata; a process needs one. Thread-safe.
+ *
+ * <p>Throughout this module, {@code get...} and {@code findCached...} methods do no I/O. Other
+ * methods block for a bounded time and throw {@link UnavailableException} if ZooKeeper fails; every
+ * write is idempotent, so it can then be repeated.
+ */
+public final class MetadataClient implements AutoCloseable {
+  /** For election candidates: a dead leader is replaced after about this long. */
+  public static final Duration ELECTION_SESSION_TIMEOUT = Duration.ofSeconds(3);
+
+  /** For processes that join no election, where expiry only marks the member as not live. */
+  public static final Duration DEFAULT_SESSION_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final int FORMAT_VERSION = 1;
+
+  /** The first client to connect sets {@code clusterId}. */
+  private record ClusterIdentity(int formatVersion, @Nullable String clusterId) {}
+
+  private final ZooKeeperSession session;
+  private final String clusterId;
+  private final Membership membership;
+  private final Document<GroupTable> groupTable;
+  private final TaskRegistry taskRegistry;
+
+  private MetadataClient(ZooKeeperSession session, String clusterId) {
+    this.session = session;
+    this.clusterId = clusterId;
+    membership = new Membership(session);
+    groupTable = new Document<>(session, "/groups", GroupTable.class, GroupTable.EMPTY);
+    taskRegistry = new TaskRegistry(session);
+  }
+
+  /**
+   * Connects to the ZooKeeper servers at {@code addresses}.
+   *
+   * @throws InvalidInputException if they belong to a cluster other than {@code clusterId}
+   * @throws UnavailableException if they do not answer within about {@code connectTimeout}
+   */
+  public static MetadataClient connect(
+      List<String> addresses, String clusterId, Duration sessionTimeout, Duration connectTimeout) {
+    var session = new ZooKeeperSession(addresses, sessionTimeout);
+    try {
+      Failsafe.with(
+              RetryPolicy.builder()
+                  .handle(UnavailableException.class)
+                  .abortIf((_, _) -> Thread.currentThread().isInterrupted())
+                  .withMaxAttempts(-1)
+                  .withMaxDuration(connectTimeout)
+                  .build())
+          .run(() -> checkIdentity(session, clusterId));
+      return new MetadataClient(session, clusterId);
+    } catch (RuntimeException e) {
+      session.close();
+      throw e;
+    }
+  }
+
+  public String getClusterId() {
+    return clusterId;
+  }
+
+  public Membership getMembership() {
+    return membership;
+  }
+
+  public Document<GroupTable> getGroupTable() {
+    return groupTable;
+  }
+
+  public TaskRegistry getTaskRegistry() {
+    return taskRegistry;
+  }
+
+  /** Returns the election among the processes of {@code role}. */
+  public Election getElection(MemberRole role) {
+    return new Election(session, "/elections/" + role.name().toLowerCase(Locale.ROOT));
+  }
+
+  public TimestampBound getTimestampBound() {
+    return new TimestampBound(session);
+  }
+
+  /**
+   * Returns a new handle to a small record that another module defines. Keep the handle: its watch
+   * lasts until this client is closed.
+   */
+  public <T> Document<T> openDocument(String name, Class<T> type, T initialValue) {
+    Names.checkName("document name", name);
+    return new Document<>(session, "/documents/" + name, type, initialValue);
+  }
+
+  @Override
+  public void close() {
+    session.close();
+  }
+
+  private static void checkIdentity(ZooKeeperSession session, String clusterId) {
+    var expected = new ClusterIdentity(FORMAT_VERSION, clusterId);
+    ClusterIdentity actual =
+        new Document<>(
+                session,
+                "/cluster",
+                ClusterIdentity.class,
+                new ClusterIdentity(FORMAT_VERSION, null))
+            .updateValue(identity -> identity.clusterId() == null ? expected : identity);
+    if (!actual.equals(expected)) {
+      throw new InvalidInputException(
+          "the metadata servers hold cluster '%s' in format version %d; expected cluster '%s' in format version %d"
+              .formatted(actual.clusterId(), actual.formatVersion(), clusterId, FORMAT_VERSION));
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package io.tidemark.metadata.election;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.metadata.zookeeper.ZooKeeperSession;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.apache.curator.framework.recipes.leader.LeaderLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One process's participation in an election. Its thread runs one term after another. */
+public final class Candidate implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Candidate.class);
+
+  /** How often the latch's local state is polled during a term. Polling sends no request. */
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  private static final Duration REJOIN_DELAY = Duration.ofMillis(200);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+
+  private final ZooKeeperSession session;
+  private final String electionPath;
+  private final String processName;
+  private final ElectionListener listener;
+  private final CountDownLatch closeRequested = new CountDownLatch(1);
+  private final Thread thread;
+
+  private Candidate(
+      ZooKeeperSession session,
+      String electionPath,
+      String processName,
+      ElectionListener listener) {
+    this.session = session;
+    this.electionPath = electionPath;
+    this.processName = processName;
+    this.listener = listener;
+    thread = Thread.ofVirtual().name("election").unstarted(this::runTerms);
+  }
+
+  static Candidate start(
+      ZooKeeperSession session,
+      String electionPath,
+      String processName,
+      ElectionListener listener) {
+    var candidate = new Candidate(session, electionPath, processName, listener);
+    candidate.thread.start();
+    return candidate;
+  }
+
+  /** Ends the current term, if any, and leaves the election so that a successor starts at once. */
+  @Override
+  public void close() {
+    closeRequested.countDown();
+    Uninterruptibles.joinUninterruptibly(thread, CLOSE_TIMEOUT);
+  }
+
+  private void runTerms() {
+    do {
+      // A latch per term gives every term its own znode, and therefore its own epoch.
+      var latch = new LeaderLatch(session.getCurator(), electionPath, processName);
+      try {
+        awaitTerm(latch).ifPresent(term -> runTerm(latch, term));
+      } catch (RuntimeException e) {
+        LOG.warn("Rejoining election {} after a failure", electionPath, e);
+      } finally {
+        ZooKeeperSession.closeRecipe(latch);
+      }
+    } while (!awaitClose(REJOIN_DELAY));
+  }
+
+  private Optional<Term> awaitTerm(LeaderLatch latch) {
+    return session.runOperation(
+        "join " + electionPath,
+        curator -> {
+          latch.start();
+          while (!latch.await(REJOIN_DELAY.toMillis(), TimeUnit.MILLISECONDS)) {
+            if (closeRequested.getCount() == 0) {
+              return Optional.empty();
+            }
+          }
+          // A znode that was once the oldest stays the oldest for as long as it exists.
+          String path = latch.getLastPathIsLeader();
+          return Optional.ofNullable(curator.checkExists().forPath(path))
+              .map(stat -> new Term(session, path, stat.getCzxid()));
+        });
+  }
+
+  private void runTerm(LeaderLatch latch, Term term) {
+    LOG.info("Elected in {} with epoch {}", electionPath, term.getEpoch());
+    try {
+      listener.startTerm(term);
+      while (latch.hasLeadership()
+          && term.getPath().equals(latch.getOurPath())
+          && !term.hasResigned()) {
+        if (awaitClose(POLL_INTERVAL)) {
+          return;
+        }
+      }
+    } finally {
+      LOG.info("Ending the term with epoch {} in {}", term.getEpoch(), electionPath);
+      listener.endTerm(term);
+    }
+  }
+
+  private boolean awaitClose(Duration timeout) {
+    return Uninterruptibles.awaitUninterruptibly(closeRequested, timeout);
+  }
+}

@@ -1,0 +1,35 @@
+package io.tidemark.metadata.task;
+
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.KeyRanges;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A restore into this cluster. Ingestion bypasses the changelog, so no task may cover {@code
+ * ranges} while the restore is active, nor start before {@code endTs} afterwards.
+ *
+ * @param id unique to one restore, and kept when that restore resumes
+ * @param source the incarnation that is being restored
+ * @param restoredTs the time that is being restored, pinned for a resumed restore
+ * @param endTs a timestamp of this cluster after the last ingestion, or null while active
+ */
+public record RestoreReservation(
+    String id, KeyRanges ranges, IncarnationId source, long restoredTs, @Nullable Long endTs) {
+  /** Creates an active reservation. */
+  public RestoreReservation(String id, KeyRanges ranges, IncarnationId source, long restoredTs) {
+    this(id, ranges, source, restoredTs, null);
+  }
+
+  public boolean isActive() {
+    return endTs == null;
+  }
+
+  /** Returns whether the restore may have written after {@code timestamp}. */
+  boolean endsAfter(long timestamp) {
+    return endTs == null || endTs > timestamp;
+  }
+
+  RestoreReservation withEndTs(long newEndTs) {
+    return new RestoreReservation(id, ranges, source, restoredTs, newEndTs);
+  }
+}

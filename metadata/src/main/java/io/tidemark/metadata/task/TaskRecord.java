@@ -1,0 +1,36 @@
+package io.tidemark.metadata.task;
+
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.TaskName;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One registered incarnation.
+ *
+ * @param registryVersion the first version of the registry that contains it
+ * @param intentVersion the version of the registry at which {@code intent} was set
+ * @param failureReason why the task has failed, which is final, or null
+ */
+public record TaskRecord(
+    TaskSpec spec,
+    long registryVersion,
+    TaskIntent intent,
+    long intentVersion,
+    @Nullable String failureReason) {
+  public TaskName getName() {
+    return spec.name();
+  }
+
+  public IncarnationId getIncarnation() {
+    return spec.incarnation();
+  }
+
+  public boolean hasFailed() {
+    return failureReason != null;
+  }
+
+  /** Returns whether the task holds history. A task that is not live never becomes live again. */
+  public boolean isLive() {
+    return intent != TaskIntent.REMOVE && !hasFailed();
+  }
+}

@@ -1,0 +1,72 @@
+package io.tidemark.metadata.task;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.metadata.zookeeper.ZooKeeperSession;
+import java.util.Map;
+
+/**
+ * Stores the {@link RegistryState} in one znode, which serializes all of its transitions. Each
+ * write applies the transition of the same name and returns the resulting state. Thread-safe.
+ */
+public final class TaskRegistry {
+  private final Document<RegistryState> document;
+
+  public TaskRegistry(ZooKeeperSession session) {
+    document = new Document<>(session, "/registry", RegistryState.class, RegistryState.EMPTY);
+  }
+
+  public RegistryState readState() {
+    return document.readValue();
+  }
+
+  /** Returns a consistent, possibly stale state without I/O. Its version never decreases. */
+  public RegistryState getCachedState() {
+    return document.getCachedValue();
+  }
+
+  /** Runs {@code listener}, which must not block, after the cached state changes. */
+  public void addListener(Runnable listener) {
+    document.addListener(listener);
+  }
+
+  public void removeListener(Runnable listener) {
+    document.removeListener(listener);
+  }
+
+  @CanIgnoreReturnValue
+  public RegistryState registerTask(TaskSpec spec) {
+    return document.updateValue(state -> state.registerTask(spec));
+  }
+
+  @CanIgnoreReturnValue
+  public RegistryState setIntent(IncarnationId incarnation, TaskIntent intent) {
+    return document.updateValue(state -> state.setIntent(incarnation, intent));
+  }
+
+  @CanIgnoreReturnValue
+  public RegistryState failTask(IncarnationId incarnation, String reason) {
+    return document.updateValue(state -> state.failTask(incarnation, reason));
+  }
+
+  @CanIgnoreReturnValue
+  public RegistryState finishRemoval(IncarnationId incarnation) {
+    return document.updateValue(state -> state.finishRemoval(incarnation));
+  }
+
+  @CanIgnoreReturnValue
+  public RegistryState raiseRetention(long limitTs, Map<IncarnationId, Long> publishedCheckpoints) {
+    return document.updateValue(state -> state.raiseRetention(limitTs, publishedCheckpoints));
+  }
+
+  @CanIgnoreReturnValue
+  public RegistryState reserveRestore(RestoreReservation reservation) {
+    return document.updateValue(state -> state.reserveRestore(reservation));
+  }
+
+  @CanIgnoreReturnValue
+  public RegistryState finishRestore(String id, long endTs) {
+    return document.updateValue(state -> state.finishRestore(id, endTs));
+  }
+}

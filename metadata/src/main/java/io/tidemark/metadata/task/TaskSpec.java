@@ -1,0 +1,44 @@
+package io.tidemark.metadata.task;
+
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.TaskName;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of one incarnation, which never change.
+ *
+ * @param storageUrl the storage root; the incarnation's objects are under {@code NAME/INCARNATION/}
+ * @param retention the length of the restorable window, or null to keep everything
+ * @param keysetPath the path of the encryption keyset on every server, or null for no encryption;
+ *     the keys themselves never enter the registry
+ */
+public record TaskSpec(
+    TaskName name,
+    IncarnationId incarnation,
+    String storageUrl,
+    long startTs,
+    KeyRanges ranges,
+    Duration flushInterval,
+    @Nullable Duration retention,
+    @Nullable String keysetPath) {
+  public static final Duration MIN_FLUSH_INTERVAL = Duration.ofMillis(10);
+  public static final Duration MAX_FLUSH_INTERVAL = Duration.ofHours(1);
+
+  public TaskSpec {
+    if (ranges.isEmpty()) {
+      throw new InvalidInputException("task '%s' has no ranges".formatted(name));
+    }
+    if (flushInterval.compareTo(MIN_FLUSH_INTERVAL) < 0
+        || flushInterval.compareTo(MAX_FLUSH_INTERVAL) > 0) {
+      throw new InvalidInputException(
+          "flush interval must be between 10ms and 1h: %dms".formatted(flushInterval.toMillis()));
+    }
+    if (retention != null && !retention.isPositive()) {
+      throw new InvalidInputException(
+          "retention must be positive: %dms".formatted(retention.toMillis()));
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package io.tidemark.metadata.topology;
+
+import io.tidemark.api.GroupId;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Every replication group of a cluster, in ID order.
+ *
+ * @param nextGroupId greater than every ID that has been used
+ */
+public record GroupTable(int nextGroupId, List<GroupAssignment> groups) {
+  /** The table before bootstrap. The first group gets ID 1. */
+  public static final GroupTable EMPTY = new GroupTable(1, List.of());
+
+  public GroupTable {
+    groups = List.copyOf(groups);
+  }
+
+  public Optional<GroupAssignment> findGroup(GroupId group) {
+    return groups.stream().filter(assignment -> assignment.group().equals(group)).findFirst();
+  }
+
+  /** Returns the groups of which {@code node} should hold a replica. */
+  public List<GroupAssignment> listGroupsOn(String node) {
+    return groups.stream().filter(assignment -> assignment.replicas().contains(node)).toList();
+  }
+
+  /** Returns this table plus a group with the ID {@code nextGroupId}. */
+  public GroupTable withNewGroup(List<String> replicas, String preferredLeader) {
+    var added = new GroupAssignment(new GroupId(nextGroupId), replicas, replicas, preferredLeader);
+    return new GroupTable(
+        nextGroupId + 1, Stream.concat(groups.stream(), Stream.of(added)).toList());
+  }
+
+  /**
+   * Returns this table with {@code replacement} instead of the assignment of the same group, if
+   * any.
+   */
+  public GroupTable withAssignment(GroupAssignment replacement) {
+    return new GroupTable(
+        nextGroupId,
+        groups.stream()
+            .map(
+                assignment ->
+                    assignment.group().equals(replacement.group()) ? replacement : assignment)
+            .toList());
+  }
+
+  public GroupTable withoutGroup(GroupId group) {
+    return new GroupTable(
+        nextGroupId,
+        groups.stream().filter(assignment -> !assignment.group().equals(group)).toList());
+  }
+}

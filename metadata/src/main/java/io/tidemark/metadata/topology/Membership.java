@@ -1,0 +1,104 @@
+package io.tidemark.metadata.topology;
+
+import io.tidemark.metadata.zookeeper.DocumentDirectory;
+import io.tidemark.metadata.zookeeper.ZooKeeperSession;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.apache.curator.framework.recipes.nodes.PersistentNode;
+import org.apache.zookeeper.CreateMode;
+
+/**
+ * The processes of a cluster. Thread-safe.
+ *
+ * <p>A member's record outlives its session, so a process that is cut off from ZooKeeper stays
+ * reachable by its peers. Liveness is a separate ephemeral znode, and is only a hint.
+ */
+public final class Membership {
+  private static final String LIVE_PATH = "/live";
+
+  /** Separates the member name from the run's ID in a liveness znode. No name contains it. */
+  private static final String RUN_SEPARATOR = "@";
+
+  /** Keeps a member live until it is closed. */
+  public interface Registration extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  private final ZooKeeperSession session;
+  private final DocumentDirectory<Member> members;
+
+  public Membership(ZooKeeperSession session) {
+    this.session = session;
+    members = new DocumentDirectory<>(session, "/members", Member.class);
+  }
+
+  /**
+   * Replaces the record with the member's name, and keeps the member live across session expiry.
+   */
+  public Registration registerMember(Member member) {
+    members.putValue(member.name(), member);
+    // A znode per run, so that the expiry of the previous run's session does not affect this one.
+    String livePath = LIVE_PATH + "/" + member.name() + RUN_SEPARATOR + UUID.randomUUID();
+    var liveZnode =
+        new PersistentNode(
+            session.getCurator(),
+            CreateMode.EPHEMERAL,
+            /* useProtection= */ false,
+            livePath,
+            new byte[0]);
+    liveZnode.start();
+    return () -> ZooKeeperSession.closeRecipe(liveZnode);
+  }
+
+  /** Deletes the record of a process that has left the cluster permanently. */
+  public void removeMember(String name) {
+    members.deleteValue(name);
+  }
+
+  public Optional<Member> readMember(String name) {
+    return members.readValue(name);
+  }
+
+  /** Reads the members of {@code role}, live or not, in name order. */
+  public List<Member> readMembers(MemberRole role) {
+    return filterByRole(members.readValues(), role);
+  }
+
+  /** Reads, in one request, the names of the members that have a session. */
+  public Set<String> readLiveNames() {
+    return session.listChildren(LIVE_PATH).stream()
+        .map(child -> child.substring(0, child.indexOf(RUN_SEPARATOR)))
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Looks up a member in a cache that fills in the background after its first use. */
+  public Optional<Member> findCachedMember(String name) {
+    return Optional.ofNullable(members.getCachedValues().get(name));
+  }
+
+  /** Returns the cached members of {@code role}, live or not, in name order. */
+  public List<Member> getCachedMembers(MemberRole role) {
+    return filterByRole(members.getCachedValues().values(), role);
+  }
+
+  /**
+   * Runs {@code listener}, which must not block, after a cached record is added, changed or
+   * removed.
+   */
+  public void addListener(Runnable listener) {
+    members.addListener(listener);
+  }
+
+  public void removeListener(Runnable listener) {
+    members.removeListener(listener);
+  }
+
+  private static List<Member> filterByRole(Collection<Member> members, MemberRole role) {
+    return members.stream().filter(member -> member.role() == role).toList();
+  }
+}

@@ -1,0 +1,162 @@
+package io.tidemark.metadata.zookeeper;
+
+import com.google.common.base.Stopwatch;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.recipes.cache.CuratorCache;
+import org.apache.curator.framework.recipes.cache.CuratorCacheListener;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.data.Stat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable record in one znode, which is changed by compare-and-set and never deleted.
+ * Thread-safe. Methods that reach ZooKeeper throw {@link UnavailableException} if it fails.
+ */
+public final class Document<T> {
+  private record Revision<T>(T value, Stat stat) {}
+
+  private final ZooKeeperSession session;
+  private final String path;
+  private final Class<T> type;
+  private final T initialValue;
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final AtomicBoolean watching = new AtomicBoolean();
+  private volatile @Nullable Revision<T> newestRevision;
+
+  /**
+   * Creates a handle without I/O. The document equals {@code initialValue} until its first update.
+   */
+  public Document(ZooKeeperSession session, String path, Class<T> type, T initialValue) {
+    this.session = session;
+    this.path = path;
+    this.type = type;
+    this.initialValue = initialValue;
+  }
+
+  /** Reads the value after the connected server has caught up with ZooKeeper's leader. */
+  public T readValue() {
+    return session
+        .runOperation("read " + path, this::readRevision)
+        .map(Revision::value)
+        .orElse(initialValue);
+  }
+
+  /**
+   * Returns the newest value that this handle has seen, without I/O. It may be stale, or the
+   * initial value, but it never goes back to an older one. The first call starts a watch.
+   */
+  public T getCachedValue() {
+    startWatch();
+    Revision<T> revision = newestRevision;
+    return revision == null ? initialValue : revision.value();
+  }
+
+  /**
+   * Atomically replaces the value by {@code update} of it, and returns the result. An exception
+   * from {@code update} changes nothing.
+   *
+   * @param update must be pure and idempotent: it runs again after a conflict, and after a lost
+   *     reply it receives a value that already includes its own effect
+   */
+  @CanIgnoreReturnValue
+  public T updateValue(UnaryOperator<T> update) {
+    var stopwatch = Stopwatch.createStarted();
+    return session.runOperation(
+        "update " + path,
+        curator -> {
+          while (true) {
+            try {
+              return compareAndSet(curator, update);
+            } catch (KeeperException.BadVersionException
+                | KeeperException.NodeExistsException conflict) {
+              if (stopwatch.elapsed().compareTo(ZooKeeperSession.OPERATION_TIMEOUT.multipliedBy(2))
+                  > 0) {
+                throw conflict;
+              }
+            }
+          }
+        });
+  }
+
+  /**
+   * Runs {@code listener}, which must not block, after the cached value changes. Notifications are
+   * hints: callers also call {@link #readValue} periodically.
+   */
+  public void addListener(Runnable listener) {
+    listeners.add(listener);
+    startWatch();
+  }
+
+  public void removeListener(Runnable listener) {
+    listeners.remove(listener);
+  }
+
+  private T compareAndSet(CuratorFramework curator, UnaryOperator<T> update) throws Exception {
+    Optional<Revision<T>> current = readRevision(curator);
+    T oldValue = current.map(Revision::value).orElse(initialValue);
+    T newValue = update.apply(oldValue);
+    if (!newValue.equals(oldValue)) {
+      byte[] bytes = DocumentCodec.encodeDocument(path, newValue);
+      var stat = new Stat();
+      if (current.isPresent()) {
+        stat =
+            curator.setData().withVersion(current.get().stat().getVersion()).forPath(path, bytes);
+      } else {
+        curator.create().storingStatIn(stat).creatingParentsIfNeeded().forPath(path, bytes);
+      }
+      cacheRevision(new Revision<>(newValue, stat));
+    }
+    return newValue;
+  }
+
+  private Optional<Revision<T>> readRevision(CuratorFramework curator) throws Exception {
+    // sync() returns at once, but the server holds this session's next read until it completes.
+    curator.sync().forPath(path);
+    try {
+      var stat = new Stat();
+      Revision<T> revision =
+          decodeRevision(curator.getData().storingStatIn(stat).forPath(path), stat);
+      cacheRevision(revision);
+      return Optional.of(revision);
+    } catch (KeeperException.NoNodeException _) {
+      return Optional.empty();
+    }
+  }
+
+  private Revision<T> decodeRevision(byte[] bytes, Stat stat) {
+    return new Revision<>(DocumentCodec.decodeDocument(path, bytes, type), stat);
+  }
+
+  private void cacheRevision(Revision<T> revision) {
+    synchronized (this) {
+      Revision<T> cached = newestRevision;
+      if (cached != null && cached.stat().getMzxid() >= revision.stat().getMzxid()) {
+        return;
+      }
+      newestRevision = revision;
+    }
+    listeners.forEach(Runnable::run);
+  }
+
+  /** Starts a watch that lasts until the session is closed. */
+  private void startWatch() {
+    if (watching.compareAndSet(false, true)) {
+      var cache =
+          CuratorCache.build(session.getCurator(), path, CuratorCache.Options.SINGLE_NODE_CACHE);
+      cache
+          .listenable()
+          .addListener(
+              CuratorCacheListener.builder()
+                  .forCreatesAndChanges(
+                      (_, znode) -> cacheRevision(decodeRevision(znode.getData(), znode.getStat())))
+                  .build());
+      cache.start();
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.tidemark.metadata.zookeeper;
+
+import io.tidemark.api.UnavailableException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.framework.state.SessionConnectionStateErrorPolicy;
+import org.apache.curator.retry.RetryUntilElapsed;
+import org.apache.zookeeper.KeeperException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A connection to ZooKeeper that reconnects, and replaces an expired session, by itself.
+ * Thread-safe.
+ */
+public final class ZooKeeperSession implements AutoCloseable {
+  /** How long one operation is retried through a connection loss. */
+  static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperSession.class);
+  private static final int RETRY_DELAY_MILLIS = 100;
+  private static final int CONNECTION_TIMEOUT_MILLIS = 1000;
+
+  /** A blocking sequence of Curator calls. */
+  @FunctionalInterface
+  public interface Operation<T> {
+    T apply(CuratorFramework curator) throws Exception;
+  }
+
+  private final CuratorFramework curator;
+  private final String connectString;
+
+  /** Starts to connect to the {@code host:port} addresses in the background. */
+  public ZooKeeperSession(List<String> addresses, Duration sessionTimeout) {
+    connectString = String.join(",", addresses);
+    curator =
+        CuratorFrameworkFactory.builder()
+            .connectString(connectString)
+            .namespace("tidemark")
+            .sessionTimeoutMs(Math.toIntExact(sessionTimeout.toMillis()))
+            .connectionTimeoutMs(CONNECTION_TIMEOUT_MILLIS)
+            .retryPolicy(
+                new RetryUntilElapsed(
+                    Math.toIntExact(OPERATION_TIMEOUT.toMillis()), RETRY_DELAY_MILLIS))
+            // The default policy ends every term whenever ZooKeeper's own leader changes.
+            .connectionStateErrorPolicy(new SessionConnectionStateErrorPolicy())
+            .ensembleTracker(false)
+            .dontUseContainerParents()
+            .defaultData(new byte[0])
+            .build();
+    curator.start();
+  }
+
+  public CuratorFramework getCurator() {
+    return curator;
+  }
+
+  /**
+   * Runs {@code operation} and translates Curator's checked exceptions.
+   *
+   * @param description completes the message "cannot ..."
+   * @throws UnavailableException if ZooKeeper fails; a write may still have taken effect
+   */
+  public <T> T runOperation(String description, Operation<T> operation) {
+    try {
+      return operation.apply(curator);
+    } catch (RuntimeException e) {
+      throw e;
+    } catch (Exception e) {
+      if (e instanceof InterruptedException) {
+        Thread.currentThread().interrupt();
+      }
+      throw new UnavailableException(
+          "cannot %s on the metadata servers %s: %s".formatted(description, connectString, e), e);
+    }
+  }
+
+  /** Lists the names of the children of {@code path}, which need not exist. */
+  public List<String> listChildren(String path) {
+    return runOperation(
+        "list " + path,
+        _ -> {
+          curator.sync().forPath(path);
+          try {
+            return curator.getChildren().forPath(path);
+          } catch (KeeperException.NoNodeException _) {
+            return List.of();
+          }
+        });
+  }
+
+  /**
+   * Closes a Curator recipe that owns an ephemeral znode. A failure is only logged, because Curator
+   * retries the deletion in the background and the znode ends with the session anyway.
+   */
+  public static void closeRecipe(Closeable recipe) {
+    try {
+      recipe.close();
+    } catch (IOException | IllegalStateException e) {
+      LOG.debug("Cannot close {} at once", recipe.getClass().getSimpleName(), e);
+    }
+  }
+
+  /** Ends the session, which deletes its ephemeral znodes. */
+  @Override
+  public void close() {
+    curator.close();
+  }
+}
