@@ -365,6 +365,8 @@
             <version>3.10.3</version>
             <configuration>
               <protocVersion>${protobuf.version}</protocVersion>
+              <!-- Lets the protos of other modules import these. -->
+              <embedSourcesInClassOutputs>true</embedSourcesInClassOutputs>
               <binaryMavenPlugins>
                 <binaryMavenPlugin>
                   <groupId>io.grpc</groupId>

@@ -1,0 +1,61 @@
+package io.tidemark.archive;
+
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.TaskName;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
+import java.util.UUID;
+
+/** The names of one incarnation's objects, relative to the storage URL. */
+public record BackupLayout(TaskName task, IncarnationId incarnation) {
+  private static final DateTimeFormatter SEAL_TIME_FORMAT =
+      DateTimeFormatter.ofPattern("uuuuMMdd/HHmm/ssSSS", Locale.ROOT).withZone(ZoneOffset.UTC);
+
+  /** Returns the directory that holds every object of the incarnation. */
+  public String getRootDirectory() {
+    return task + "/" + incarnation + "/";
+  }
+
+  public String getCheckpointName() {
+    return getRootDirectory() + "checkpoint.json";
+  }
+
+  public String getLogDirectory() {
+    return getRootDirectory() + "log/";
+  }
+
+  /**
+   * Returns the name of a segment. Names sort by {@code sealTime}, which must not decrease within a
+   * run, so that a delta report is listed after its parent. Clock skew between nodes is harmless.
+   *
+   * @param sequence increases with each segment of the run
+   */
+  public String getSegmentName(Instant sealTime, String node, long runId, long sequence) {
+    return "%s-%s-%016x-%012x.segment".formatted(getLogPosition(sealTime), node, runId, sequence);
+  }
+
+  /** Returns the {@code startAfter} value that lists the segments sealed from {@code sealTime}. */
+  public String getLogPosition(Instant sealTime) {
+    return getLogDirectory() + SEAL_TIME_FORMAT.format(sealTime);
+  }
+
+  public String getSnapshotDirectory(long snapshotTs) {
+    return getRootDirectory() + "snapshot/" + snapshotTs + "/";
+  }
+
+  /** Returns the directory of a snapshot's data files. It does not contain the manifest. */
+  public String getSnapshotDataDirectory(long snapshotTs) {
+    return getSnapshotDirectory(snapshotTs) + "data/";
+  }
+
+  /** Returns a new, unique name for a data file of the snapshot. */
+  public String generateSnapshotFileName(long snapshotTs) {
+    return getSnapshotDataDirectory(snapshotTs) + UUID.randomUUID() + ".snapshot";
+  }
+
+  public String getManifestName(long snapshotTs) {
+    return getSnapshotDirectory(snapshotTs) + "manifest";
+  }
+}

@@ -1,0 +1,19 @@
+package io.tidemark.archive.encryption;
+
+/** The identity transformation, for tasks without a keyset. */
+final class NoEncryption implements Encryption {
+  @Override
+  public boolean isEnabled() {
+    return false;
+  }
+
+  @Override
+  public byte[] encrypt(byte[] plaintext, byte[] associatedData) {
+    return plaintext;
+  }
+
+  @Override
+  public byte[] decrypt(byte[] ciphertext, byte[] associatedData) {
+    return ciphertext;
+  }
+}

@@ -1,0 +1,179 @@
+package io.tidemark.archive.format;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.tidemark.api.Change;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.KeysetException;
+import io.tidemark.archive.proto.FileFooter;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.StoredObject;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Reads one block file from storage. Every method checks what it reads and throws {@link
+ * DamagedObjectException} if the object is missing, truncated or corrupt. Thread-safe.
+ */
+public final class BlockFileReader {
+  static final int MAX_FOOTER_BYTES = 256 << 20;
+
+  private static final int MAX_BLOCK_BYTES = 2 << 20;
+  private static final int FOOTER_PREFETCH_BYTES = 16 << 10;
+
+  private final ObjectStore store;
+  private final String name;
+  private final byte[] tail;
+  private final long tailOffset;
+  private final FrameCodec codec;
+  private final FileMetadata metadata;
+
+  /** The offset of each block, followed by the offset of the footer. */
+  private final long[] blockOffsets;
+
+  /**
+   * Reads the footer of the object {@code name}, whose size is known from a listing or manifest.
+   */
+  public static BlockFileReader open(
+      ObjectStore store, String name, long sizeBytes, Encryption encryption) {
+    return open(store, name, sizeBytes, encryption, FOOTER_PREFETCH_BYTES);
+  }
+
+  /**
+   * Reads the footer with one request for the last {@code prefetchBytes} of the object. Blocks
+   * within those bytes need no further request.
+   */
+  public static BlockFileReader open(
+      ObjectStore store, String name, long sizeBytes, Encryption encryption, int prefetchBytes) {
+    int length = (int) Math.min(sizeBytes, Math.max(prefetchBytes, Trailer.SIZE_BYTES));
+    long offset = sizeBytes - length;
+    return new BlockFileReader(
+        store, name, fetchRange(store, name, offset, length), offset, encryption);
+  }
+
+  /** Downloads a whole object of unknown size, such as a manifest. */
+  public static BlockFileReader download(ObjectStore store, String name, Encryption encryption) {
+    StoredObject object =
+        store.getObject(name).orElseThrow(() -> new DamagedObjectException(name, "is missing"));
+    return new BlockFileReader(store, name, object.content(), 0, encryption);
+  }
+
+  private BlockFileReader(
+      ObjectStore store, String name, byte[] tail, long tailOffset, Encryption encryption) {
+    this.store = store;
+    this.name = name;
+    this.tail = tail;
+    this.tailOffset = tailOffset;
+    Trailer trailer = Trailer.decode(name, tail);
+    if (trailer.isEncrypted() != encryption.isEnabled()) {
+      // Accepting a cleartext object in an encrypted backup would let anyone forge its content.
+      throw new KeysetException(
+          trailer.isEncrypted()
+              ? "object " + name + " is encrypted; pass its keyset with --encryption-keyset"
+              : "object " + name + " is not encrypted, but an encryption keyset was given");
+    }
+    this.codec = new FrameCodec(trailer.fileId(), encryption);
+    long sizeBytes = tailOffset + tail.length;
+    int footerBytes = trailer.footerBytes();
+    long footerOffset = sizeBytes - Trailer.SIZE_BYTES - footerBytes;
+    if (footerBytes <= 0 || footerBytes > MAX_FOOTER_BYTES || footerOffset < 0) {
+      throw new DamagedObjectException(
+          name, "has %d bytes but declares a footer of %d".formatted(sizeBytes, footerBytes));
+    }
+    FileFooter footer = readFooter(footerOffset, footerBytes);
+    this.metadata = new FileMetadata(trailer.fileId(), sizeBytes, footer);
+    this.blockOffsets = computeBlockOffsets(name, footer, footerOffset);
+  }
+
+  private FileFooter readFooter(long offset, int length) {
+    try {
+      return FileFooter.parseFrom(
+          codec.decodeFrame(name, readRange(offset, length), offset, MAX_FOOTER_BYTES));
+    } catch (InvalidProtocolBufferException e) {
+      throw new DamagedObjectException(name, "has a malformed footer: " + e.getMessage());
+    }
+  }
+
+  private static long[] computeBlockOffsets(String name, FileFooter footer, long footerOffset) {
+    long[] offsets = new long[footer.getBlocksCount() + 1];
+    for (int index = 0; index < footer.getBlocksCount(); index++) {
+      offsets[index + 1] =
+          offsets[index] + Integer.toUnsignedLong(footer.getBlocks(index).getStoredBytes());
+    }
+    if (offsets[footer.getBlocksCount()] != footerOffset) {
+      throw new DamagedObjectException(name, "has a block index that does not end at its footer");
+    }
+    return offsets;
+  }
+
+  public FileMetadata getMetadata() {
+    return metadata;
+  }
+
+  public FileFooter getFooter() {
+    return metadata.footer();
+  }
+
+  /**
+   * Fetches the blocks {@code [fromIndex, toIndex)} with at most one request. The iterator decodes
+   * each block on demand into a sequence of {@link Records}.
+   */
+  public Iterator<byte[]> readBlocks(int fromIndex, int toIndex) {
+    long start = blockOffsets[fromIndex];
+    ByteBuffer frames = readRange(start, Math.toIntExact(blockOffsets[toIndex] - start));
+    return IntStream.range(fromIndex, toIndex)
+        .mapToObj(
+            index ->
+                decodeBlock(
+                    index,
+                    frames.slice(
+                        (int) (blockOffsets[index] - start),
+                        getFooter().getBlocks(index).getStoredBytes())))
+        .iterator();
+  }
+
+  private byte[] decodeBlock(int index, ByteBuffer frame) {
+    byte[] block = codec.decodeFrame(name, frame, blockOffsets[index], MAX_BLOCK_BYTES);
+    if (!Records.isWellFormed(block)) {
+      throw new DamagedObjectException(name, "has a malformed record in block " + index);
+    }
+    return block;
+  }
+
+  /** Decodes every record into memory. Bulk readers use {@link #readBlocks} instead. */
+  public List<Change> readChanges() {
+    List<Change> changes = new ArrayList<>();
+    readBlocks(0, getFooter().getBlocksCount())
+        .forEachRemaining(
+            block -> {
+              for (int offset = 0;
+                  offset < block.length;
+                  offset += Records.getSize(block, offset)) {
+                changes.add(Records.decodeChange(block, offset));
+              }
+            });
+    return changes;
+  }
+
+  private ByteBuffer readRange(long offset, int length) {
+    return offset >= tailOffset
+        ? ByteBuffer.wrap(tail).slice((int) (offset - tailOffset), length)
+        : ByteBuffer.wrap(fetchRange(store, name, offset, length));
+  }
+
+  private static byte[] fetchRange(ObjectStore store, String name, long offset, int length) {
+    if (length == 0) {
+      return new byte[0];
+    }
+    byte[] bytes =
+        store
+            .getRange(name, offset, length)
+            .orElseThrow(() -> new DamagedObjectException(name, "is missing"));
+    if (bytes.length != length) {
+      throw new DamagedObjectException(name, "is truncated before offset " + (offset + length));
+    }
+    return bytes;
+  }
+}

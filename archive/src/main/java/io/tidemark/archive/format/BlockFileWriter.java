@@ -1,0 +1,143 @@
+package io.tidemark.archive.format;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.primitives.Bytes;
+import io.tidemark.api.Change;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.proto.BlockSummary;
+import io.tidemark.archive.proto.FileFooter;
+import io.tidemark.archive.proto.FileReference;
+import io.tidemark.archive.proto.SegmentFooter;
+import io.tidemark.archive.proto.SnapshotFooter;
+import io.tidemark.archive.proto.SnapshotManifest;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Builds one block file in memory. Add records in {@link Change#STORAGE_ORDER}, then call one of
+ * the {@code seal} methods once. Not thread-safe.
+ */
+public final class BlockFileWriter {
+  /** A block ends with the first record that takes it to this size before compression. */
+  static final int TARGET_BLOCK_BYTES = 128 << 10;
+
+  private static final SecureRandom FILE_IDS = new SecureRandom();
+
+  private final IncarnationId incarnation;
+  private final FrameCodec codec;
+  private final List<byte[]> frames = new ArrayList<>();
+  private final List<BlockSummary> blocks = new ArrayList<>();
+  private final RecordBuffer block = new RecordBuffer(4096);
+  private final RecordBuffer lastRecordOfPreviousBlock = new RecordBuffer(0);
+  private int lastRecordOffset;
+  private long storedBytes;
+
+  public BlockFileWriter(IncarnationId incarnation, Encryption encryption) {
+    this.incarnation = incarnation;
+    this.codec = new FrameCodec(FILE_IDS.nextLong(), encryption);
+  }
+
+  public void addChange(Change change) {
+    int offset = block.getSize();
+    block.addChange(change);
+    finishRecord(offset);
+  }
+
+  /** Adds a copy of the encoded record at {@code sourceOffset}. */
+  public void addRecord(byte[] source, int sourceOffset) {
+    int offset = block.getSize();
+    block.addRecord(source, sourceOffset);
+    finishRecord(offset);
+  }
+
+  private void finishRecord(int offset) {
+    RecordBuffer previous = offset == 0 ? lastRecordOfPreviousBlock : block;
+    if (!previous.isEmpty()
+        && Records.compareRecords(previous.getData(), lastRecordOffset, block.getData(), offset)
+            > 0) {
+      throw new IllegalArgumentException(
+          "record with commitTs=%d is not in storage order"
+              .formatted(Records.getCommitTs(block.getData(), offset)));
+    }
+    lastRecordOffset = offset;
+    if (block.getSize() >= TARGET_BLOCK_BYTES) {
+      finishBlock();
+    }
+  }
+
+  private void finishBlock() {
+    int frameBytes = appendFrame(block.getData(), block.getSize());
+    blocks.add(
+        BlockSummary.newBuilder()
+            .setStoredBytes(frameBytes)
+            .setRecords(RecordSummaries.summarizeBlock(block))
+            .build());
+    lastRecordOfPreviousBlock.clear();
+    lastRecordOfPreviousBlock.addRecord(block.getData(), lastRecordOffset);
+    lastRecordOffset = 0;
+    block.clear();
+  }
+
+  private int appendFrame(byte[] content, int length) {
+    byte[] frame = codec.encodeFrame(content, length, storedBytes);
+    frames.add(frame);
+    storedBytes += frame.length;
+    return frame.length;
+  }
+
+  /** Returns the size so far, without the footer and with the open block uncompressed. */
+  public long estimateSizeBytes() {
+    return storedBytes + block.getSize();
+  }
+
+  public SealedFile sealSegment(SegmentFooter segment) {
+    return sealFile(FileFooter.newBuilder().setSegment(segment));
+  }
+
+  public SealedFile sealSnapshotFile(long snapshotTs, KeyRanges coveredRanges) {
+    return sealFile(
+        FileFooter.newBuilder()
+            .setSnapshot(
+                SnapshotFooter.newBuilder()
+                    .setSnapshotTs(snapshotTs)
+                    .addAllCoveredRanges(coveredRanges.toMessages())));
+  }
+
+  /** Seals a snapshot manifest, which is a block file without records. */
+  public SealedFile sealManifest(
+      long snapshotTs, KeyRanges taskRanges, Collection<FileReference> files) {
+    return sealFile(
+        FileFooter.newBuilder()
+            .setManifest(
+                SnapshotManifest.newBuilder()
+                    .setSnapshotTs(snapshotTs)
+                    .addAllTaskRanges(taskRanges.toMessages())
+                    .addAllFiles(files)));
+  }
+
+  /**
+   * Seals a file of any kind. Adds the incarnation and the block index to {@code footerBuilder}.
+   */
+  public SealedFile sealFile(FileFooter.Builder footerBuilder) {
+    if (!block.isEmpty()) {
+      finishBlock();
+    }
+    FileFooter footer =
+        footerBuilder.setIncarnation(incarnation.value()).addAllBlocks(blocks).build();
+    byte[] encodedFooter = footer.toByteArray();
+    checkState(
+        encodedFooter.length <= BlockFileReader.MAX_FOOTER_BYTES,
+        "footer has %s bytes; the limit is %s",
+        encodedFooter.length,
+        BlockFileReader.MAX_FOOTER_BYTES);
+    int footerBytes = appendFrame(encodedFooter, encodedFooter.length);
+    frames.add(new Trailer(codec.fileId(), footerBytes, codec.encryption().isEnabled()).encode());
+    byte[] content = Bytes.concat(frames.toArray(byte[][]::new));
+    return new SealedFile(content, new FileMetadata(codec.fileId(), content.length, footer));
+  }
+}

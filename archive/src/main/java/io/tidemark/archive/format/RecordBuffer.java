@@ -1,0 +1,52 @@
+package io.tidemark.archive.format;
+
+import io.tidemark.api.Change;
+import java.util.Arrays;
+
+/** A growable array of encoded {@link Records}. Not thread-safe. */
+public final class RecordBuffer {
+  private byte[] data;
+  private int size;
+
+  public RecordBuffer(int initialCapacity) {
+    data = new byte[initialCapacity];
+  }
+
+  public void addChange(Change change) {
+    int offset = allocateBytes(Records.HEADER_BYTES + change.getLogicalBytes());
+    Records.encodeChange(change, data, offset);
+  }
+
+  /** Appends a copy of the record at {@code sourceOffset}. */
+  public void addRecord(byte[] source, int sourceOffset) {
+    int length = Records.getSize(source, sourceOffset);
+    int offset = allocateBytes(length);
+    System.arraycopy(source, sourceOffset, data, offset, length);
+  }
+
+  private int allocateBytes(int length) {
+    int offset = size;
+    size = Math.addExact(size, length);
+    if (size > data.length) {
+      data = Arrays.copyOf(data, Math.max(size, 2 * data.length));
+    }
+    return offset;
+  }
+
+  /** Returns the backing array, which is valid up to {@link #getSize} until the next change. */
+  public byte[] getData() {
+    return data;
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  public boolean isEmpty() {
+    return size == 0;
+  }
+
+  public void clear() {
+    size = 0;
+  }
+}

@@ -1,0 +1,144 @@
+package io.tidemark.archive.format;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.Change;
+import io.tidemark.api.Key;
+import io.tidemark.api.Limits;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * The encoding of one record: key length (2 bytes), value length plus one or zero for a delete (4),
+ * commit timestamp (8), key, value. Integers are little-endian.
+ *
+ * <p>A record is self-contained, so readers compare, route and copy it in place, addressed by an
+ * array and an offset, without decoding it into objects.
+ */
+public final class Records {
+  public static final int HEADER_BYTES = 14;
+
+  private static final int VALUE_TAG_OFFSET = 2;
+  private static final int COMMIT_TS_OFFSET = 6;
+  private static final VarHandle UINT16 = createView(char[].class);
+  private static final VarHandle INT32 = createView(int[].class);
+  private static final VarHandle INT64 = createView(long[].class);
+
+  private Records() {}
+
+  private static VarHandle createView(Class<?> arrayType) {
+    return MethodHandles.byteArrayViewVarHandle(arrayType, ByteOrder.LITTLE_ENDIAN);
+  }
+
+  public static int getKeyOffset(int offset) {
+    return offset + HEADER_BYTES;
+  }
+
+  public static int getKeyLength(byte[] data, int offset) {
+    return (char) UINT16.get(data, offset);
+  }
+
+  public static boolean isDelete(byte[] data, int offset) {
+    return getValueTag(data, offset) == 0;
+  }
+
+  public static int getValueOffset(byte[] data, int offset) {
+    return getKeyOffset(offset) + getKeyLength(data, offset);
+  }
+
+  /** Returns the length of the value, which is zero for a delete. */
+  public static int getValueLength(byte[] data, int offset) {
+    return Math.max(getValueTag(data, offset) - 1, 0);
+  }
+
+  private static int getValueTag(byte[] data, int offset) {
+    return (int) INT32.get(data, offset + VALUE_TAG_OFFSET);
+  }
+
+  public static long getCommitTs(byte[] data, int offset) {
+    return (long) INT64.get(data, offset + COMMIT_TS_OFFSET);
+  }
+
+  /** Returns the encoded size of the record, header included. */
+  public static int getSize(byte[] data, int offset) {
+    return HEADER_BYTES + getKeyLength(data, offset) + getValueLength(data, offset);
+  }
+
+  public static byte[] copyKey(byte[] data, int offset) {
+    return Arrays.copyOfRange(data, getKeyOffset(offset), getValueOffset(data, offset));
+  }
+
+  public static int compareKeys(byte[] first, int firstOffset, byte[] second, int secondOffset) {
+    return Arrays.compareUnsigned(
+        first,
+        getKeyOffset(firstOffset),
+        getValueOffset(first, firstOffset),
+        second,
+        getKeyOffset(secondOffset),
+        getValueOffset(second, secondOffset));
+  }
+
+  /** Compares the record's key with {@code bound}. */
+  public static int compareKey(byte[] data, int offset, Key bound) {
+    return bound.isMaximum()
+        ? -1
+        : Arrays.compareUnsigned(
+            data,
+            getKeyOffset(offset),
+            getValueOffset(data, offset),
+            bound.getBytes(),
+            0,
+            bound.size());
+  }
+
+  /** Compares in {@link Change#STORAGE_ORDER}: by key, then newest version first. */
+  public static int compareRecords(byte[] first, int firstOffset, byte[] second, int secondOffset) {
+    int order = compareKeys(first, firstOffset, second, secondOffset);
+    return order != 0
+        ? order
+        : Long.compare(getCommitTs(second, secondOffset), getCommitTs(first, firstOffset));
+  }
+
+  /** Returns a copy of the record that does not refer to {@code data}. */
+  public static Change decodeChange(byte[] data, int offset) {
+    return new Change(
+        Key.wrap(copyKey(data, offset)),
+        getCommitTs(data, offset),
+        isDelete(data, offset)
+            ? null
+            : ByteString.copyFrom(
+                data, getValueOffset(data, offset), getValueLength(data, offset)));
+  }
+
+  static void encodeChange(Change change, byte[] data, int offset) {
+    byte[] key = change.key().getBytes();
+    ByteString value = change.value();
+    Limits.checkKeySize(key.length);
+    UINT16.set(data, offset, (char) key.length);
+    INT32.set(data, offset + VALUE_TAG_OFFSET, value == null ? 0 : value.size() + 1);
+    INT64.set(data, offset + COMMIT_TS_OFFSET, change.commitTs());
+    System.arraycopy(key, 0, data, getKeyOffset(offset), key.length);
+    if (value != null) {
+      Limits.checkValueSize(value.size());
+      value.copyTo(data, getKeyOffset(offset) + key.length);
+    }
+  }
+
+  /** Returns whether {@code data} is a sequence of whole records within the store's limits. */
+  static boolean isWellFormed(byte[] data) {
+    int offset = 0;
+    while (offset <= data.length - HEADER_BYTES) {
+      int keyLength = getKeyLength(data, offset);
+      int valueTag = getValueTag(data, offset);
+      if (keyLength == 0
+          || keyLength > Limits.MAX_KEY_BYTES
+          || valueTag < 0
+          || valueTag > Limits.MAX_VALUE_BYTES + 1) {
+        return false;
+      }
+      offset += getSize(data, offset);
+    }
+    return offset == data.length;
+  }
+}

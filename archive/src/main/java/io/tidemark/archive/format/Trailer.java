@@ -1,0 +1,50 @@
+package io.tidemark.archive.format;
+
+import io.tidemark.api.TidemarkException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.zip.CRC32C;
+
+/** The fixed-size, unencrypted end of a block file, which locates the footer. */
+record Trailer(long fileId, int footerBytes, boolean isEncrypted) {
+  static final int SIZE_BYTES = 24;
+
+  private static final int MAGIC = 0x46424d54; // "TMBF"
+  private static final short FORMAT_VERSION = 1;
+  private static final int CHECKED_BYTES = SIZE_BYTES - Integer.BYTES;
+
+  byte[] encode() {
+    byte[] bytes = new byte[SIZE_BYTES];
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    buffer.putLong(fileId).putInt(footerBytes).putShort((short) (isEncrypted ? 1 : 0));
+    buffer.putShort(FORMAT_VERSION).putInt(MAGIC);
+    buffer.putInt(computeChecksum(bytes, 0));
+    return bytes;
+  }
+
+  /** Decodes the trailer at the end of {@code tail}, a suffix of the object {@code name}. */
+  static Trailer decode(String name, byte[] tail) {
+    int start = tail.length - SIZE_BYTES;
+    if (start < 0) {
+      throw new DamagedObjectException(name, "is truncated to " + tail.length + " bytes");
+    }
+    ByteBuffer buffer = ByteBuffer.wrap(tail, start, SIZE_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    var trailer = new Trailer(buffer.getLong(), buffer.getInt(), buffer.getShort() != 0);
+    short formatVersion = buffer.getShort();
+    if (buffer.getInt() != MAGIC || buffer.getInt() != computeChecksum(tail, start)) {
+      throw new DamagedObjectException(name, "is truncated or has a corrupt trailer");
+    }
+    if (formatVersion != FORMAT_VERSION) {
+      throw new TidemarkException(
+          "object %s has format version %d; this release reads version %d"
+              .formatted(name, formatVersion, FORMAT_VERSION));
+    }
+    return trailer;
+  }
+
+  private static int computeChecksum(byte[] bytes, int start) {
+    var checksum = new CRC32C();
+    checksum.update(bytes, start, CHECKED_BYTES);
+    return (int) checksum.getValue();
+  }
+}

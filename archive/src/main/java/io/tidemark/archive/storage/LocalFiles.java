@@ -1,0 +1,37 @@
+package io.tidemark.archive.storage;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/** Positional reads and syncs of local files. */
+public final class LocalFiles {
+  /** The JDK caches a direct buffer of the size of each thread's largest read. */
+  private static final int MAX_READ_BYTES = 1 << 20;
+
+  private LocalFiles() {}
+
+  /** Reads exactly {@code length} bytes at {@code position} into the start of {@code target}. */
+  public static void readFully(FileChannel channel, long position, byte[] target, int length)
+      throws IOException {
+    for (int offset = 0; offset < length; ) {
+      int count =
+          channel.read(
+              ByteBuffer.wrap(target, offset, Math.min(length - offset, MAX_READ_BYTES)),
+              position + offset);
+      if (count < 0) {
+        throw new EOFException("file ends before offset " + (position + length));
+      }
+      offset += count;
+    }
+  }
+
+  /** Makes the content of a file, or the entries of a directory, durable. */
+  public static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package io.tidemark.archive.storage;
+
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
+
+/** Configures the AWS SDK. */
+final class S3Clients {
+  private static final int MAX_CONNECTIONS = 256;
+
+  private S3Clients() {}
+
+  static S3Client createClient(@Nullable S3Settings settings) {
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .httpClientBuilder(
+                Apache5HttpClient.builder()
+                    .maxConnections(MAX_CONNECTIONS)
+                    // Otherwise MinIO fails the request that follows a 412 on the same connection.
+                    .expectContinueEnabled(true))
+            // A hidden retry would report a write that landed as rejected.
+            .overrideConfiguration(
+                override -> override.retryStrategy(AwsRetryStrategy.doNotRetry()))
+            // Every stored format carries its own checksums.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
+            .endpointProvider(createEndpointProvider());
+    if (settings != null) {
+      builder
+          .endpointOverride(settings.endpoint())
+          .region(Region.of(settings.region()))
+          .credentialsProvider(
+              StaticCredentialsProvider.create(
+                  AwsBasicCredentials.create(settings.accessKeyId(), settings.secretAccessKey())));
+    }
+    try {
+      return builder.build();
+    } catch (SdkClientException e) {
+      throw new StorageAccessException(
+          "the AWS configuration is incomplete; check AWS_REGION: " + e.getMessage(), e);
+    }
+  }
+
+  /** Uses path-style access for a custom endpoint, wherever the SDK found that endpoint. */
+  private static S3EndpointProvider createEndpointProvider() {
+    S3EndpointProvider standard = S3EndpointProvider.defaultProvider();
+    return parameters ->
+        standard.resolveEndpoint(
+            parameters.toBuilder().forcePathStyle(parameters.endpoint() != null).build());
+  }
+}

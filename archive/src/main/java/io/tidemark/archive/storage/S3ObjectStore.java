@@ -1,0 +1,272 @@
+package io.tidemark.archive.storage;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
+import com.google.common.io.ByteStreams;
+import dev.failsafe.Failsafe;
+import dev.failsafe.RetryPolicy;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.UnavailableException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Error;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Objects under a prefix of an S3 bucket. */
+final class S3ObjectStore implements ObjectStore {
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Timeouts grow with the size of the transfer at this rate. */
+  private static final int MIN_BYTES_PER_MILLISECOND = 500;
+
+  private static final int MAX_KEYS_PER_DELETE = 1000;
+  private static final int PRECONDITION_FAILED = 412;
+  private static final int RANGE_NOT_SATISFIABLE = 416;
+  private static final Set<Integer> TRANSIENT_STATUS_CODES =
+      Set.of(408, 409, 429, 499, 500, 502, 503, 504, 507);
+  private static final RetryPolicy<Object> RETRY_POLICY =
+      RetryPolicy.builder()
+          .handle(UnavailableException.class)
+          .withBackoff(Duration.ofMillis(50), Duration.ofSeconds(1))
+          .withJitter(0.5)
+          .withMaxAttempts(6)
+          .withMaxDuration(Duration.ofMinutes(1))
+          .build();
+
+  private final S3Client client;
+  private final String bucket;
+  private final String prefix;
+
+  S3ObjectStore(S3Client client, String bucket, String prefix) {
+    this.client = client;
+    this.bucket = bucket;
+    this.prefix = prefix;
+  }
+
+  @Override
+  public Optional<StoredObject> getObject(String name) {
+    return download(
+        name, GetObjectRequest.builder().overrideConfiguration(limitTime(READ_TIMEOUT, 0)));
+  }
+
+  @Override
+  public Optional<byte[]> getRange(String name, long offset, int length) {
+    checkArgument(offset >= 0 && length > 0, "invalid range: offset=%s, length=%s", offset, length);
+    var request =
+        GetObjectRequest.builder()
+            .range("bytes=" + offset + "-" + (offset + length - 1))
+            .overrideConfiguration(limitTime(READ_TIMEOUT, length));
+    return download(name, request).map(StoredObject::content);
+  }
+
+  private Optional<StoredObject> download(String name, GetObjectRequest.Builder builder) {
+    GetObjectRequest request = builder.bucket(bucket).key(prefix + name).build();
+    return callWithRetries(
+        "read",
+        name,
+        () -> {
+          try {
+            return Optional.of(
+                client.getObject(
+                    request,
+                    (response, body) ->
+                        new StoredObject(
+                            readBody(body, response.contentLength()), response.eTag())));
+          } catch (S3Exception e) {
+            if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
+              return Optional.of(new StoredObject(new byte[0], ""));
+            }
+            if (hasErrorCode(e, "NoSuchKey")) {
+              return Optional.empty();
+            }
+            throw e;
+          }
+        });
+  }
+
+  private static byte[] readBody(InputStream body, @Nullable Long contentLength)
+      throws IOException {
+    if (contentLength == null) {
+      return body.readAllBytes();
+    }
+    byte[] content = new byte[Math.toIntExact(contentLength)];
+    ByteStreams.readFully(body, content);
+    return content;
+  }
+
+  @Override
+  public WriteResult createObject(String name, byte[] content) {
+    return upload(name, content, PutObjectRequest.builder().ifNoneMatch("*"));
+  }
+
+  @Override
+  public WriteResult replaceObject(String name, byte[] content, String expectedEtag) {
+    return upload(name, content, PutObjectRequest.builder().ifMatch(expectedEtag));
+  }
+
+  private WriteResult upload(String name, byte[] content, PutObjectRequest.Builder request) {
+    request
+        .bucket(bucket)
+        .key(prefix + name)
+        .overrideConfiguration(limitTime(WRITE_TIMEOUT, content.length));
+    RequestBody body =
+        RequestBody.fromContentProvider(
+            () -> new ByteArrayInputStream(content), content.length, "application/octet-stream");
+    try {
+      return new WriteResult.Accepted(client.putObject(request.build(), body).eTag());
+    } catch (SdkException | UncheckedIOException e) {
+      if (e instanceof S3Exception response
+          && (response.statusCode() == PRECONDITION_FAILED
+              || hasErrorCode(response, "NoSuchKey"))) {
+        return new WriteResult.Rejected();
+      }
+      TidemarkException failure = translateFailure("write", name, e);
+      if (failure instanceof UnavailableException) {
+        return new WriteResult.Unknown(failure);
+      }
+      throw failure;
+    }
+  }
+
+  @Override
+  public Stream<ObjectSummary> listObjects(String directory, String startAfter) {
+    var request = ListObjectsV2Request.builder();
+    if (startAfter.compareTo(directory) > 0) {
+      request.startAfter(prefix + startAfter);
+    }
+    return listPages(directory, request)
+        .flatMap(page -> page.contents().stream())
+        .filter(object -> !object.key().endsWith("/")) // Directory markers made by copy tools.
+        .map(
+            object ->
+                new ObjectSummary(
+                    object.key().substring(prefix.length()), object.size(), object.lastModified()));
+  }
+
+  @Override
+  public List<String> listDirectories(String directory) {
+    int nameStart = prefix.length() + directory.length();
+    return listPages(directory, ListObjectsV2Request.builder().delimiter("/"))
+        .flatMap(page -> page.commonPrefixes().stream())
+        .map(common -> common.prefix().substring(nameStart, common.prefix().length() - 1))
+        .toList();
+  }
+
+  /** Retries each page separately. A page may be short or empty without being the last. */
+  private Stream<ListObjectsV2Response> listPages(
+      String directory, ListObjectsV2Request.Builder request) {
+    request
+        .bucket(bucket)
+        .prefix(prefix + directory)
+        .overrideConfiguration(limitTime(READ_TIMEOUT, 0));
+    return Streams.stream(
+        new AbstractIterator<ListObjectsV2Response>() {
+          private boolean hasNextPage = true;
+
+          @Override
+          protected @Nullable ListObjectsV2Response computeNext() {
+            if (!hasNextPage) {
+              return endOfData();
+            }
+            var page =
+                callWithRetries("list", directory, () -> client.listObjectsV2(request.build()));
+            hasNextPage = Boolean.TRUE.equals(page.isTruncated());
+            request.continuationToken(page.nextContinuationToken());
+            return page;
+          }
+        });
+  }
+
+  @Override
+  public void deleteObjects(Collection<String> names) {
+    for (List<String> batch : Iterables.partition(names, MAX_KEYS_PER_DELETE)) {
+      List<ObjectIdentifier> objects =
+          batch.stream()
+              .map(name -> ObjectIdentifier.builder().key(prefix + name).build())
+              .toList();
+      List<S3Error> errors =
+          callWithRetries(
+              "delete",
+              batch.getFirst(),
+              () ->
+                  client
+                      .deleteObjects(
+                          request ->
+                              request
+                                  .bucket(bucket)
+                                  .delete(delete -> delete.objects(objects).quiet(true)))
+                      .errors());
+      if (!errors.isEmpty()) {
+        S3Error error = errors.getFirst();
+        throw new StorageAccessException(
+            "cannot delete s3://%s/%s: %s".formatted(bucket, error.key(), error.message()), null);
+      }
+    }
+  }
+
+  private <T> T callWithRetries(String operation, String name, Supplier<T> request) {
+    return Failsafe.with(RETRY_POLICY)
+        .get(
+            () -> {
+              try {
+                return request.get();
+              } catch (SdkException | UncheckedIOException e) {
+                throw translateFailure(operation, name, e);
+              }
+            });
+  }
+
+  private TidemarkException translateFailure(
+      String operation, String name, RuntimeException cause) {
+    String message =
+        "cannot %s s3://%s/%s%s: %s".formatted(operation, bucket, prefix, name, cause.getMessage());
+    boolean isRefusal =
+        cause instanceof S3Exception response
+            && !TRANSIENT_STATUS_CODES.contains(response.statusCode())
+            && !hasErrorCode(response, "RequestTimeout")
+            && !hasErrorCode(response, "IncompleteBody");
+    return isRefusal
+        ? new StorageAccessException(message, cause)
+        : new UnavailableException(message, cause);
+  }
+
+  private static AwsRequestOverrideConfiguration limitTime(
+      Duration baseTimeout, int transferBytes) {
+    return AwsRequestOverrideConfiguration.builder()
+        .apiCallTimeout(baseTimeout.plusMillis(transferBytes / MIN_BYTES_PER_MILLISECOND))
+        .build();
+  }
+
+  private static boolean hasErrorCode(S3Exception response, String errorCode) {
+    return response.awsErrorDetails() != null
+        && errorCode.equals(response.awsErrorDetails().errorCode());
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}
