@@ -1,0 +1,126 @@
+package io.tidemark.testkit.network;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.common.net.HostAndPort;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
+
+/**
+ * Carries loopback TCP connections between named processes, and blocks chosen directions.
+ *
+ * <p>A blocked connection stays open and silent, and its bytes arrive after the partition ends, as
+ * retransmitted packets would.
+ */
+public final class NetworkProxy implements AutoCloseable {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final List<BiPredicate<String, String>> partitions = new CopyOnWriteArrayList<>();
+  private final IntFunction<String> processByPort;
+
+  private interface PortResolver {
+    int resolvePort(Socket connection) throws IOException;
+  }
+
+  /** Creates a proxy. {@code processByPort} names the process that listens on a port. */
+  public NetworkProxy(IntFunction<String> processByPort) {
+    this.processByPort = processByPort;
+  }
+
+  /** Opens an HTTP CONNECT proxy for the gRPC channels of {@code source}, and returns its port. */
+  public int openConnectProxy(String source) {
+    return openListener(source, NetworkProxy::acceptConnectRequest);
+  }
+
+  /** Opens a port through which {@code source} reaches {@code targetPort}, and returns it. */
+  public int openForwarder(String source, int targetPort) {
+    return openListener(source, _ -> targetPort);
+  }
+
+  /** Blocks the bytes of every (sender, receiver) pair that {@code partition} matches. */
+  public void addPartition(BiPredicate<String, String> partition) {
+    partitions.add(partition);
+  }
+
+  public void removePartition(BiPredicate<String, String> partition) {
+    partitions.remove(partition);
+  }
+
+  private int openListener(String source, PortResolver resolver) {
+    try {
+      var listener = new ServerSocket(0, 1024, InetAddress.getLoopbackAddress());
+      executor.submit(
+          () -> {
+            try (listener) {
+              while (true) {
+                Socket connection = listener.accept();
+                executor.submit(() -> relayConnection(source, connection, resolver));
+              }
+            }
+          });
+      return listener.getLocalPort();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static int acceptConnectRequest(Socket connection) throws IOException {
+    // The client sends nothing after its headers until it is answered, so buffering loses no bytes.
+    var reader = new BufferedReader(new InputStreamReader(connection.getInputStream(), US_ASCII));
+    String requestLine = reader.lines().takeWhile(line -> !line.isEmpty()).toList().getFirst();
+    connection.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(US_ASCII));
+    return HostAndPort.fromString(requestLine.split(" ")[1]).getPort();
+  }
+
+  private long relayConnection(String source, Socket connection, PortResolver resolver)
+      throws IOException, InterruptedException {
+    try (connection;
+        var upstream =
+            new Socket(InetAddress.getLoopbackAddress(), resolver.resolvePort(connection))) {
+      String target = processByPort.apply(upstream.getPort());
+      executor.submit(() -> copyBytes(target, upstream, source, connection));
+      return copyBytes(source, connection, target, upstream);
+    }
+  }
+
+  /** Copies until either socket closes, closes both, and returns the byte count. */
+  private long copyBytes(String sender, Socket input, String receiver, Socket output)
+      throws IOException, InterruptedException {
+    try (input;
+        output) {
+      output.setTcpNoDelay(true);
+      byte[] buffer = new byte[32 << 10];
+      long byteCount = 0;
+      while (true) {
+        int length = input.getInputStream().read(buffer);
+        while (partitions.stream().anyMatch(partition -> partition.test(sender, receiver))) {
+          Thread.sleep(POLL_INTERVAL);
+        }
+        if (length < 0) {
+          return byteCount;
+        }
+        output.getOutputStream().write(buffer, 0, length);
+        byteCount += length;
+      }
+    }
+  }
+
+  /** Closes every listener and connection: interrupting a virtual thread closes its socket. */
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+}

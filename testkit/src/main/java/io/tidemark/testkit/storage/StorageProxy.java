@@ -1,0 +1,168 @@
+package io.tidemark.testkit.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.util.concurrent.Striped;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.Lock;
+import java.util.function.Consumer;
+
+/**
+ * A loopback proxy in front of an S3 server. Each process gets its own endpoint, so rules and
+ * listeners know who sent a request.
+ *
+ * <p>Requests for one object reach the server one at a time, and listeners hear of a write before
+ * its sender or any reader does. The order of their events is therefore the server's order.
+ */
+public final class StorageProxy implements AutoCloseable {
+  /** The status of a write that the server never answered, and that may have taken effect. */
+  public static final int NO_RESPONSE_STATUS = 502;
+
+  static {
+    // Nagle's algorithm would add 40 ms to each response that has a body.
+    System.setProperty("sun.net.httpserver.nodelay", "true");
+  }
+
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
+  private final List<StorageRule> rules = new CopyOnWriteArrayList<>();
+  private final List<Consumer<StorageWrite>> listeners = new CopyOnWriteArrayList<>();
+  private final Striped<Lock> objectLocks = Striped.lazyWeakLock(1 << 20);
+  private final UpstreamClient upstream;
+
+  /** Creates a proxy for the server that the AWS variables in {@code environment} describe. */
+  public StorageProxy(Map<String, String> environment) {
+    this.upstream = new UpstreamClient(environment);
+  }
+
+  /** Returns the URL of a new endpoint, whose requests are attributed to {@code source}. */
+  public String openEndpoint(String source) {
+    try {
+      HttpServer server =
+          HttpServer.create(
+              new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+              1024,
+              "/",
+              exchange -> handleExchange(source, exchange));
+      server.setExecutor(executor);
+      server.start();
+      servers.add(server);
+      return "http://127.0.0.1:" + server.getAddress().getPort();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Adds a rule. The earliest rule that chooses a fault decides a request. */
+  public void addRule(StorageRule rule) {
+    rules.add(rule);
+  }
+
+  public void removeRule(StorageRule rule) {
+    rules.remove(rule);
+  }
+
+  public void addListener(Consumer<StorageWrite> listener) {
+    listeners.add(listener);
+  }
+
+  private void handleExchange(String source, HttpExchange exchange) throws IOException {
+    // Closing an exchange that has no response closes its connection.
+    try (exchange) {
+      var request = StorageRequest.readFrom(source, exchange);
+      switch (chooseFault(request)) {
+        case StorageFault.Delay(var duration) -> {
+          Thread.sleep(duration);
+          relayResponse(exchange, forwardRequest(request));
+        }
+        case StorageFault.Hold(var release) -> {
+          release.await();
+          relayResponse(exchange, forwardRequest(request));
+        }
+        case StorageFault.Reject(var status, var errorCode) ->
+            sendResponse(
+                exchange,
+                status,
+                "<Error><Code>%s</Code></Error>".formatted(errorCode).getBytes(UTF_8));
+        case StorageFault.LoseRequest() -> {}
+        case StorageFault.LoseReply() -> forwardRequest(request);
+        case StorageFault.ApplyLate(var delay) -> {
+          exchange.close();
+          Thread.sleep(delay);
+          forwardRequest(request);
+        }
+        case StorageFault.ShortPage(var maxKeys) ->
+            relayResponse(exchange, forwardRequest(request.withMaxKeys(maxKeys)));
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private StorageFault chooseFault(StorageRequest request) {
+    return rules.stream()
+        .flatMap(rule -> rule.chooseFault(request).stream())
+        .findFirst()
+        .orElse(new StorageFault.Delay(Duration.ZERO));
+  }
+
+  private HttpResponse<byte[]> forwardRequest(StorageRequest request)
+      throws IOException, InterruptedException {
+    Lock lock = objectLocks.get(request.getObjectName());
+    lock.lockInterruptibly();
+    try {
+      return request.isWrite() ? forwardWrite(request) : upstream.sendRequest(request);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private HttpResponse<byte[]> forwardWrite(StorageRequest request)
+      throws IOException, InterruptedException {
+    long forwardedNanos = System.nanoTime();
+    int status = NO_RESPONSE_STATUS;
+    try {
+      HttpResponse<byte[]> response = upstream.sendRequest(request);
+      status = response.statusCode();
+      return response;
+    } finally {
+      var write = new StorageWrite(request, status, forwardedNanos, System.nanoTime());
+      listeners.forEach(listener -> listener.accept(write));
+    }
+  }
+
+  private static void relayResponse(HttpExchange exchange, HttpResponse<byte[]> response)
+      throws IOException {
+    exchange.getResponseHeaders().putAll(response.headers().map());
+    exchange.getResponseHeaders().remove("Transfer-Encoding");
+    sendResponse(exchange, response.statusCode(), response.body());
+  }
+
+  private static void sendResponse(HttpExchange exchange, int status, byte[] body)
+      throws IOException {
+    boolean hasBody = body.length > 0 && !exchange.getRequestMethod().equals("HEAD");
+    exchange.sendResponseHeaders(status, hasBody ? body.length : -1);
+    if (hasBody) {
+      exchange.getResponseBody().write(body);
+    }
+  }
+
+  @Override
+  public void close() {
+    servers.forEach(server -> server.stop(0));
+    executor.shutdownNow();
+    upstream.close();
+  }
+}
