@@ -13,6 +13,7 @@ import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
+import io.tidemark.runtime.config.ClusterConfig;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -32,6 +33,8 @@ public final class MetadataClient implements AutoCloseable {
   /** For processes that join no election, where expiry only marks the member as not live. */
   public static final Duration DEFAULT_SESSION_TIMEOUT = Duration.ofSeconds(10);
 
+  private static final Duration CLIENT_CONNECT_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration SERVER_CONNECT_TIMEOUT = Duration.ofMinutes(10);
   private static final int FORMAT_VERSION = 1;
 
   /** The first client to connect sets {@code clusterId}. */
@@ -49,6 +52,21 @@ public final class MetadataClient implements AutoCloseable {
     membership = new Membership(session);
     groupTable = new Document<>(session, "/groups", GroupTable.class, GroupTable.EMPTY);
     taskRegistry = new TaskRegistry(session);
+  }
+
+  /** Connects a short-lived client, such as a command, which fails quickly if ZooKeeper is down. */
+  public static MetadataClient connect(ClusterConfig config) {
+    return connect(
+        config.metadataAddresses(),
+        config.clusterId(),
+        DEFAULT_SESSION_TIMEOUT,
+        CLIENT_CONNECT_TIMEOUT);
+  }
+
+  /** Connects a server, which may start before ZooKeeper and therefore waits for it. */
+  public static MetadataClient connectServer(ClusterConfig config, Duration sessionTimeout) {
+    return connect(
+        config.metadataAddresses(), config.clusterId(), sessionTimeout, SERVER_CONNECT_TIMEOUT);
   }
 
   /**

@@ -140,7 +140,7 @@ public record RegistryState(
                     task.spec(),
                     task.registryVersion(),
                     task.intent(),
-                    task.intentVersion(),
+                    version + 1,
                     truncatedReason)
                 : task);
   }

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * One registered incarnation.
  *
  * @param registryVersion the first version of the registry that contains it
- * @param intentVersion the version of the registry at which {@code intent} was set
+ * @param intentVersion the version of the registry at which {@code intent} or {@code failureReason}
+ *     last changed
  * @param failureReason why the task has failed, which is final, or null
  */
 public record TaskRecord(

@@ -7,6 +7,7 @@ import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.runtime.Json;
 import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -14,7 +15,6 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
-import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
@@ -65,9 +65,8 @@ final class DocumentCodec {
         KeyRange.class,
         range -> range.startKey().toHex() + ".." + range.endKey().toHex(),
         DocumentCodec::parseRange);
-    return JsonMapper.builder()
+    return Json.applyConventions(JsonMapper.builder())
         .addModule(module)
-        .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
         .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
         .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
         .build();
