@@ -1,9 +1,16 @@
 package io.tidemark.client;
 
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.UnavailableException;
 
-/** The outcome of {@code Transaction.commit}. */
+/** The outcome of {@link Transaction#commit}. */
 public sealed interface CommitResult {
+  /** Returns whether the transaction aborted because of a conflict or an outage. */
+  default boolean isRetryable() {
+    return this instanceof Aborted(TidemarkException cause)
+        && (cause instanceof TransactionConflictException || cause instanceof UnavailableException);
+  }
+
   /** Every write is durable, and visible at and after {@code commitTs}. */
   record Committed(long commitTs) implements CommitResult {}
 

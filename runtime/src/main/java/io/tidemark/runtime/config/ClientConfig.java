@@ -1,4 +1,21 @@
 package io.tidemark.runtime.config;
 
-/** The {@code [client]} section. */
-public record ClientConfig() {}
+import java.time.Duration;
+
+/**
+ * The {@code [client]} section.
+ *
+ * @param operationTimeout how long a read, or one phase of a commit, is retried
+ * @param attemptTimeout how long a node may take to answer before another replica is tried
+ * @param lockTtl how long the locks of a client that stops sending heartbeats stay valid
+ * @param batchInterval the minimum time between two messages to one server. A larger value saves
+ *     CPU time under load and adds latency; an idle client always sends immediately.
+ */
+public record ClientConfig(
+    Duration operationTimeout, Duration attemptTimeout, Duration lockTtl, Duration batchInterval) {
+  public ClientConfig {
+    ConfigChecks.checkPositive("operation_timeout", operationTimeout);
+    ConfigChecks.checkPositive("attempt_timeout", attemptTimeout);
+    ConfigChecks.checkPositive("lock_ttl", lockTtl);
+  }
+}

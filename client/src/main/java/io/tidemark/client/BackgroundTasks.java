@@ -1,0 +1,68 @@
+package io.tidemark.client;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.runtime.PeriodicTask;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The work of a client that no caller waits for: lock heartbeats and cleanup. Thread-safe. */
+final class BackgroundTasks implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(BackgroundTasks.class);
+
+  /** Tasks are interrupted after half of this time. */
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final int HEARTBEAT_CHECKS_PER_TTL = 6;
+
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final Set<Runnable> heartbeats = ConcurrentHashMap.newKeySet();
+  private final PeriodicTask heartbeatTimer;
+
+  BackgroundTasks(Duration lockTtl) {
+    heartbeatTimer =
+        PeriodicTask.start(
+            "lock-heartbeats",
+            lockTtl.dividedBy(HEARTBEAT_CHECKS_PER_TTL),
+            () -> heartbeats.forEach(Runnable::run));
+  }
+
+  /** Runs the non-blocking {@code heartbeat} several times per lock TTL until it is removed. */
+  void addHeartbeat(Runnable heartbeat) {
+    heartbeats.add(heartbeat);
+  }
+
+  void removeHeartbeat(Runnable heartbeat) {
+    heartbeats.remove(heartbeat);
+  }
+
+  /** Starts a task whose failure is harmless, because whoever finds a lock can resolve it. */
+  void startTask(Runnable task) {
+    try {
+      executor.execute(() -> runTask(task));
+    } catch (RejectedExecutionException e) {
+      logger.debug("Skipped a background task because the client is closed", e);
+    }
+  }
+
+  /** Stops the heartbeats, and gives running tasks a few seconds to finish. */
+  @Override
+  public void close() {
+    heartbeatTimer.close();
+    MoreExecutors.shutdownAndAwaitTermination(executor, CLOSE_TIMEOUT);
+  }
+
+  private static void runTask(Runnable task) {
+    try {
+      task.run();
+    } catch (TidemarkException e) {
+      logger.debug("A background task failed", e);
+    }
+  }
+}

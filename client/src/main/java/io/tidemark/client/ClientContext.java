@@ -1,0 +1,47 @@
+package io.tidemark.client;
+
+import io.grpc.Deadline;
+import io.tidemark.client.routing.Deadlines;
+import io.tidemark.client.routing.PlacementClient;
+import io.tidemark.client.routing.RouteCache;
+import io.tidemark.runtime.config.ClientConfig;
+import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.rpc.ChannelPool;
+
+/** The components that the transactions and snapshots of one client share. */
+record ClientContext(
+    ClientConfig config,
+    TimestampClient timestamps,
+    RouteCache routes,
+    KvDispatcher dispatcher,
+    LockResolver lockResolver,
+    BackgroundTasks background)
+    implements AutoCloseable {
+
+  static ClientContext open(ClusterConfig cluster, ChannelPool channels) {
+    ClientConfig config = cluster.client();
+    var placement = new PlacementClient(cluster.placementAddresses(), channels);
+    var timestamps = new TimestampClient(placement, config);
+    var routes = new RouteCache(placement);
+    var dispatcher = new KvDispatcher(routes, channels, config);
+    return new ClientContext(
+        config,
+        timestamps,
+        routes,
+        dispatcher,
+        new LockResolver(dispatcher, timestamps),
+        new BackgroundTasks(config.lockTtl()));
+  }
+
+  Deadline createOperationDeadline() {
+    return Deadlines.createDeadline(config.operationTimeout());
+  }
+
+  @Override
+  public void close() {
+    background.close();
+    dispatcher.close();
+    timestamps.close();
+    routes.close();
+  }
+}

@@ -1,0 +1,196 @@
+package io.tidemark.client;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.grpc.Deadline;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Key;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.KvError;
+import io.tidemark.api.proto.KvOperation;
+import io.tidemark.api.proto.KvResult;
+import io.tidemark.api.proto.NodeAddress;
+import io.tidemark.client.routing.Backoff;
+import io.tidemark.client.routing.Deadlines;
+import io.tidemark.client.routing.RouteCache;
+import io.tidemark.runtime.config.ClientConfig;
+import io.tidemark.runtime.rpc.ChannelPool;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends operations to the leaders of their groups and recovers from retryable errors. Every
+ * operation of the protocol is idempotent, so any of them can be sent again. Thread-safe; the
+ * calling thread does all the waiting.
+ */
+final class KvDispatcher implements AutoCloseable {
+  /** The successful result of the operation that covered {@code keys}. */
+  record Reply(List<Key> keys, KvResult result) {}
+
+  private record Call(GroupId group, NodeAddress node, CompletableFuture<KvResult> result) {}
+
+  private final RouteCache routes;
+  private final ChannelPool channels;
+  private final ClientConfig config;
+  private final Map<String, NodeConnection> connectionsByAddress = new ConcurrentHashMap<>();
+  private volatile boolean closed;
+
+  KvDispatcher(RouteCache routes, ChannelPool channels, ClientConfig config) {
+    this.routes = routes;
+    this.channels = channels;
+    this.config = config;
+  }
+
+  /** Executes an operation that no lock can block, on the group that holds {@code key}. */
+  KvResult executeAtKey(Key key, Supplier<KvOperation.Builder> factory, Deadline deadline) {
+    var request = KeyedRequest.createPerKey(_ -> factory.get());
+    return executeRequest(request, List.of(key), LockHandler.NONE, deadline).getFirst().result();
+  }
+
+  /** Executes {@code request} on all groups in parallel, until it has succeeded for every key. */
+  @CanIgnoreReturnValue
+  List<Reply> executeRequest(
+      KeyedRequest request, Collection<Key> keys, LockHandler lockHandler, Deadline deadline) {
+    List<Reply> replies = new ArrayList<>();
+    var backoff = new Backoff(deadline);
+    Collection<Key> pendingKeys = keys;
+    while (!pendingKeys.isEmpty()) {
+      List<List<Key>> partitions = new ArrayList<>();
+      List<KvOperation.Builder> operations = new ArrayList<>();
+      for (var entry : groupKeys(pendingKeys, deadline).entrySet()) {
+        for (List<Key> partition : request.partitionKeys(entry.getValue())) {
+          partitions.add(partition);
+          operations.add(
+              request.operationFactory().apply(partition).setGroup(entry.getKey().value()));
+        }
+      }
+      List<KvResult> results = attemptOperations(operations, lockHandler, deadline);
+      pendingKeys = new ArrayList<>();
+      for (int index = 0; index < results.size(); index++) {
+        if (results.get(index).hasError()) {
+          pendingKeys.addAll(partitions.get(index));
+        } else {
+          replies.add(new Reply(partitions.get(index), results.get(index)));
+        }
+      }
+      if (!pendingKeys.isEmpty()) {
+        backoff.awaitRetry(describeFirstError(results).orElseThrow());
+      }
+    }
+    return replies;
+  }
+
+  /**
+   * Sends each of {@code operations} once, and returns their results in the same order. An error
+   * among them is retryable, and the stale route or the locks behind it have been dealt with.
+   *
+   * @throws TidemarkException for an error that a retry cannot overcome
+   */
+  List<KvResult> attemptOperations(
+      List<KvOperation.Builder> operations, LockHandler lockHandler, Deadline deadline) {
+    List<Call> calls = new ArrayList<>(operations.size());
+    operations.forEach(operation -> calls.add(startCall(operation, deadline)));
+    List<KvResult> results = awaitResults(calls, deadline);
+    for (int index = 0; index < results.size(); index++) {
+      if (results.get(index).hasError()) {
+        handleError(calls.get(index), results.get(index).getError(), lockHandler, deadline);
+      }
+    }
+    return results;
+  }
+
+  static Optional<String> describeFirstError(List<KvResult> results) {
+    return results.stream()
+        .filter(KvResult::hasError)
+        .findFirst()
+        .map(result -> result.getError().getCode() + " " + result.getError().getMessage());
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    connectionsByAddress.values().forEach(NodeConnection::close);
+  }
+
+  private Map<GroupId, List<Key>> groupKeys(Collection<Key> keys, Deadline deadline) {
+    Map<GroupId, List<Key>> keysByGroup = new LinkedHashMap<>();
+    for (Key key : keys) {
+      keysByGroup.computeIfAbsent(routes.findGroup(key, deadline), _ -> new ArrayList<>()).add(key);
+    }
+    return keysByGroup;
+  }
+
+  private Call startCall(KvOperation.Builder operation, Deadline deadline) {
+    var group = new GroupId(operation.getGroup());
+    NodeAddress node = routes.findLeader(group, deadline);
+    NodeConnection connection =
+        connectionsByAddress.computeIfAbsent(
+            node.getAddress(),
+            address -> new NodeConnection(channels.getChannel(address), config.batchInterval()));
+    if (closed) {
+      connection.close();
+      throw new ClientClosedException();
+    }
+    return new Call(group, node, connection.submitOperation(operation));
+  }
+
+  /** Each answer restarts the attempt timeout, so a large request that progresses is not resent. */
+  private List<KvResult> awaitResults(List<Call> calls, Deadline deadline) {
+    List<KvResult> results = new ArrayList<>(calls.size());
+    Deadline attemptDeadline = Deadlines.createDeadline(config.attemptTimeout());
+    for (Call call : calls) {
+      results.add(awaitResult(call, deadline.minimum(attemptDeadline)));
+      if (!attemptDeadline.isExpired()) {
+        attemptDeadline = Deadlines.createDeadline(config.attemptTimeout());
+      }
+    }
+    return results;
+  }
+
+  private static KvResult awaitResult(Call call, Deadline deadline) {
+    try {
+      return Deadlines.awaitResult(call.result(), deadline)
+          .orElseGet(() -> createUnavailableResult(call, "no response"));
+    } catch (UnavailableException e) {
+      return createUnavailableResult(call, e.getMessage());
+    }
+  }
+
+  private static KvResult createUnavailableResult(Call call, @Nullable String reason) {
+    String message = "group " + call.group() + " on " + call.node().getName() + ": " + reason;
+    return KvResult.newBuilder()
+        .setError(KvError.newBuilder().setCode(KvError.Code.UNAVAILABLE).setMessage(message))
+        .build();
+  }
+
+  private void handleError(Call call, KvError error, LockHandler lockHandler, Deadline deadline) {
+    switch (error.getCode()) {
+      case UNAVAILABLE, NOT_LEADER ->
+          routes.reportLeaderFailure(
+              call.group(),
+              call.node(),
+              error.hasLeaderNode() ? Optional.of(error.getLeaderNode()) : Optional.empty());
+      case WRONG_GROUP -> {
+        Key key = Key.of(error.getKey());
+        if (routes.findGroup(key, deadline).equals(call.group())) {
+          routes.fetchGroup(key, deadline);
+        }
+      }
+      case LOCKED -> lockHandler.handleLocks(call.group(), error.getLocksList(), deadline);
+      case OVERLOADED -> {}
+      case WRITE_CONFLICT -> throw new TransactionConflictException(error.getMessage());
+      case INVALID_ARGUMENT -> throw new InvalidInputException(error.getMessage());
+      case TIMESTAMP_TOO_OLD, RESTORING, UNRECOGNIZED ->
+          throw new TidemarkException(error.getMessage());
+    }
+  }
+}

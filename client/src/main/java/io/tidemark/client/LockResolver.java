@@ -1,0 +1,155 @@
+package io.tidemark.client;
+
+import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.grpc.Deadline;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.Key;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.CheckTransactionRequest;
+import io.tidemark.api.proto.KvOperation;
+import io.tidemark.api.proto.LockInfo;
+import io.tidemark.api.proto.ResolveLocksRequest;
+import io.tidemark.api.proto.TransactionStatus;
+import io.tidemark.client.routing.Backoff;
+import io.tidemark.client.routing.Deadlines;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+
+/**
+ * Resolves other transactions' locks by asking their primaries: a committed transaction is
+ * finished, an expired one is rolled back, and a live one is pushed or left alone. Thread-safe.
+ */
+public final class LockResolver {
+  private enum Mode {
+    /** Raises the min_commit_ts of a live transaction. */
+    PUSH,
+    /** Leaves a live transaction unchanged. */
+    CHECK
+  }
+
+  private final KvDispatcher dispatcher;
+  private final TimestampClient timestamps;
+
+  LockResolver(KvDispatcher dispatcher, TimestampClient timestamps) {
+    this.dispatcher = dispatcher;
+    this.timestamps = timestamps;
+  }
+
+  /**
+   * Tries to make {@code locks} stop blocking reads and watermarks at {@code currentTs}, without
+   * aborting a live transaction. The transactions are handled concurrently, so an unreachable
+   * primary delays no other.
+   *
+   * @param locks one lock per transaction; it stands for all its locks in {@code group}
+   * @param currentTs a timestamp that placement has issued
+   * @return the locks that may still block: their primary is absent or did not answer in time
+   */
+  @CanIgnoreReturnValue
+  public List<LockInfo> pushLocks(
+      GroupId group, List<LockInfo> locks, long currentTs, Duration timeout) {
+    return resolveLocks(group, locks, currentTs, Mode.PUSH, Deadlines.createDeadline(timeout));
+  }
+
+  /**
+   * A read pushes only past its own {@code readTs}, not past the current time. It can then reject a
+   * commit only if it started after the commit timestamp was issued and still overtakes the commit,
+   * so frequent reads do not starve a writer.
+   */
+  LockHandler createReadHandler(long readTs) {
+    return (group, locks, deadline) -> {
+      List<LockInfo> remainingLocks = resolveLocks(group, locks, readTs, Mode.PUSH, deadline);
+      if (!remainingLocks.isEmpty()) {
+        removeFinishedLocks(group, remainingLocks, deadline);
+      }
+    };
+  }
+
+  /** Wait-die: a transaction waits only for younger ones, so waits cannot form a cycle. */
+  LockHandler createWriteHandler(long startTs) {
+    return (group, locks, deadline) -> {
+      for (LockInfo lock : removeFinishedLocks(group, locks, deadline)) {
+        if (lock.getStartTs() < startTs) {
+          throw new TransactionConflictException(
+              "key '%s' is locked by the transaction with start_ts=%d"
+                  .formatted(Key.of(lock.getKey()), lock.getStartTs()));
+        }
+      }
+    };
+  }
+
+  @CanIgnoreReturnValue
+  private List<LockInfo> removeFinishedLocks(
+      GroupId group, List<LockInfo> locks, Deadline deadline) {
+    return resolveLocks(group, locks, timestamps.fetchTimestamp(deadline), Mode.CHECK, deadline);
+  }
+
+  private List<LockInfo> resolveLocks(
+      GroupId group, List<LockInfo> locks, long currentTs, Mode mode, Deadline deadline) {
+    Map<LockInfo, Future<Boolean>> results =
+        Maps.toMap(
+            locks,
+            lock ->
+                CompletableFuture.supplyAsync(
+                    () -> tryResolveLock(group, lock, currentTs, mode, deadline),
+                    Thread::startVirtualThread));
+    return results.entrySet().stream()
+        .filter(entry -> !Deadlines.awaitResult(entry.getValue(), deadline).orElse(false))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private boolean tryResolveLock(
+      GroupId group, LockInfo lock, long currentTs, Mode mode, Deadline deadline) {
+    try {
+      TransactionStatus status = checkTransaction(lock, currentTs, mode, deadline);
+      boolean isResolvable =
+          switch (status.getState()) {
+            case COMMITTED, ROLLED_BACK -> true;
+            case PENDING -> mode == Mode.PUSH;
+            case ABSENT, UNRECOGNIZED -> false;
+          };
+      if (isResolvable) {
+        applyStatus(group, lock.getStartTs(), status, deadline);
+      }
+      return isResolvable;
+    } catch (UnavailableException _) {
+      return false;
+    }
+  }
+
+  private TransactionStatus checkTransaction(
+      LockInfo lock, long currentTs, Mode mode, Deadline deadline) {
+    var request =
+        CheckTransactionRequest.newBuilder()
+            .setStartTs(lock.getStartTs())
+            .setPrimaryKey(lock.getPrimaryKey())
+            .setCurrentTs(currentTs)
+            .setLockExpiryTs(lock.getExpiryTs())
+            .setPush(mode == Mode.PUSH);
+    return dispatcher
+        .executeAtKey(
+            Key.of(lock.getPrimaryKey()),
+            () -> KvOperation.newBuilder().setCheckTransaction(request),
+            deadline)
+        .getStatus();
+  }
+
+  private void applyStatus(
+      GroupId group, long startTs, TransactionStatus status, Deadline deadline) {
+    var request = ResolveLocksRequest.newBuilder().setStartTs(startTs).setStatus(status);
+    var backoff = new Backoff(deadline);
+    Optional<String> error;
+    do {
+      var operation = KvOperation.newBuilder().setGroup(group.value()).setResolveLocks(request);
+      error =
+          KvDispatcher.describeFirstError(
+              dispatcher.attemptOperations(List.of(operation), LockHandler.NONE, deadline));
+      error.ifPresent(backoff::awaitRetry);
+    } while (error.isPresent());
+  }
+}

@@ -1,0 +1,93 @@
+package io.tidemark.client;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import com.google.protobuf.ByteString;
+import io.grpc.Deadline;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Limits;
+import io.tidemark.api.StateChecksum;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.GetRequest;
+import io.tidemark.api.proto.KvOperation;
+import io.tidemark.api.proto.ScanRequest;
+import io.tidemark.api.proto.ScanResponse;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The state of the store at one timestamp. Thread-safe.
+ *
+ * <p>A snapshot holds no resources and does not delay garbage collection: its reads fail once its
+ * timestamp is older than {@code store.history_window}. A read throws {@link UnavailableException}
+ * after {@code client.operation_timeout} without progress.
+ */
+public final class Snapshot {
+  private static final int CHECKSUM_BYTES_PER_OPERATION = 8 << 20;
+  private static final int MAX_CONCURRENT_GETS = 4096;
+
+  private final ClientContext context;
+  private final long readTs;
+
+  Snapshot(ClientContext context, long readTs) {
+    this.context = context;
+    this.readTs = readTs;
+  }
+
+  public long getTimestamp() {
+    return readTs;
+  }
+
+  /** Returns the value of {@code key}, or empty if the key does not exist. */
+  public Optional<ByteString> get(Key key) {
+    return Optional.ofNullable(getAll(List.of(key)).get(key));
+  }
+
+  /** Reads {@code keys} in parallel, and returns a new map of those that exist. */
+  public Map<Key, ByteString> getAll(Collection<Key> keys) {
+    keys.forEach(key -> Limits.checkKeySize(key.size()));
+    var request = KeyedRequest.createPerKey(this::buildGet);
+    LockHandler lockHandler = context.lockResolver().createReadHandler(readTs);
+    Map<Key, ByteString> values = new HashMap<>();
+    for (List<Key> batch : Lists.partition(List.copyOf(keys), MAX_CONCURRENT_GETS)) {
+      Deadline deadline = context.createOperationDeadline();
+      for (var reply : context.dispatcher().executeRequest(request, batch, lockHandler, deadline)) {
+        if (reply.result().getGet().hasValue()) {
+          values.put(reply.keys().getFirst(), reply.result().getGet().getValue());
+        }
+      }
+    }
+    return values;
+  }
+
+  /** Returns the pairs in {@code ranges} in key order. The stream reads as it is consumed. */
+  public Stream<KeyValue> scan(KeyRanges ranges) {
+    return Streams.stream(new ScanIterator(context, ranges, readTs));
+  }
+
+  /** Returns the checksum of the pairs in {@code ranges}, which the nodes compute in parallel. */
+  public StateChecksum computeChecksum(KeyRanges ranges) {
+    var reader = new RangeReader(context, ranges, readTs, Snapshot::buildChecksum);
+    StateChecksum checksum = StateChecksum.EMPTY;
+    while (!reader.isFinished()) {
+      for (ScanResponse response : reader.readResponses(Integer.MAX_VALUE)) {
+        checksum = checksum.plus(new StateChecksum(response.getKeyCount(), response.getHashSum()));
+      }
+    }
+    return checksum;
+  }
+
+  private KvOperation.Builder buildGet(Key key) {
+    return KvOperation.newBuilder()
+        .setGet(GetRequest.newBuilder().setKey(key.toByteString()).setReadTs(readTs));
+  }
+
+  private static KvOperation.Builder buildChecksum(ScanRequest.Builder request) {
+    return KvOperation.newBuilder().setChecksum(request.setMaxBytes(CHECKSUM_BYTES_PER_OPERATION));
+  }
+}

@@ -1,0 +1,139 @@
+package io.tidemark.client;
+
+import com.google.errorprone.annotations.CheckReturnValue;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.client.admin.ClusterAdmin;
+import io.tidemark.client.routing.Backoff;
+import io.tidemark.client.routing.RouteCache;
+import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.rpc.ChannelPool;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * The entry point to a cluster. Thread-safe; share one instance per process.
+ *
+ * <p>Methods block. For throughput, run many transactions on virtual threads: the client combines
+ * their requests into one message per node.
+ *
+ * {@snippet :
+ * try (var client = TidemarkClient.connect(ClusterConfig.load(Path.of("cluster.toml")))) {
+ *   CommitResult result =
+ *       client.runTransaction(
+ *           transaction -> transaction.put(Key.ofUtf8("key"), ByteString.copyFromUtf8("value")));
+ * }
+ * }
+ */
+public final class TidemarkClient implements AutoCloseable {
+  private final ClientContext context;
+  private final ClusterAdmin admin;
+  private final Runnable releaseChannels;
+
+  private TidemarkClient(ClusterConfig config, ChannelPool channels, Runnable releaseChannels) {
+    this.context = ClientContext.open(config, channels);
+    this.admin = new ClusterAdmin(context.routes(), channels, config.client().operationTimeout());
+    this.releaseChannels = releaseChannels;
+  }
+
+  /** Creates a client. It opens connections on first use, so this succeeds during an outage. */
+  public static TidemarkClient connect(ClusterConfig config) {
+    var channels = new ChannelPool(config);
+    return new TidemarkClient(config, channels, channels::close);
+  }
+
+  /** Creates a client that uses the caller's {@code channels} and does not close them. */
+  public static TidemarkClient connect(ClusterConfig config, ChannelPool channels) {
+    return new TidemarkClient(config, channels, () -> {});
+  }
+
+  /**
+   * Downloads the whole routing table and keeps it current, instead of looking routes up on demand.
+   * Call this in a long-lived process that accesses more than about 30,000 regions.
+   */
+  public void preloadRoutes() {
+    context.routes().preloadRoutes();
+  }
+
+  /** Returns a timestamp that is greater than that of every transaction committed so far. */
+  public long fetchTimestamp() {
+    return context.timestamps().fetchTimestamp();
+  }
+
+  /** Starts a transaction that sees every transaction committed so far. */
+  public Transaction beginTransaction() {
+    return new Transaction(context, fetchTimestamp());
+  }
+
+  /**
+   * Runs {@code body} in a transaction and commits it. After a conflict or an outage it runs {@code
+   * body} again in a new transaction, for up to {@code client.operation_timeout}. An unknown
+   * outcome is never retried. Any other exception of {@code body} rolls back and propagates.
+   */
+  @CheckReturnValue
+  public CommitResult runTransaction(Consumer<Transaction> body) {
+    var backoff = new Backoff(context.createOperationDeadline());
+    CommitResult result;
+    do {
+      try (Transaction transaction = beginTransaction()) {
+        body.accept(transaction);
+        result = transaction.commit();
+      } catch (TransactionConflictException | UnavailableException e) {
+        result = new CommitResult.Aborted(e);
+      }
+    } while (result.isRetryable() && backoff.tryAwaitRetry());
+    return result;
+  }
+
+  /** Calls {@link #runTransaction} on a new virtual thread. */
+  public CompletableFuture<CommitResult> runTransactionAsync(Consumer<Transaction> body) {
+    return CompletableFuture.supplyAsync(() -> runTransaction(body), Thread::startVirtualThread);
+  }
+
+  /** Returns the current state. */
+  public Snapshot openSnapshot() {
+    return new Snapshot(context, fetchTimestamp());
+  }
+
+  /**
+   * Returns the state at {@code timestamp}.
+   *
+   * @throws InvalidInputException if {@code timestamp} is in the future, so the state can change
+   */
+  public Snapshot openSnapshot(long timestamp) {
+    long currentTs = fetchTimestamp();
+    if (timestamp > currentTs) {
+      throw new InvalidInputException(
+          "timestamp %s is in the future; the cluster's time is %s"
+              .formatted(Timestamps.format(timestamp), Timestamps.format(currentTs)));
+    }
+    return new Snapshot(context, timestamp);
+  }
+
+  public ClusterAdmin getAdmin() {
+    return admin;
+  }
+
+  public TimestampClient getTimestampClient() {
+    return context.timestamps();
+  }
+
+  public LockResolver getLockResolver() {
+    return context.lockResolver();
+  }
+
+  public RouteCache getRouteCache() {
+    return context.routes();
+  }
+
+  /**
+   * Waits a few seconds for finished transactions to release their locks, then fails all pending
+   * operations. The locks of transactions that are still prepared are left to expire.
+   */
+  @Override
+  public void close() {
+    context.close();
+    releaseChannels.run();
+  }
+}

@@ -1,0 +1,102 @@
+package io.tidemark.client;
+
+import io.grpc.Deadline;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.GetTimestampsRequest;
+import io.tidemark.client.routing.Deadlines;
+import io.tidemark.client.routing.PlacementClient;
+import io.tidemark.runtime.PeriodicTask;
+import io.tidemark.runtime.config.ClientConfig;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/**
+ * Fetches timestamps from placement, with one RPC for all concurrent requests. Thread-safe.
+ *
+ * <p>Invariant: a request is answered by an RPC that was sent after it. So its timestamp is greater
+ * than every timestamp that any client had received before, and nothing can be prefetched.
+ */
+public final class TimestampClient implements AutoCloseable {
+  /** Also the largest number of timestamps that placement issues in one call. */
+  private static final int MAX_QUEUED_REQUESTS = 65_536;
+
+  private final PlacementClient placement;
+  private final ClientConfig config;
+  private final BlockingQueue<CompletableFuture<Long>> requests =
+      new LinkedBlockingQueue<>(MAX_QUEUED_REQUESTS);
+  private final PeriodicTask sender;
+  private volatile boolean closed;
+
+  public TimestampClient(PlacementClient placement, ClientConfig config) {
+    this.placement = placement;
+    this.config = config;
+    this.sender = PeriodicTask.start("timestamps", config.operationTimeout(), this::sendBatch);
+  }
+
+  /** Returns a new timestamp, or throws {@link UnavailableException} at the operation timeout. */
+  public long fetchTimestamp() {
+    return fetchTimestamp(Deadlines.createDeadline(config.operationTimeout()));
+  }
+
+  /** Returns a new timestamp, or throws {@link UnavailableException} at {@code deadline}. */
+  public long fetchTimestamp(Deadline deadline) {
+    return Deadlines.awaitResult(fetchTimestampAsync(), deadline)
+        .orElseThrow(
+            () -> new UnavailableException("timed out: no placement server issued a timestamp"));
+  }
+
+  /** Never blocks. Stages that depend on the result must not block either. */
+  public CompletableFuture<Long> fetchTimestampAsync() {
+    var request = new CompletableFuture<Long>();
+    if (!requests.offer(request)) {
+      request.completeExceptionally(
+          new UnavailableException(MAX_QUEUED_REQUESTS + " timestamp requests are already queued"));
+    }
+    if (closed) {
+      failQueuedRequests();
+    } else {
+      sender.requestRun();
+    }
+    return request;
+  }
+
+  /** Fails all pending requests. */
+  @Override
+  public void close() {
+    closed = true;
+    sender.close();
+    failQueuedRequests();
+  }
+
+  private void sendBatch() throws InterruptedException {
+    List<CompletableFuture<Long>> batch = drainRequests();
+    if (batch.isEmpty()) {
+      return;
+    }
+    var request = GetTimestampsRequest.newBuilder().setCount(batch.size()).build();
+    try {
+      Deadline deadline = Deadlines.createDeadline(config.operationTimeout());
+      long timestamp =
+          placement.callLeader(deadline, stub -> stub.getTimestamps(request)).getFirstTs();
+      for (CompletableFuture<Long> future : batch) {
+        future.complete(timestamp++);
+      }
+    } catch (RuntimeException e) {
+      batch.forEach(future -> future.completeExceptionally(e));
+    }
+    Thread.sleep(config.batchInterval());
+  }
+
+  private void failQueuedRequests() {
+    drainRequests().forEach(future -> future.completeExceptionally(new ClientClosedException()));
+  }
+
+  private List<CompletableFuture<Long>> drainRequests() {
+    List<CompletableFuture<Long>> batch = new ArrayList<>();
+    requests.drainTo(batch, MAX_QUEUED_REQUESTS);
+    return batch;
+  }
+}

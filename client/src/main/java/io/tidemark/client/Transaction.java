@@ -1,0 +1,159 @@
+package io.tidemark.client;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Stopwatch;
+import com.google.errorprone.annotations.CheckReturnValue;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Key;
+import io.tidemark.api.Limits;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.Mutation;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An optimistic transaction with snapshot isolation. It reads the state at its start timestamp plus
+ * its own writes, which it buffers until it commits. Of two concurrent transactions that write the
+ * same key, at most one commits. Not thread-safe.
+ *
+ * <p>Legal transitions: active to prepared, and active or prepared to finished.
+ */
+public final class Transaction implements AutoCloseable {
+  private enum State {
+    ACTIVE,
+    PREPARED,
+    FINISHED
+  }
+
+  private final ClientContext context;
+  private final Snapshot snapshot;
+  private final Stopwatch age = Stopwatch.createStarted();
+  private final NavigableMap<Key, Mutation> mutations = new TreeMap<>();
+  private long byteCount;
+  private State state = State.ACTIVE;
+
+  /** Set once a transaction that has writes is prepared. */
+  private @Nullable TwoPhaseCommit protocol;
+
+  Transaction(ClientContext context, long startTs) {
+    this.context = context;
+    this.snapshot = new Snapshot(context, startTs);
+  }
+
+  public long getStartTs() {
+    return snapshot.getTimestamp();
+  }
+
+  /** Returns the state at the start timestamp, for scans. It excludes this transaction's writes. */
+  public Snapshot getSnapshot() {
+    return snapshot;
+  }
+
+  /** Returns the value of {@code key}, or empty if the key does not exist. */
+  public Optional<ByteString> get(Key key) {
+    return Optional.ofNullable(getAll(List.of(key)).get(key));
+  }
+
+  /** Reads {@code keys} in parallel, and returns a new map of those that exist. */
+  public Map<Key, ByteString> getAll(Collection<Key> keys) {
+    checkActive();
+    Map<Key, ByteString> values =
+        snapshot.getAll(keys.stream().filter(key -> !mutations.containsKey(key)).toList());
+    for (Key key : keys) {
+      Mutation mutation = mutations.get(key);
+      if (mutation != null && mutation.hasValue()) {
+        values.put(key, mutation.getValue());
+      }
+    }
+    return values;
+  }
+
+  /**
+   * Sets the value of {@code key}. An empty value is not a delete.
+   *
+   * @throws InvalidInputException if a size limit is exceeded; the transaction is then unchanged
+   */
+  public void put(Key key, ByteString value) {
+    Limits.checkValueSize(value.size());
+    addMutation(key, Mutation.newBuilder().setKey(key.toByteString()).setValue(value).build());
+  }
+
+  /** Deletes {@code key}, which need not exist. The limits of {@link #put} apply. */
+  public void delete(Key key) {
+    addMutation(key, Mutation.newBuilder().setKey(key.toByteString()).build());
+  }
+
+  /**
+   * Locks the written keys, after which no other writer can make {@link #commit} fail. Optional.
+   * The client renews the locks until the transaction finishes; they delay neither reads nor
+   * backups. If this method throws, the transaction has been rolled back.
+   *
+   * @throws TransactionConflictException if a concurrent transaction writes one of the keys
+   */
+  public void prepare() {
+    checkActive();
+    state = State.FINISHED; // Unless the prewrite succeeds.
+    if (!mutations.isEmpty()) {
+      protocol = new TwoPhaseCommit(context, getStartTs(), age, mutations);
+      protocol.prewriteKeys();
+    }
+    state = State.PREPARED;
+  }
+
+  /**
+   * Commits all writes atomically. Conflicts and outages are reported in the result, not thrown. A
+   * transaction without writes commits at its start timestamp.
+   */
+  @CheckReturnValue
+  public CommitResult commit() {
+    if (state != State.PREPARED) {
+      try {
+        prepare();
+      } catch (TidemarkException e) {
+        return new CommitResult.Aborted(e);
+      }
+    }
+    state = State.FINISHED;
+    return protocol == null ? new CommitResult.Committed(getStartTs()) : protocol.commitKeys();
+  }
+
+  /** Discards the writes and releases any locks. Does nothing after {@link #commit}. */
+  public void rollback() {
+    if (state == State.PREPARED && protocol != null) {
+      protocol.rollBackKeys();
+    }
+    state = State.FINISHED;
+  }
+
+  /** Equivalent to {@link #rollback}. */
+  @Override
+  public void close() {
+    rollback();
+  }
+
+  private void addMutation(Key key, Mutation mutation) {
+    checkActive();
+    Limits.checkKeySize(key.size());
+    Mutation replaced = mutations.get(key);
+    long newByteCount =
+        byteCount + countBytes(mutation) - (replaced == null ? 0 : countBytes(replaced));
+    Limits.checkTransactionSize(mutations.size() + (replaced == null ? 1 : 0), newByteCount);
+    mutations.put(key, mutation);
+    byteCount = newByteCount;
+  }
+
+  private static int countBytes(Mutation mutation) {
+    return mutation.getKey().size() + mutation.getValue().size();
+  }
+
+  private void checkActive() {
+    checkState(state == State.ACTIVE, "the transaction is not active: state=%s", state);
+  }
+}

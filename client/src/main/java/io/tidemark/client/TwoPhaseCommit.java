@@ -1,0 +1,212 @@
+package io.tidemark.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import io.grpc.Deadline;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.Key;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.CommitRequest;
+import io.tidemark.api.proto.ForgetTransactionRequest;
+import io.tidemark.api.proto.KvOperation;
+import io.tidemark.api.proto.Mutation;
+import io.tidemark.api.proto.PrewriteRequest;
+import io.tidemark.api.proto.ResolveLocksRequest;
+import io.tidemark.api.proto.TransactionStatus;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+
+/**
+ * The commit protocol of one transaction: {@link #prewriteKeys}, then {@link #commitKeys} or {@link
+ * #rollBackKeys}. The smallest key is the primary, and its commit record decides the outcome.
+ *
+ * <p>Invariant: at any time at most one commit timestamp can still take effect, because a new one
+ * is fetched only after the primary has definitely rejected the previous one.
+ */
+final class TwoPhaseCommit {
+  /** A larger transaction commits its primary alone, which keeps the deciding request small. */
+  private static final int MAX_KEYS_IN_COMMIT = 128;
+
+  private final ClientContext context;
+  private final long startTs;
+  private final NavigableMap<Key, Mutation> mutations;
+  private final Key primaryKey;
+  private final LockLease lease;
+
+  /** The secondary keys that the latest commit request named. */
+  private Set<Key> colocatedKeys = Set.of();
+
+  TwoPhaseCommit(
+      ClientContext context, long startTs, Stopwatch age, NavigableMap<Key, Mutation> mutations) {
+    this.context = context;
+    this.startTs = startTs;
+    this.mutations = mutations;
+    this.primaryKey = mutations.firstKey();
+    this.lease = new LockLease(context, startTs, age, primaryKey);
+  }
+
+  /** Locks every key, or rolls back and throws. */
+  void prewriteKeys() {
+    lease.startRenewal();
+    try {
+      var request =
+          KeyedRequest.createBatched(
+              this::buildPrewrite, key -> getMutation(key).getSerializedSize());
+      LockHandler lockHandler = context.lockResolver().createWriteHandler(startTs);
+      Deadline deadline = context.createOperationDeadline();
+      for (KvDispatcher.Reply reply :
+          context.dispatcher().executeRequest(request, mutations.keySet(), lockHandler, deadline)) {
+        if (reply.result().getStatus().getState() != TransactionStatus.State.PENDING) {
+          throw createExpiryException();
+        }
+      }
+    } catch (RuntimeException e) {
+      rollBackKeys();
+      throw e;
+    }
+  }
+
+  /**
+   * Commits the primary, and then the other keys in the background. A timestamp that is fetched
+   * after the prewrites is at or above every min_commit_ts that they returned, because each of
+   * those is an issued timestamp plus one.
+   */
+  CommitResult commitKeys() {
+    Deadline deadline = context.createOperationDeadline();
+    while (true) {
+      long commitTs;
+      try {
+        commitTs = context.timestamps().fetchTimestamp(deadline);
+      } catch (TidemarkException e) {
+        return abortTransaction(e);
+      }
+      TransactionStatus status;
+      try {
+        status = commitPrimary(commitTs, deadline);
+      } catch (TidemarkException e) {
+        // A request may still land, so the locks must stay until the primary decides.
+        lease.stopRenewal();
+        return new CommitResult.Unknown(commitTs, e);
+      }
+      if (status.getState() == TransactionStatus.State.COMMITTED) {
+        lease.stopRenewal();
+        if (!includesAllKeys()) {
+          context.background().startTask(() -> commitSecondaries(status));
+        }
+        return new CommitResult.Committed(status.getCommitTs());
+      }
+      if (status.getState() == TransactionStatus.State.ROLLED_BACK) {
+        return abortTransaction(createExpiryException());
+      }
+      // PENDING: min_commit_ts was pushed above commitTs, and it never falls.
+    }
+  }
+
+  /** Removes the locks in the background. No commit request may be able to take effect. */
+  void rollBackKeys() {
+    lease.stopRenewal();
+    var status =
+        TransactionStatus.newBuilder().setState(TransactionStatus.State.ROLLED_BACK).build();
+    context.background().startTask(() -> resolveKeys(mutations.keySet(), status));
+  }
+
+  private CommitResult abortTransaction(TidemarkException cause) {
+    rollBackKeys();
+    return new CommitResult.Aborted(cause);
+  }
+
+  private KvOperation.Builder buildPrewrite(List<Key> keys) {
+    return KvOperation.newBuilder()
+        .setPrewrite(
+            PrewriteRequest.newBuilder()
+                .setStartTs(startTs)
+                .setPrimaryKey(primaryKey.toByteString())
+                .setExpiryTs(lease.computeExpiryTs())
+                .addAllMutations(Lists.transform(keys, this::getMutation)));
+  }
+
+  /** Returns a status that is COMMITTED, ROLLED_BACK or PENDING. */
+  private TransactionStatus commitPrimary(long commitTs, Deadline deadline) {
+    TransactionStatus status =
+        context
+            .dispatcher()
+            .executeAtKey(primaryKey, () -> buildCommit(commitTs, deadline), deadline)
+            .getStatus();
+    return switch (status.getState()) {
+      case COMMITTED, ROLLED_BACK, PENDING -> status;
+      case ABSENT, UNRECOGNIZED ->
+          throw new TidemarkException("commit was answered with state=" + status.getState());
+    };
+  }
+
+  private KvOperation.Builder buildCommit(long commitTs, Deadline deadline) {
+    if (mutations.size() <= MAX_KEYS_IN_COMMIT) {
+      GroupId primaryGroup = context.routes().findGroup(primaryKey, deadline);
+      colocatedKeys = new HashSet<>(getSecondaryKeys());
+      colocatedKeys.removeIf(
+          key -> !context.routes().findGroup(key, deadline).equals(primaryGroup));
+    }
+    return KvOperation.newBuilder()
+        .setCommit(
+            CommitRequest.newBuilder()
+                .setStartTs(startTs)
+                .setPrimaryKey(primaryKey.toByteString())
+                .setCommitTs(commitTs)
+                .addAllSecondaryKeys(Iterables.transform(colocatedKeys, Key::toByteString))
+                .setIncludesAllKeys(includesAllKeys()));
+  }
+
+  private boolean includesAllKeys() {
+    return colocatedKeys.size() == mutations.size() - 1;
+  }
+
+  private void commitSecondaries(TransactionStatus status) {
+    resolveKeys(Sets.difference(getSecondaryKeys(), colocatedKeys), status);
+    var request =
+        ForgetTransactionRequest.newBuilder()
+            .setStartTs(startTs)
+            .setPrimaryKey(primaryKey.toByteString());
+    context
+        .dispatcher()
+        .executeAtKey(
+            primaryKey,
+            () -> KvOperation.newBuilder().setForgetTransaction(request),
+            context.createOperationDeadline());
+  }
+
+  private void resolveKeys(Set<Key> keys, TransactionStatus status) {
+    var request = KeyedRequest.createBatched(batch -> buildResolve(batch, status), Key::size);
+    context
+        .dispatcher()
+        .executeRequest(request, keys, LockHandler.NONE, context.createOperationDeadline());
+  }
+
+  private KvOperation.Builder buildResolve(List<Key> keys, TransactionStatus status) {
+    return KvOperation.newBuilder()
+        .setResolveLocks(
+            ResolveLocksRequest.newBuilder()
+                .setStartTs(startTs)
+                .setStatus(status)
+                .addAllKeys(Lists.transform(keys, Key::toByteString)));
+  }
+
+  private Set<Key> getSecondaryKeys() {
+    return mutations.tailMap(primaryKey, false).keySet();
+  }
+
+  private Mutation getMutation(Key key) {
+    return requireNonNull(mutations.get(key));
+  }
+
+  private TransactionConflictException createExpiryException() {
+    return new TransactionConflictException(
+        "the transaction with start_ts=%d was rolled back because its locks expired"
+            .formatted(startTs));
+  }
+}

@@ -1,0 +1,194 @@
+package io.tidemark.client.admin;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.grpc.Deadline;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Limits;
+import io.tidemark.api.proto.ChangeReplicasRequest;
+import io.tidemark.api.proto.DescribeGroupRequest;
+import io.tidemark.api.proto.DescribeGroupResponse;
+import io.tidemark.api.proto.GroupAdminResponse;
+import io.tidemark.api.proto.GroupRoute;
+import io.tidemark.api.proto.KeyRangeMessage;
+import io.tidemark.api.proto.MergeRegionsRequest;
+import io.tidemark.api.proto.MoveRegionRequest;
+import io.tidemark.api.proto.NodeAdminGrpc;
+import io.tidemark.api.proto.SplitRegionRequest;
+import io.tidemark.api.proto.TransferLeaderRequest;
+import io.tidemark.client.routing.Backoff;
+import io.tidemark.client.routing.Deadlines;
+import io.tidemark.client.routing.Route;
+import io.tidemark.client.routing.RouteCache;
+import io.tidemark.runtime.rpc.ChannelPool;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+
+/**
+ * Splits, merges and moves regions, and changes the leaders and members of groups. Thread-safe.
+ *
+ * <p>Every method is idempotent and retries until {@code client.operation_timeout}. A method that
+ * changes the cluster returns false if its last attempt found the change already made.
+ */
+public final class ClusterAdmin {
+  private final RouteCache routes;
+  private final LeaderCaller caller;
+  private final Duration timeout;
+
+  /** Applications use {@code TidemarkClient.getAdmin} instead. */
+  public ClusterAdmin(RouteCache routes, ChannelPool channels, Duration timeout) {
+    this.routes = routes;
+    this.caller = new LeaderCaller(routes, channels);
+    this.timeout = timeout;
+  }
+
+  /** Returns the groups as their leaders last reported them to placement. */
+  public List<GroupRoute> listGroups() {
+    return routes.fetchGroups(createDeadline());
+  }
+
+  /** Returns the state of {@code group} as its leader sees it, without the list of regions. */
+  public DescribeGroupResponse describeGroup(GroupId group) {
+    var request = DescribeGroupRequest.newBuilder().setGroup(group.value()).build();
+    return caller.describeGroup(request, createDeadline()).response();
+  }
+
+  /** Returns the region that contains {@code key}. */
+  public RegionLocation findRegion(Key key) {
+    return listRegions(KeyRanges.of(new KeyRange(key, key.getSuccessor()))).getFirst();
+  }
+
+  /**
+   * Returns regions that together cover {@code ranges}, in key order. The groups are read at
+   * different times, so regions that change meanwhile can overlap in the result.
+   */
+  public List<RegionLocation> listRegions(KeyRanges ranges) {
+    return new RegionLister(routes, caller, createDeadline()).listRegions(ranges);
+  }
+
+  /** Makes {@code splitKey} a region boundary. */
+  @CanIgnoreReturnValue
+  public boolean splitRegion(Key splitKey) {
+    Limits.checkKeySize(splitKey.size());
+    var request = SplitRegionRequest.newBuilder().setSplitKey(splitKey.toByteString());
+    return changeRegion(
+            splitKey,
+            createDeadline(),
+            (stub, group) -> stub.splitRegion(request.setGroup(group.value()).build()))
+        .getChanged();
+  }
+
+  /**
+   * Removes the region boundary at {@code boundaryKey}. If the two regions are in different groups,
+   * the right one first moves to the group of the left one.
+   */
+  @CanIgnoreReturnValue
+  public boolean mergeRegions(Key boundaryKey) {
+    Limits.checkKeySize(boundaryKey.size());
+    Deadline deadline = createDeadline();
+    var backoff = new Backoff(deadline);
+    while (true) {
+      GroupId leftGroup = routes.fetchGroup(findPrecedingKey(boundaryKey), deadline);
+      var request =
+          MergeRegionsRequest.newBuilder()
+              .setGroup(leftGroup.value())
+              .setBoundaryKey(boundaryKey.toByteString())
+              .build();
+      GroupAdminResponse response =
+          caller.changeGroup(leftGroup, deadline, stub -> stub.mergeRegions(request));
+      if (!response.hasRedirect()) {
+        return response.getChanged();
+      }
+      backoff.awaitRetry("no group holds both sides of boundaryKey '" + boundaryKey + "'");
+      RegionLocation rightRegion = findRegion(boundaryKey);
+      if (!rightRegion.range().startKey().equals(boundaryKey)) {
+        return false;
+      }
+      moveRegion(boundaryKey, leftGroup, deadline);
+    }
+  }
+
+  /** Moves the region that contains {@code key}, and returns once {@code targetGroup} serves it. */
+  @CanIgnoreReturnValue
+  public boolean moveRegion(Key key, GroupId targetGroup) {
+    return moveRegion(key, targetGroup, createDeadline());
+  }
+
+  private boolean moveRegion(Key key, GroupId targetGroup, Deadline deadline) {
+    var request =
+        MoveRegionRequest.newBuilder()
+            .setKey(key.toByteString())
+            .setTargetGroup(targetGroup.value());
+    GroupAdminResponse response =
+        changeRegion(
+            key,
+            deadline,
+            (stub, group) -> stub.moveRegion(request.setGroup(group.value()).build()));
+    for (KeyRangeMessage region : response.getRegionsList()) {
+      routes.putRoute(new Route(KeyRange.fromMessage(region), targetGroup));
+    }
+    return response.getChanged();
+  }
+
+  /**
+   * Makes {@code targetNode} the leader of {@code group}.
+   *
+   * @param targetNode if empty, the preferred leader, or another replica if that one already leads
+   */
+  @CanIgnoreReturnValue
+  public boolean transferLeader(GroupId group, Optional<String> targetNode) {
+    var request = TransferLeaderRequest.newBuilder().setGroup(group.value());
+    targetNode.ifPresent(request::setTargetNode);
+    return caller
+        .changeGroup(group, createDeadline(), stub -> stub.transferLeader(request.build()))
+        .getChanged();
+  }
+
+  /** Sets the Raft membership of {@code group}. The group table must list all of {@code nodes}. */
+  @CanIgnoreReturnValue
+  public boolean changeReplicas(GroupId group, List<String> nodes) {
+    var request =
+        ChangeReplicasRequest.newBuilder().setGroup(group.value()).addAllNodes(nodes).build();
+    return caller
+        .changeGroup(group, createDeadline(), stub -> stub.changeReplicas(request))
+        .getChanged();
+  }
+
+  private GroupAdminResponse changeRegion(
+      Key key,
+      Deadline deadline,
+      BiFunction<NodeAdminGrpc.NodeAdminBlockingStub, GroupId, GroupAdminResponse> rpc) {
+    var backoff = new Backoff(deadline);
+    while (true) {
+      GroupId group = routes.findGroup(key, deadline);
+      GroupAdminResponse response =
+          caller.changeGroup(group, deadline, stub -> rpc.apply(stub, group));
+      if (!response.hasRedirect()) {
+        return response;
+      }
+      backoff.awaitRetry("group %s does not hold key '%s'".formatted(group, key));
+      routes.fetchGroup(key, deadline);
+    }
+  }
+
+  /** Returns the greatest key within the size limit that is less than the non-empty {@code key}. */
+  static Key findPrecedingKey(Key key) {
+    int lastIndex = key.size() - 1;
+    if (key.getBytes()[lastIndex] == 0) {
+      return Key.wrap(Arrays.copyOf(key.getBytes(), lastIndex));
+    }
+    byte[] bytes = Arrays.copyOf(key.getBytes(), Limits.MAX_KEY_BYTES);
+    bytes[lastIndex]--;
+    Arrays.fill(bytes, key.size(), bytes.length, (byte) 0xff);
+    return Key.wrap(bytes);
+  }
+
+  private Deadline createDeadline() {
+    return Deadlines.createDeadline(timeout);
+  }
+}

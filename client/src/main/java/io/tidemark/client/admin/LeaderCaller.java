@@ -1,0 +1,73 @@
+package io.tidemark.client.admin;
+
+import io.grpc.Deadline;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.AdminRedirect;
+import io.tidemark.api.proto.DescribeGroupRequest;
+import io.tidemark.api.proto.DescribeGroupResponse;
+import io.tidemark.api.proto.GroupAdminResponse;
+import io.tidemark.api.proto.NodeAddress;
+import io.tidemark.api.proto.NodeAdminGrpc;
+import io.tidemark.client.routing.Backoff;
+import io.tidemark.client.routing.Deadlines;
+import io.tidemark.client.routing.RouteCache;
+import io.tidemark.runtime.rpc.ChannelPool;
+import io.tidemark.runtime.rpc.RpcErrors;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Sends administration requests to group leaders, and follows redirects. Thread-safe. */
+record LeaderCaller(RouteCache routes, ChannelPool channels) {
+  /** Bounds the wait for a paused node. A move that takes longer continues and is asked again. */
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
+
+  record Reply<T>(String leader, T response) {}
+
+  /** Returns the leader's response, which has a redirect only if the group lacks the key. */
+  GroupAdminResponse changeGroup(
+      GroupId group,
+      Deadline deadline,
+      Function<NodeAdminGrpc.NodeAdminBlockingStub, GroupAdminResponse> rpc) {
+    return callLeader(group, deadline, rpc, GroupAdminResponse::getRedirect).response();
+  }
+
+  Reply<DescribeGroupResponse> describeGroup(DescribeGroupRequest request, Deadline deadline) {
+    return callLeader(
+        new GroupId(request.getGroup()),
+        deadline,
+        stub -> stub.describeGroup(request),
+        DescribeGroupResponse::getRedirect);
+  }
+
+  private <T> Reply<T> callLeader(
+      GroupId group,
+      Deadline deadline,
+      Function<NodeAdminGrpc.NodeAdminBlockingStub, T> rpc,
+      Function<T, AdminRedirect> getRedirect) {
+    var backoff = new Backoff(deadline);
+    while (true) {
+      NodeAddress node = routes.findLeader(group, deadline);
+      var stub =
+          NodeAdminGrpc.newBlockingStub(channels.getChannel(node.getAddress()))
+              .withDeadline(deadline.minimum(Deadlines.createDeadline(ATTEMPT_TIMEOUT)));
+      Optional<String> leaderHint = Optional.empty();
+      String failure = "not the leader";
+      try {
+        T response = RpcErrors.call(() -> rpc.apply(stub));
+        AdminRedirect redirect = getRedirect.apply(response);
+        if (redirect.getReason() != AdminRedirect.Reason.NOT_LEADER) {
+          return new Reply<>(node.getName(), response);
+        }
+        if (redirect.hasLeader()) {
+          leaderHint = Optional.of(redirect.getLeader());
+        }
+      } catch (UnavailableException e) {
+        failure = e.getMessage();
+      }
+      routes.reportLeaderFailure(group, node, leaderHint);
+      backoff.awaitRetry("group %s on %s: %s".formatted(group, node.getName(), failure));
+    }
+  }
+}

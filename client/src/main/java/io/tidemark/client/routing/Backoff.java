@@ -1,0 +1,48 @@
+package io.tidemark.client.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.grpc.Deadline;
+import io.tidemark.api.UnavailableException;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one retry loop: jittered exponential delays until a deadline. Not thread-safe. */
+public final class Backoff {
+  private static final long INITIAL_DELAY_MILLIS = 5;
+  private static final long MAX_DELAY_MILLIS = 250;
+
+  private final Deadline deadline;
+  private long delayMillis;
+
+  public Backoff(Deadline deadline) {
+    this.deadline = deadline;
+  }
+
+  /**
+   * Sleeps until the next attempt is due. The first retry is immediate, because it usually follows
+   * a redirect.
+   *
+   * @throws UnavailableException with {@code failure} in its message, if the deadline would pass
+   */
+  public void awaitRetry(@Nullable String failure) {
+    if (!tryAwaitRetry()) {
+      throw new UnavailableException("timed out: " + failure);
+    }
+  }
+
+  /** As {@link #awaitRetry}, but returns false if the deadline would pass. */
+  public boolean tryAwaitRetry() {
+    long sleepMillis = ThreadLocalRandom.current().nextLong(delayMillis / 2, delayMillis + 1);
+    if (deadline.timeRemaining(MILLISECONDS) <= sleepMillis) {
+      return false;
+    }
+    delayMillis = Math.clamp(2 * delayMillis, INITIAL_DELAY_MILLIS, MAX_DELAY_MILLIS);
+    try {
+      Thread.sleep(sleepMillis);
+      return true;
+    } catch (InterruptedException e) {
+      throw Deadlines.propagateInterrupt(e);
+    }
+  }
+}

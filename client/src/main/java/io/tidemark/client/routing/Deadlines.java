@@ -1,0 +1,47 @@
+package io.tidemark.client.routing;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.base.Throwables;
+import io.grpc.Deadline;
+import io.tidemark.api.TidemarkException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+
+/** Bounded waits that fail with the client's unchecked exceptions. */
+public final class Deadlines {
+  private Deadlines() {}
+
+  public static Deadline createDeadline(Duration timeout) {
+    return Deadline.after(timeout.toNanos(), NANOSECONDS);
+  }
+
+  /**
+   * Returns the result of {@code future}, or empty if {@code deadline} passes first. A future that
+   * is incomplete when the wait ends is cancelled.
+   */
+  public static <T> Optional<T> awaitResult(Future<T> future, Deadline deadline) {
+    try {
+      return Optional.of(future.get(deadline.timeRemaining(NANOSECONDS), NANOSECONDS));
+    } catch (TimeoutException _) {
+      future.cancel(/* mayInterruptIfRunning= */ false);
+      return Optional.empty();
+    } catch (InterruptedException e) {
+      future.cancel(/* mayInterruptIfRunning= */ false);
+      throw propagateInterrupt(e);
+    } catch (ExecutionException e) {
+      Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
+      throw new IllegalStateException("future failed with a checked exception", e);
+    }
+  }
+
+  /** Restores the interrupt status, and returns an exception that no retry loop retries. */
+  static TidemarkException propagateInterrupt(InterruptedException cause) {
+    Thread.currentThread().interrupt();
+    return new TidemarkException("the thread was interrupted", cause);
+  }
+}

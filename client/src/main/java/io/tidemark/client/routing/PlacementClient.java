@@ -1,0 +1,52 @@
+package io.tidemark.client.routing;
+
+import io.grpc.Deadline;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.PlacementGrpc;
+import io.tidemark.runtime.rpc.ChannelPool;
+import io.tidemark.runtime.rpc.RpcErrors;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+
+/** Calls the elected placement server, which it finds by trying each address. Thread-safe. */
+public final class PlacementClient {
+  /** Bounds the time lost to a paused server. It doubles once no address has answered. */
+  private static final Duration INITIAL_ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
+
+  private final List<String> addresses;
+  private final ChannelPool channels;
+  private final AtomicInteger leaderIndex = new AtomicInteger();
+
+  public PlacementClient(List<String> addresses, ChannelPool channels) {
+    this.addresses = List.copyOf(addresses);
+    this.channels = channels;
+  }
+
+  /** Runs the idempotent {@code rpc}, and retries transient failures until {@code deadline}. */
+  public <T> T callLeader(Deadline deadline, Function<PlacementGrpc.PlacementBlockingStub, T> rpc) {
+    if (addresses.isEmpty()) {
+      throw new InvalidInputException("placement_addresses is empty");
+    }
+    var backoff = new Backoff(deadline);
+    Duration attemptTimeout = INITIAL_ATTEMPT_TIMEOUT;
+    for (int attempt = 1; ; attempt++) {
+      int index = leaderIndex.get();
+      String address = addresses.get(index);
+      var stub =
+          PlacementGrpc.newBlockingStub(channels.getChannel(address))
+              .withDeadline(deadline.minimum(Deadlines.createDeadline(attemptTimeout)));
+      try {
+        return RpcErrors.call(() -> rpc.apply(stub));
+      } catch (UnavailableException e) {
+        leaderIndex.compareAndSet(index, (index + 1) % addresses.size());
+        if (attempt % addresses.size() == 0 || deadline.isExpired()) {
+          backoff.awaitRetry("no placement server answers; " + address + ": " + e.getMessage());
+          attemptTimeout = INITIAL_ATTEMPT_TIMEOUT.multipliedBy(2);
+        }
+      }
+    }
+  }
+}
