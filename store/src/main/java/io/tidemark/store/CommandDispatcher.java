@@ -1,0 +1,53 @@
+package io.tidemark.store;
+
+import com.google.common.collect.Lists;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.KeyRange;
+import io.tidemark.store.error.CommandRejectedException;
+import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.CommandResult;
+import io.tidemark.store.proto.Rejection;
+
+/** Passes each command to its component, and turns a refusal into a result. */
+final class CommandDispatcher {
+  private CommandDispatcher() {}
+
+  static CommandResult applyCommand(GroupState state, Command command) {
+    var result = CommandResult.newBuilder();
+    try {
+      switch (command.getKindCase()) {
+        case KV -> result.setKv(OperationDispatcher.applyWrite(state, command.getKv()));
+        case CLOSE_TIMESTAMP -> state.watermarks.closeTimestamp(command.getCloseTimestamp());
+        case OPEN_STREAM -> result.setStream(state.streams.openStream(command.getOpenStream()));
+        case COMMIT_CURSOR -> state.streams.commitCursor(command.getCommitCursor());
+        case ADVANCE_RETENTION -> state.advanceRetention(command.getAdvanceRetention());
+        case CREATE_REGIONS ->
+            state.regions.createRegions(
+                Lists.transform(command.getCreateRegions().getRangesList(), KeyRange::fromMessage));
+        case SPLIT_REGIONS -> state.regionEditor.splitRegions(command.getSplitRegions());
+        case MERGE_REGIONS -> state.regionEditor.mergeRegions(command.getMergeRegions());
+        case BEGIN_MOVE -> result.setMove(state.outgoingMoves.beginMove(command.getBeginMove()));
+        case RELEASE_REGION ->
+            result.setMove(state.outgoingMoves.releaseRegion(command.getReleaseRegion()));
+        case IMPORT_MOVE_PAGE -> state.incomingMoves.importPage(command.getImportMovePage());
+        case FINISH_MOVE -> state.outgoingMoves.finishMove(command.getFinishMove());
+        case ABORT_MOVE -> state.outgoingMoves.abortMove(command.getAbortMove());
+        case BEGIN_RESTORE -> state.restoreIngester.beginRestore(command.getBeginRestore());
+        case INGEST_FILE -> state.restoreIngester.ingestFile(command.getIngestFile());
+        case END_RESTORE -> state.restoreIngester.endRestore(command.getEndRestore());
+        // Skipping a command of a newer release would make this replica diverge, so it stops.
+        case KIND_NOT_SET ->
+            throw new IllegalArgumentException(
+                "unknown command with fields " + command.getUnknownFields().asMap().keySet());
+      }
+    } catch (CommandRejectedException exception) {
+      result.setRejection(exception.toRejection());
+    } catch (InvalidInputException exception) {
+      result
+          .getRejectionBuilder()
+          .setReason(Rejection.Reason.INVALID_ARGUMENT)
+          .setMessage(exception.getMessage());
+    }
+    return result.build();
+  }
+}

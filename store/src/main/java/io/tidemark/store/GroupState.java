@@ -1,0 +1,122 @@
+package io.tidemark.store;
+
+import io.tidemark.store.admin.RegionEditor;
+import io.tidemark.store.admin.RestoreIngester;
+import io.tidemark.store.changelog.Changelog;
+import io.tidemark.store.changelog.StreamTable;
+import io.tidemark.store.maintenance.GarbageCollector;
+import io.tidemark.store.maintenance.SplitKeyFinder;
+import io.tidemark.store.move.IncomingMoves;
+import io.tidemark.store.move.OutgoingMoves;
+import io.tidemark.store.move.RegionData;
+import io.tidemark.store.mvcc.GroupTimestamps;
+import io.tidemark.store.mvcc.VersionStore;
+import io.tidemark.store.proto.AdvanceRetention;
+import io.tidemark.store.proto.GroupSnapshot;
+import io.tidemark.store.read.VersionReader;
+import io.tidemark.store.region.AccessChecker;
+import io.tidemark.store.region.RegionTable;
+import io.tidemark.store.region.RestoreFences;
+import io.tidemark.store.storage.Storage;
+import io.tidemark.store.transaction.Lock;
+import io.tidemark.store.transaction.LockTable;
+import io.tidemark.store.transaction.OutcomeStore;
+import io.tidemark.store.transaction.Prewriter;
+import io.tidemark.store.transaction.TransactionResolver;
+import io.tidemark.store.watermark.WatermarkTracker;
+import java.util.stream.LongStream;
+
+/**
+ * The components of one replica, wired together. Loading a snapshot replaces the whole object. The
+ * lock of {@link GroupStateMachine} guards it.
+ */
+final class GroupState {
+  final GroupTimestamps timestamps;
+  final RegionTable regions;
+  final LockTable locks;
+  final Changelog changelog;
+  final StreamTable streams;
+  final WatermarkTracker watermarks;
+  final Prewriter prewriter;
+  final TransactionResolver resolver;
+  final VersionReader reader;
+  final OutgoingMoves outgoingMoves;
+  final IncomingMoves incomingMoves;
+  final RegionEditor regionEditor;
+  final RestoreIngester restoreIngester;
+  final GarbageCollector garbageCollector;
+  final SplitKeyFinder splitKeyFinder;
+  private final RestoreFences fences;
+  private final VersionStore versions;
+  private final OutcomeStore outcomes;
+
+  GroupState(Storage storage, GroupSnapshot snapshot) {
+    timestamps = new GroupTimestamps(snapshot);
+    regions = new RegionTable(snapshot);
+    fences = new RestoreFences(snapshot);
+    versions = new VersionStore(storage);
+    locks = new LockTable(regions, snapshot);
+    outcomes = new OutcomeStore(storage, versions, timestamps, snapshot);
+    changelog = new Changelog(storage, snapshot);
+    streams = new StreamTable(changelog, timestamps, snapshot);
+    watermarks = new WatermarkTracker(timestamps, regions, locks, changelog, snapshot);
+    splitKeyFinder = new SplitKeyFinder(storage, regions);
+
+    var access = new AccessChecker(regions, fences, timestamps);
+    prewriter = new Prewriter(access, timestamps, versions, locks, outcomes);
+    resolver = new TransactionResolver(access, timestamps, locks, outcomes, this::commitWrite);
+    reader = new VersionReader(storage, regions, access, versions, locks, watermarks);
+
+    var data = new RegionData(storage, versions, locks, outcomes);
+    outgoingMoves = new OutgoingMoves(regions, fences, changelog, watermarks, data, snapshot);
+    incomingMoves = new IncomingMoves(regions, fences, watermarks, outgoingMoves, data, snapshot);
+    regionEditor = new RegionEditor(regions, outgoingMoves);
+    restoreIngester = new RestoreIngester(storage, regions, fences, versions, locks, outgoingMoves);
+    garbageCollector = new GarbageCollector(storage, timestamps, regions, versions, outgoingMoves);
+  }
+
+  /** Raises the retention and garbage collection timestamps, and drops what they make obsolete. */
+  void advanceRetention(AdvanceRetention command) {
+    streams.dropEndedStreams(command.getLiveIncarnationsList(), command.getRegistryVersion());
+    watermarks.raiseRetentionTs(command.getRetentionTs());
+    long firstHeldOffset =
+        LongStream.concat(streams.streamCursors(), outgoingMoves.streamHeldOffsets())
+            .reduce(changelog.getOffsets().last(), Math::min);
+    changelog.truncatePrefix(firstHeldOffset, timestamps.getRetentionTs());
+    timestamps.raiseGcTs(command.getGcTs());
+    outcomes.spillOldPins(regions);
+    fences.dropReadLimits(timestamps.getGcTs());
+  }
+
+  GroupStatus getStatus() {
+    return new GroupStatus(
+        regions.isInitialized(),
+        timestamps.getClosedTs(),
+        timestamps.getRetentionTs(),
+        timestamps.getGcTs(),
+        changelog.getOffsets(),
+        regions.getRegionSet().size(),
+        locks.getLockCount(),
+        locks.getHeapBytes());
+  }
+
+  void saveState(GroupSnapshot.Builder snapshot) {
+    timestamps.saveState(snapshot);
+    regions.saveState(snapshot);
+    fences.saveState(snapshot);
+    locks.saveState(snapshot);
+    outcomes.saveState(snapshot);
+    changelog.saveState(snapshot);
+    streams.saveState(snapshot);
+    watermarks.saveState(snapshot);
+    outgoingMoves.saveState(snapshot);
+    incomingMoves.saveState(snapshot);
+  }
+
+  /** The only way in which a transaction's write takes effect, so the changelog misses none. */
+  private void commitWrite(Lock lock, long commitTs) {
+    versions.putVersion(lock.key(), lock.startTs(), commitTs, lock.value());
+    changelog.appendRecord(lock.key(), lock.startTs(), commitTs, lock.value());
+    splitKeyFinder.recordWrite(lock.key(), lock.getLogicalBytes());
+  }
+}

@@ -1,0 +1,281 @@
+package io.tidemark.store;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.RegionSet;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.feed.ChangeBatch;
+import io.tidemark.api.feed.ChangeFeed;
+import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.api.feed.SnapshotPage;
+import io.tidemark.api.feed.SnapshotSource;
+import io.tidemark.api.feed.Watermark;
+import io.tidemark.api.proto.KvOperation;
+import io.tidemark.api.proto.KvResult;
+import io.tidemark.api.proto.LockInfo;
+import io.tidemark.store.maintenance.GarbageCollector;
+import io.tidemark.store.move.MoveCommandIterator;
+import io.tidemark.store.mvcc.ExpiringRows;
+import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.CommandBatch;
+import io.tidemark.store.proto.CommandResult;
+import io.tidemark.store.proto.GroupSnapshot;
+import io.tidemark.store.proto.OutgoingMove;
+import io.tidemark.store.proto.StreamState;
+import io.tidemark.store.region.Region;
+import io.tidemark.store.storage.PreparedRead;
+import io.tidemark.store.storage.Storage;
+import io.tidemark.store.storage.StorageSnapshot;
+import io.tidemark.store.storage.Table;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a replication group. Its answers depend only on the commands that it has applied:
+ * it has no threads and no clock, and knows nothing about Raft.
+ *
+ * <p>One thread at a time calls {@link #applyBatch}, {@link #saveSnapshot} and {@link
+ * #loadSnapshot}. Any thread may call the other methods. Each of them sees the state between two
+ * batches, and throws {@link UnavailableException} once the state machine is closed or has failed.
+ * Bulk reads run on a storage snapshot, so they do not delay the apply thread.
+ */
+public final class GroupStateMachine implements AutoCloseable {
+  private static final String TABLES_DIRECTORY = "tables";
+
+  private final GroupId group;
+  private final Storage storage;
+  private final ReadWriteLock lock = new ReentrantReadWriteLock();
+
+  /** Null after {@link #close}, and after a failure that may have left an update half done. */
+  private @Nullable GroupState currentState;
+
+  /** Creates an empty group on {@code storage}, which must be empty, and takes ownership of it. */
+  public GroupStateMachine(GroupId group, Storage storage) {
+    this.group = group;
+    this.storage = storage;
+    currentState = new GroupState(storage, SnapshotFile.createSnapshot(group).build());
+  }
+
+  /** Creates an empty group on RocksDB, and deletes whatever {@code workingDirectory} held. */
+  public static GroupStateMachine open(
+      GroupId group, Path workingDirectory, StoreResources resources) throws IOException {
+    return new GroupStateMachine(group, resources.createStorage(workingDirectory));
+  }
+
+  /** Applies one Raft entry, and returns a result for each command. A refusal is a result. */
+  public List<CommandResult> applyBatch(CommandBatch batch) {
+    List<CommandResult> results = new ArrayList<>(batch.getCommandsCount());
+    updateState(
+        state -> {
+          for (Command command : batch.getCommandsList()) {
+            results.add(CommandDispatcher.applyCommand(state, command));
+          }
+          state.changelog.sealChunk();
+        });
+    return results;
+  }
+
+  /** Saves the state into an empty directory on the file system of the working directory. */
+  public void saveSnapshot(Path directory) throws IOException {
+    GroupSnapshot.Builder snapshot = SnapshotFile.createSnapshot(group);
+    lock.readLock().lock();
+    try {
+      getState().saveState(snapshot);
+      storage.saveCheckpoint(directory.resolve(TABLES_DIRECTORY));
+    } finally {
+      lock.readLock().unlock();
+    }
+    SnapshotFile.writeSnapshot(directory, snapshot.build());
+  }
+
+  /** Replaces the state with a snapshot of any replica. It does not modify {@code directory}. */
+  public void loadSnapshot(Path directory) throws IOException {
+    GroupSnapshot snapshot = SnapshotFile.readSnapshot(directory, group);
+    lock.writeLock().lock();
+    try {
+      takeState();
+      storage.loadCheckpoint(directory.resolve(TABLES_DIRECTORY));
+      currentState = new GroupState(storage, snapshot);
+    } finally {
+      lock.writeLock().unlock();
+    }
+  }
+
+  /** Returns whether {@code operation} is for {@link #executeRead} rather than for the Raft log. */
+  public static boolean isRead(KvOperation operation) {
+    return operation.hasGet() || operation.hasScan() || operation.hasChecksum();
+  }
+
+  /** Executes a read. The replica must have applied all that was committed when it arrived. */
+  public KvResult executeRead(KvOperation operation) {
+    checkArgument(isRead(operation), "request %s is not a read", operation.getRequestCase());
+    return operation.hasGet()
+        ? readState(state -> OperationDispatcher.executeGet(state, operation))
+        : readInBulk(state -> OperationDispatcher.prepareScan(state, operation));
+  }
+
+  public Watermark readWatermark() {
+    return readState(state -> state.watermarks.readWatermark());
+  }
+
+  /** Implements {@link ChangeFeed#readChanges}. */
+  public ChangeBatch readChanges(OffsetRange offsets, int maxBytes) {
+    return readInBulk(state -> state.changelog.prepareRead(offsets, maxBytes));
+  }
+
+  /** Implements {@link ChangeFeed#estimateBacklogBytes}. */
+  public long estimateBacklogBytes(long offset) {
+    return readState(state -> state.changelog.estimateBytesFrom(offset));
+  }
+
+  /** Implements {@link SnapshotSource#scanSnapshot}. */
+  public SnapshotPage scanSnapshot(KeyRanges ranges, long snapshotTs, int maxBytes) {
+    return readInBulk(state -> state.reader.prepareSnapshotScan(ranges, snapshotTs, maxBytes));
+  }
+
+  /** Returns one lock of each transaction that holds a watermark below {@code timestamp}. */
+  public List<LockInfo> listBlockingLocks(long timestamp) {
+    return readState(state -> state.locks.listBlockingLocks(List.of(KeyRange.ALL), timestamp));
+  }
+
+  public List<StreamState> listStreams() {
+    return readState(state -> state.streams.listStreams());
+  }
+
+  public GroupStatus getStatus() {
+    return readState(GroupState::getStatus);
+  }
+
+  public RegionSet getRegions() {
+    return readState(state -> state.regions.getRegionSet());
+  }
+
+  public Optional<Region> findRegion(Key key) {
+    return readState(state -> Optional.ofNullable(state.regions.findRegion(key)));
+  }
+
+  public List<Region> listRegions(KeyRange range) {
+    return readState(state -> List.copyOf(state.regions.findOverlapping(range)));
+  }
+
+  /** Returns the approximate size of all versions in {@code range}, without reading them. */
+  public long estimateBytes(KeyRange range) {
+    return readState(
+        _ ->
+            storage.estimateBytes(Table.LATEST, range)
+                + storage.estimateBytes(Table.HISTORY, ExpiringRows.encodeRange(range)));
+  }
+
+  /** Returns keys that split the oversized regions among those written since the last call. */
+  public List<Key> findSplitKeys(long maxRegionBytes) {
+    return readInBulk(state -> state.splitKeyFinder.prepareSearch(maxRegionBytes));
+  }
+
+  /** Returns the moves that are neither finished nor aborted. A new leader must drive them. */
+  public List<OutgoingMove> listOutgoingMoves() {
+    return readState(state -> state.outgoingMoves.findOverlapping(KeyRange.ALL));
+  }
+
+  /**
+   * Returns the commands to apply, in order, in the target group: the pre-copy if {@code move} has
+   * no handoff, and otherwise the rest, of which the last command installs the region. The iterator
+   * reads lazily, holds no resources, and throws {@link UnavailableException} if the move has
+   * ended.
+   */
+  public Iterator<Command> readMoveCommands(OutgoingMove move, int pageBytes) {
+    return new MoveCommandIterator(
+        move,
+        start -> readInBulk(state -> state.outgoingMoves.preparePage(move, start, pageBytes)));
+  }
+
+  /**
+   * Frees the space of expired versions and of the truncated changelog. It changes no answer, so
+   * every replica calls it periodically, at times of its own.
+   */
+  public void collectGarbage() {
+    storage.discardRange(Table.CHANGELOG, readState(state -> state.changelog.getTruncatedRows()));
+    for (Table table : GarbageCollector.TABLES) {
+      Optional<KeyRange> remainingRows = Optional.of(KeyRange.ALL);
+      while (remainingRows.isPresent()) {
+        KeyRange rows = remainingRows.get();
+        var garbage = readInBulk(state -> state.garbageCollector.prepareSearch(table, rows));
+        updateState(state -> state.garbageCollector.deleteGarbage(garbage));
+        remainingRows = garbage.remainingRows();
+      }
+    }
+  }
+
+  /** Shortens the next {@link #saveSnapshot}, without delaying the apply thread. */
+  public void flushMemtables() {
+    storage.flushMemtables();
+  }
+
+  /** Waits for reads in progress and releases the storage. Idempotent. */
+  @Override
+  public void close() {
+    lock.writeLock().lock();
+    try {
+      currentState = null;
+      storage.close();
+    } finally {
+      lock.writeLock().unlock();
+    }
+  }
+
+  private void updateState(Consumer<GroupState> update) {
+    lock.writeLock().lock();
+    try {
+      GroupState state = takeState();
+      update.accept(state);
+      storage.commitWrites();
+      currentState = state;
+    } finally {
+      lock.writeLock().unlock();
+    }
+  }
+
+  private <T> T readState(Function<GroupState, T> reader) {
+    lock.readLock().lock();
+    try {
+      return reader.apply(getState());
+    } finally {
+      lock.readLock().unlock();
+    }
+  }
+
+  private <T> T readInBulk(Function<GroupState, PreparedRead<T>> preparer) {
+    Map.Entry<PreparedRead<T>, StorageSnapshot> prepared =
+        readState(state -> Map.entry(preparer.apply(state), storage.openSnapshot()));
+    try (StorageSnapshot snapshot = prepared.getValue()) {
+      return prepared.getKey().readFrom(snapshot);
+    }
+  }
+
+  /** Withdraws the state from readers. If the caller fails before it puts one back, it stays so. */
+  private GroupState takeState() {
+    GroupState state = getState();
+    currentState = null;
+    return state;
+  }
+
+  private GroupState getState() {
+    if (currentState == null) {
+      throw new UnavailableException("the replica of group " + group + " is closed or has failed");
+    }
+    return currentState;
+  }
+}

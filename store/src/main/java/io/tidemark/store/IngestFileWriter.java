@@ -1,0 +1,86 @@
+package io.tidemark.store;
+
+import static io.tidemark.store.storage.RocksCalls.runUnchecked;
+
+import io.tidemark.api.Limits;
+import io.tidemark.store.mvcc.Version;
+import io.tidemark.store.proto.IngestFile;
+import io.tidemark.store.storage.RocksCalls;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
+
+/** Writes the SST file of an {@link IngestFile} command. Not thread-safe. */
+public final class IngestFileWriter implements AutoCloseable {
+  static {
+    RocksDB.loadLibrary();
+  }
+
+  private final BloomFilter bloomFilter = new BloomFilter(StoreResources.BLOOM_BITS_PER_KEY);
+  private final EnvOptions environmentOptions = new EnvOptions();
+  private final Options options =
+      new Options()
+          .setCompressionType(CompressionType.LZ4_COMPRESSION)
+          .setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(bloomFilter));
+  private final SstFileWriter writer = new SstFileWriter(environmentOptions, options);
+  private final ByteBuffer keyBuffer = ByteBuffer.allocateDirect(Limits.MAX_KEY_BYTES);
+  private ByteBuffer valueBuffer = ByteBuffer.allocateDirect(4096);
+
+  public IngestFileWriter(Path file) {
+    try {
+      runUnchecked(() -> writer.open(file.toString()));
+    } catch (UncheckedIOException exception) {
+      close();
+      throw exception;
+    }
+  }
+
+  /** Adds the only version of a live key, which must be greater than the previous key. */
+  public void addVersion(
+      byte[] key,
+      int keyOffset,
+      int keyLength,
+      byte[] value,
+      int valueOffset,
+      int valueLength,
+      long commitTs) {
+    int rowBytes = Version.HEADER_BYTES + valueLength;
+    if (valueBuffer.capacity() < rowBytes) {
+      valueBuffer = ByteBuffer.allocateDirect(2 * rowBytes);
+    }
+    keyBuffer.clear().put(key, keyOffset, keyLength).flip();
+    Version.putRestoredHeader(valueBuffer.clear(), commitTs);
+    valueBuffer.put(value, valueOffset, valueLength).flip();
+    runUnchecked(() -> writer.put(keyBuffer, valueBuffer));
+  }
+
+  /** Returns the size of the blocks that have been written so far. */
+  public long getFileBytes() {
+    try {
+      return writer.fileSize();
+    } catch (RocksDBException exception) {
+      throw RocksCalls.toUnchecked(exception);
+    }
+  }
+
+  /** Completes the file, which must have at least one version. */
+  public void finishFile() {
+    runUnchecked(writer::finish);
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+    options.close();
+    environmentOptions.close();
+    bloomFilter.close();
+  }
+}

@@ -1,0 +1,73 @@
+package io.tidemark.store;
+
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.proto.KvError;
+import io.tidemark.api.proto.KvOperation;
+import io.tidemark.api.proto.KvResult;
+import io.tidemark.api.proto.ScanResponse;
+import io.tidemark.store.error.OperationFailedException;
+import io.tidemark.store.storage.PreparedRead;
+import io.tidemark.store.transaction.TransactionResolver;
+
+/**
+ * Passes each key-value operation to its component, and turns a refusal into a result. Operations
+ * come from clients unchecked: whatever they contain, they must not stop a replica.
+ */
+final class OperationDispatcher {
+  private OperationDispatcher() {}
+
+  static KvResult applyWrite(GroupState state, KvOperation operation) {
+    var result = KvResult.newBuilder().setId(operation.getId());
+    TransactionResolver resolver = state.resolver;
+    try {
+      switch (operation.getRequestCase()) {
+        case PREWRITE -> result.setStatus(state.prewriter.prewriteKeys(operation.getPrewrite()));
+        case COMMIT -> result.setStatus(resolver.commitTransaction(operation.getCommit()));
+        case ROLLBACK -> result.setStatus(resolver.rollBackTransaction(operation.getRollback()));
+        case CHECK_TRANSACTION ->
+            result.setStatus(resolver.checkTransaction(operation.getCheckTransaction()));
+        case RESOLVE_LOCKS -> resolver.resolveLocks(operation.getResolveLocks());
+        case HEARTBEAT -> result.setStatus(resolver.extendExpiry(operation.getHeartbeat()));
+        case FORGET_TRANSACTION -> resolver.forgetTransaction(operation.getForgetTransaction());
+        case GET, SCAN, CHECKSUM, REQUEST_NOT_SET ->
+            throw new InvalidInputException(
+                "request " + operation.getRequestCase() + " is not a write");
+      }
+    } catch (OperationFailedException | InvalidInputException exception) {
+      result.setError(toError(exception));
+    }
+    return result.build();
+  }
+
+  static KvResult executeGet(GroupState state, KvOperation operation) {
+    var result = KvResult.newBuilder().setId(operation.getId());
+    try {
+      result.setGet(state.reader.readValue(operation.getGet()));
+    } catch (OperationFailedException | InvalidInputException exception) {
+      result.setError(toError(exception));
+    }
+    return result.build();
+  }
+
+  static PreparedRead<KvResult> prepareScan(GroupState state, KvOperation operation) {
+    var result = KvResult.newBuilder().setId(operation.getId());
+    try {
+      PreparedRead<ScanResponse> scan =
+          operation.hasChecksum()
+              ? state.reader.prepareChecksum(operation.getChecksum())
+              : state.reader.prepareScan(operation.getScan());
+      return snapshot -> result.setScan(scan.readFrom(snapshot)).build();
+    } catch (OperationFailedException | InvalidInputException exception) {
+      return _ -> result.setError(toError(exception)).build();
+    }
+  }
+
+  private static KvError toError(RuntimeException exception) {
+    return exception instanceof OperationFailedException failure
+        ? failure.getError()
+        : KvError.newBuilder()
+            .setCode(KvError.Code.INVALID_ARGUMENT)
+            .setMessage(exception.getMessage())
+            .build();
+  }
+}

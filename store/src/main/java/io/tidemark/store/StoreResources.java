@@ -1,0 +1,97 @@
+package io.tidemark.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.store.storage.RocksStorage;
+import io.tidemark.store.storage.Storage;
+import io.tidemark.store.storage.Table;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.RocksDB;
+import org.rocksdb.WriteBufferManager;
+
+/**
+ * The RocksDB settings and the native memory that all replicas of a process share. Thread-safe.
+ * Close it after the state machines that use it.
+ */
+public final class StoreResources implements AutoCloseable {
+  static final int BLOOM_BITS_PER_KEY = 10;
+
+  static {
+    RocksDB.loadLibrary();
+  }
+
+  private final LRUCache cache;
+  private final WriteBufferManager writeBufferManager;
+  private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
+  private final DBOptions databaseOptions;
+  private final List<ColumnFamilyDescriptor> descriptors;
+
+  /** Both sizes are totals for the process. */
+  public StoreResources(long blockCacheBytes, long writeBufferBytes) {
+    // The write buffer manager charges memtables to the cache.
+    cache = new LRUCache(blockCacheBytes + writeBufferBytes, /* numShardBits= */ 2);
+    writeBufferManager = new WriteBufferManager(writeBufferBytes, cache);
+    databaseOptions =
+        new DBOptions()
+            .setCreateIfMissing(true)
+            .setCreateMissingColumnFamilies(true)
+            .setWriteBufferManager(writeBufferManager)
+            .setAllowConcurrentMemtableWrite(false)
+            .setAvoidFlushDuringShutdown(true)
+            .setAllowFAllocate(false)
+            .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 6))
+            .setMaxFileOpeningThreads(1)
+            .setBytesPerSync(1 << 20)
+            .setStatsDumpPeriodSec(0)
+            .setStatsPersistPeriodSec(0)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL);
+    descriptors =
+        Arrays.stream(Table.values())
+            .map(table -> createDescriptor(table, writeBufferBytes))
+            .toList();
+  }
+
+  Storage createStorage(Path directory) throws IOException {
+    return new RocksStorage(directory, databaseOptions, descriptors);
+  }
+
+  /** Sizes the memtables so that three replicas, the usual number, fit in the write buffer. */
+  private ColumnFamilyDescriptor createDescriptor(Table table, long writeBufferBytes) {
+    var format = new BlockBasedTableConfig().setBlockCache(cache);
+    var options =
+        new ColumnFamilyOptions()
+            .setWriteBufferSize(writeBufferBytes / (table == Table.LATEST ? 5 : 20))
+            .setArenaBlockSize(64 << 10)
+            .setMaxWriteBufferNumber(4)
+            .setMemtableMaxRangeDeletions(256)
+            .setCompressionType(CompressionType.NO_COMPRESSION);
+    if (table == Table.LATEST || table == Table.OUTCOMES) {
+      format.setFilterPolicy(bloomFilter);
+      options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.02);
+    }
+    options.setTableFormatConfig(format);
+    byte[] name =
+        table == Table.LATEST ? RocksDB.DEFAULT_COLUMN_FAMILY : table.name().getBytes(UTF_8);
+    return new ColumnFamilyDescriptor(name, options);
+  }
+
+  @Override
+  public void close() {
+    descriptors.forEach(descriptor -> descriptor.getOptions().close());
+    databaseOptions.close();
+    bloomFilter.close();
+    writeBufferManager.close();
+    cache.close();
+  }
+}

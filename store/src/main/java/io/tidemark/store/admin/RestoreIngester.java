@@ -1,0 +1,112 @@
+package io.tidemark.store.admin;
+
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.store.error.CommandRejectedException;
+import io.tidemark.store.move.OutgoingMoves;
+import io.tidemark.store.mvcc.Version;
+import io.tidemark.store.mvcc.VersionStore;
+import io.tidemark.store.proto.BeginRestore;
+import io.tidemark.store.proto.EndRestore;
+import io.tidemark.store.proto.IngestFile;
+import io.tidemark.store.proto.Rejection;
+import io.tidemark.store.region.RegionTable;
+import io.tidemark.store.region.RestoreFences;
+import io.tidemark.store.storage.RowIterator;
+import io.tidemark.store.storage.Storage;
+import io.tidemark.store.storage.Table;
+import io.tidemark.store.transaction.LockTable;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** Fills fenced, empty ranges with the files of a restore. Ingestion bypasses the changelog. */
+public final class RestoreIngester {
+  private final Storage storage;
+  private final RegionTable regions;
+  private final RestoreFences fences;
+  private final VersionStore versions;
+  private final LockTable locks;
+  private final OutgoingMoves moves;
+
+  public RestoreIngester(
+      Storage storage,
+      RegionTable regions,
+      RestoreFences fences,
+      VersionStore versions,
+      LockTable locks,
+      OutgoingMoves moves) {
+    this.storage = storage;
+    this.regions = regions;
+    this.fences = fences;
+    this.versions = versions;
+    this.locks = locks;
+    this.moves = moves;
+  }
+
+  public void beginRestore(BeginRestore command) {
+    String restoreId = command.getRestoreId();
+    if (fences.hasEnded(restoreId)) {
+      throw new CommandRejectedException(
+          Rejection.Reason.CONFLICT, "restore %s has ended", restoreId);
+    }
+    KeyRanges ranges =
+        KeyRanges.fromMessages(command.getRangesList())
+            .subtract(fences.findFence(restoreId).orElse(KeyRanges.of()));
+    KeyRanges reservedRanges = KeyRanges.fromMessages(command.getReservedRangesList());
+    ranges.forEach(this::checkAvailable);
+    findLastDeleteTs(ranges).ifPresent(deleteTs -> fences.raiseMinReadTs(ranges, deleteTs));
+    versions.eraseRanges(ranges.ranges());
+    fences.addFence(restoreId, ranges, reservedRanges);
+  }
+
+  public void ingestFile(IngestFile command) {
+    if (fences.findFence(command.getRestoreId()).isEmpty()) {
+      throw new CommandRejectedException(
+          Rejection.Reason.CONFLICT, "restore %s is not in progress", command.getRestoreId());
+    }
+    storage.ingestFile(Table.LATEST, command.getContents());
+  }
+
+  public void endRestore(EndRestore command) {
+    Optional<KeyRanges> fence = fences.findFence(command.getRestoreId());
+    if (command.hasRestoredTs()) {
+      fence.ifPresent(ranges -> fences.raiseMinReadTs(ranges, command.getRestoredTs()));
+    } else {
+      fence.ifPresent(ranges -> versions.eraseRanges(ranges.ranges()));
+    }
+    fences.removeFence(command.getRestoreId());
+  }
+
+  private void checkAvailable(KeyRange range) {
+    Key heldUpTo = range.startKey();
+    while (heldUpTo.compareTo(range.endKey()) < 0) {
+      heldUpTo = regions.getRegion(heldUpTo).range().endKey();
+    }
+    moves.checkNotMoving(range);
+    if (fences.isFenced(range)) {
+      throw new CommandRejectedException(
+          Rejection.Reason.CONFLICT, "another restore has fenced range %s", range);
+    }
+    if (!locks.findLocks(range).isEmpty()) {
+      throw new CommandRejectedException(
+          Rejection.Reason.NOT_EMPTY, "range %s contains a lock", range);
+    }
+  }
+
+  /** Returns when {@code ranges} became empty, or rejects the command if they have a live key. */
+  private OptionalLong findLastDeleteTs(KeyRanges ranges) {
+    OptionalLong lastDeleteTs = OptionalLong.empty();
+    try (RowIterator rows = storage.openIterator(Table.LATEST, ranges.ranges())) {
+      while (rows.advanceRow()) {
+        Version version = VersionStore.decodeLatest(rows.getValue());
+        if (version.value() != null) {
+          throw new CommandRejectedException(
+              Rejection.Reason.NOT_EMPTY, "the target ranges contain key '%s'", rows.getKey());
+        }
+        lastDeleteTs = OptionalLong.of(Math.max(lastDeleteTs.orElse(0), version.commitTs()));
+      }
+    }
+    return lastDeleteTs;
+  }
+}

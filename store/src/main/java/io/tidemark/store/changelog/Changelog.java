@@ -1,0 +1,170 @@
+package io.tidemark.store.changelog;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.Change;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.feed.ChangeBatch;
+import io.tidemark.api.feed.HistoryUnavailableException;
+import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.store.proto.ChangelogChunk;
+import io.tidemark.store.proto.ChangelogRecord;
+import io.tidemark.store.proto.ChangelogState;
+import io.tidemark.store.proto.GroupSnapshot;
+import io.tidemark.store.storage.PreparedRead;
+import io.tidemark.store.storage.RowIterator;
+import io.tidemark.store.storage.Storage;
+import io.tidemark.store.storage.Table;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The committed writes of a group at consecutive offsets, identical on every replica. The writes of
+ * one Raft entry share a row, so a write costs a copy and not a memtable insertion.
+ */
+public final class Changelog {
+  private static final int MAX_CHUNK_BYTES = 256 << 10;
+
+  private final Storage storage;
+  private ChangelogChunk.Builder openChunk = ChangelogChunk.newBuilder();
+  private int openChunkBytes;
+  private long firstOffset;
+  private long endOffset;
+  private long maxCommitTs;
+  private long totalBytes;
+
+  public Changelog(Storage storage, GroupSnapshot snapshot) {
+    this.storage = storage;
+    ChangelogState state = snapshot.getChangelog();
+    firstOffset = state.getFirstOffset();
+    endOffset = state.getEndOffset();
+    maxCommitTs = state.getMaxCommitTs();
+    totalBytes = state.getTotalBytes();
+  }
+
+  /** Returns the offsets from the truncation point to the end. */
+  public OffsetRange getOffsets() {
+    return new OffsetRange(firstOffset, endOffset);
+  }
+
+  /** Returns the largest commit timestamp ever appended. Records are not in timestamp order. */
+  public long getMaxCommitTs() {
+    return maxCommitTs;
+  }
+
+  public void appendRecord(Key key, long startTs, long commitTs, @Nullable ByteString value) {
+    var builder =
+        ChangelogRecord.newBuilder()
+            .setKey(key.toByteString())
+            .setStartTs(startTs)
+            .setCommitTs(commitTs);
+    if (value != null) {
+      builder.setValue(value);
+    }
+    ChangelogRecord record = builder.build();
+    openChunk.addRecords(record);
+    openChunkBytes += record.getSerializedSize();
+    endOffset++;
+    maxCommitTs = Math.max(maxCommitTs, commitTs);
+    if (openChunkBytes >= MAX_CHUNK_BYTES) {
+      sealChunk();
+    }
+  }
+
+  /** Makes the appended records readable. Call it at the end of each Raft entry. */
+  public void sealChunk() {
+    if (openChunkBytes == 0) {
+      return;
+    }
+    byte[] row = openChunk.build().toByteArray();
+    storage.putRow(
+        Table.CHANGELOG, new ChunkKey(endOffset, maxCommitTs, totalBytes).encodeKey(), row);
+    totalBytes += row.length;
+    openChunk = ChangelogChunk.newBuilder();
+    openChunkBytes = 0;
+  }
+
+  /**
+   * Drops the longest prefix of whole chunks that ends at or below {@code maxOffset} and has no
+   * commit timestamp above {@code retentionTs}.
+   */
+  public void truncatePrefix(long maxOffset, long retentionTs) {
+    sealChunk();
+    long searchEnd = Math.min(maxOffset, endOffset);
+    while (firstOffset < searchEnd) {
+      long middle = (firstOffset + searchEnd) >>> 1;
+      ChunkKey chunk = findChunk(middle);
+      if (chunk.endOffset() <= maxOffset && chunk.maxCommitTs() <= retentionTs) {
+        firstOffset = chunk.endOffset();
+      } else {
+        searchEnd = middle;
+      }
+    }
+  }
+
+  /** Returns the row keys of the truncated chunks, which nothing reads again. */
+  public KeyRange getTruncatedRows() {
+    return new KeyRange(Key.MINIMUM, ChunkKey.encodeRangeFrom(firstOffset).startKey());
+  }
+
+  public long estimateBytesFrom(long offset) {
+    long retainedOffset = Math.max(offset, firstOffset);
+    return retainedOffset >= endOffset
+        ? 0
+        : totalBytes - findChunk(retainedOffset).precedingBytes();
+  }
+
+  /** Prepares to read a prefix of {@code offsets} that has about {@code maxBytes}. */
+  public PreparedRead<ChangeBatch> prepareRead(OffsetRange offsets, int maxBytes) {
+    if (offsets.last() > endOffset) {
+      throw new UnavailableException(
+          "offsets %s have not been applied: the changelog holds %s"
+              .formatted(offsets, getOffsets()));
+    }
+    if (offsets.first() < firstOffset) {
+      throw new HistoryUnavailableException(
+          "offsets %s have been truncated: the changelog holds %s"
+              .formatted(offsets, getOffsets()));
+    }
+    return snapshot -> {
+      List<Change> changes = new ArrayList<>();
+      long byteCount = 0;
+      try (var records = new ChangelogIterator(snapshot, offsets)) {
+        while (records.hasNext() && (changes.isEmpty() || byteCount < maxBytes)) {
+          Change change = toChange(records.next());
+          changes.add(change);
+          byteCount += change.getLogicalBytes();
+        }
+      }
+      return new ChangeBatch(offsets.first(), changes);
+    };
+  }
+
+  public static Change toChange(ChangelogRecord record) {
+    return new Change(
+        Key.of(record.getKey()),
+        record.getCommitTs(),
+        record.hasValue() ? record.getValue() : null);
+  }
+
+  public void saveState(GroupSnapshot.Builder snapshot) {
+    snapshot
+        .getChangelogBuilder()
+        .setFirstOffset(firstOffset)
+        .setEndOffset(endOffset)
+        .setMaxCommitTs(maxCommitTs)
+        .setTotalBytes(totalBytes);
+  }
+
+  private ChunkKey findChunk(long offset) {
+    try (RowIterator rows =
+        storage.openIterator(Table.CHANGELOG, List.of(ChunkKey.encodeRangeFrom(offset)))) {
+      checkState(rows.advanceRow(), "no chunk contains offset %s of %s", offset, getOffsets());
+      return ChunkKey.decodeKey(rows.getKey());
+    }
+  }
+}

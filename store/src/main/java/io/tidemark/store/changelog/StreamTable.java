@@ -1,0 +1,94 @@
+package io.tidemark.store.changelog;
+
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Timestamps;
+import io.tidemark.store.error.CommandRejectedException;
+import io.tidemark.store.mvcc.GroupTimestamps;
+import io.tidemark.store.proto.CommitCursor;
+import io.tidemark.store.proto.GroupSnapshot;
+import io.tidemark.store.proto.OpenStream;
+import io.tidemark.store.proto.Rejection;
+import io.tidemark.store.proto.StreamState;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+
+/** The open streams of a group. Each one holds the changelog from its cursor onwards. */
+public final class StreamTable {
+  private final Changelog changelog;
+  private final GroupTimestamps timestamps;
+  private final Map<String, StreamState> streamsByIncarnation = new TreeMap<>();
+
+  public StreamTable(Changelog changelog, GroupTimestamps timestamps, GroupSnapshot snapshot) {
+    this.changelog = changelog;
+    this.timestamps = timestamps;
+    snapshot.getStreamsList().forEach(this::putStream);
+  }
+
+  /**
+   * Opens a stream at the truncation point. Everything before that point committed at or below the
+   * retention timestamp, so the stream has every write above {@code floor_ts}.
+   */
+  public StreamState openStream(OpenStream command) {
+    StreamState existing = streamsByIncarnation.get(command.getIncarnation());
+    if (existing != null) {
+      return existing;
+    }
+    if (command.getFloorTs() < timestamps.getRetentionTs()) {
+      throw new CommandRejectedException(
+          Rejection.Reason.HISTORY_UNAVAILABLE,
+          "floor_ts %s is below retention_ts %s",
+          Timestamps.format(command.getFloorTs()),
+          Timestamps.format(timestamps.getRetentionTs()));
+    }
+    long firstOffset = changelog.getOffsets().first();
+    StreamState stream =
+        StreamState.newBuilder()
+            .setIncarnation(command.getIncarnation())
+            .setRegistryVersion(command.getRegistryVersion())
+            .setFirstOffset(firstOffset)
+            .setCursor(firstOffset)
+            .build();
+    putStream(stream);
+    return stream;
+  }
+
+  public void commitCursor(CommitCursor command) {
+    if (command.getOffset() > changelog.getOffsets().last()) {
+      throw new InvalidInputException(
+          "offset %d is beyond the changelog %s"
+              .formatted(command.getOffset(), changelog.getOffsets()));
+    }
+    StreamState stream = streamsByIncarnation.get(command.getIncarnation());
+    if (stream != null && stream.getCursor() < command.getOffset()) {
+      putStream(stream.toBuilder().setCursor(command.getOffset()).build());
+    }
+  }
+
+  /** Drops the streams of ended incarnations. A registry says nothing about later registrations. */
+  public void dropEndedStreams(List<String> liveIncarnations, long registryVersion) {
+    streamsByIncarnation
+        .values()
+        .removeIf(
+            stream ->
+                stream.getRegistryVersion() <= registryVersion
+                    && !liveIncarnations.contains(stream.getIncarnation()));
+  }
+
+  public LongStream streamCursors() {
+    return streamsByIncarnation.values().stream().mapToLong(StreamState::getCursor);
+  }
+
+  public List<StreamState> listStreams() {
+    return List.copyOf(streamsByIncarnation.values());
+  }
+
+  public void saveState(GroupSnapshot.Builder snapshot) {
+    snapshot.addAllStreams(streamsByIncarnation.values());
+  }
+
+  private void putStream(StreamState stream) {
+    streamsByIncarnation.put(stream.getIncarnation(), stream);
+  }
+}

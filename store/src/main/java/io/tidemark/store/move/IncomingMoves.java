@@ -1,0 +1,179 @@
+package io.tidemark.store.move;
+
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.store.error.CommandRejectedException;
+import io.tidemark.store.proto.GroupSnapshot;
+import io.tidemark.store.proto.IncomingMove;
+import io.tidemark.store.proto.MovePage;
+import io.tidemark.store.proto.MoveSection;
+import io.tidemark.store.proto.MoveStage;
+import io.tidemark.store.proto.OutgoingMove;
+import io.tidemark.store.proto.Rejection;
+import io.tidemark.store.region.Region;
+import io.tidemark.store.region.RegionTable;
+import io.tidemark.store.region.RestoreFences;
+import io.tidemark.store.storage.RowMessages;
+import io.tidemark.store.watermark.WatermarkTracker;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The target's side of moves. Pages may be repeated, late, or from several leaders of the source.
+ *
+ * <p>Invariants: a move installs at most once; the ranges of held regions, released regions and
+ * incomplete imports are disjoint; and the group has no rows outside those ranges. Imported rows
+ * can therefore go straight into the tables, where nothing reads them before the install.
+ */
+public final class IncomingMoves {
+  private record MoveId(int sourceGroup, long sequence) {}
+
+  private final RegionTable regions;
+  private final RestoreFences fences;
+  private final WatermarkTracker watermarks;
+  private final OutgoingMoves outgoingMoves;
+  private final RegionData data;
+
+  /** An installed move stays here until its source's first active sequence has passed it. */
+  private final Map<MoveId, IncomingMove> movesById = new LinkedHashMap<>();
+
+  private final Map<Integer, Long> firstActiveSequenceBySource = new TreeMap<>();
+
+  public IncomingMoves(
+      RegionTable regions,
+      RestoreFences fences,
+      WatermarkTracker watermarks,
+      OutgoingMoves outgoingMoves,
+      RegionData data,
+      GroupSnapshot snapshot) {
+    this.regions = regions;
+    this.fences = fences;
+    this.watermarks = watermarks;
+    this.outgoingMoves = outgoingMoves;
+    this.data = data;
+    snapshot.getIncomingMovesList().forEach(move -> movesById.put(getId(move), move));
+    firstActiveSequenceBySource.putAll(snapshot.getFirstActiveSequencesMap());
+  }
+
+  /** Imports the rows of {@code page} that are new, and installs the region after the last one. */
+  public void importPage(MovePage page) {
+    var id = new MoveId(page.getSourceGroup(), page.getSequence());
+    IncomingMove progress = movesById.getOrDefault(id, IncomingMove.getDefaultInstance());
+    Position position = Position.fromMessage(progress.getPosition());
+    if (hasEnded(id) || !position.isBefore(Position.fromMessage(page.getEnd()))) {
+      return;
+    }
+    checkContinuation(progress, page);
+    Region region = Region.fromMessage(page.getRegion());
+    if (!movesById.containsKey(id)) {
+      reserveRange(region);
+    }
+    for (MoveSection section : page.getSectionsList()) {
+      for (int index = 0; index < section.getKeysCount(); index++) {
+        Key key = Key.of(section.getKeys(index));
+        if (!new Position(section.getStage(), key).isBefore(position)) {
+          data.importRow(section.getStage(), key, section.getValues(index));
+        }
+      }
+    }
+    if (page.hasHandoff()) {
+      watermarks.installRegion(region, page.getHandoff());
+      fences.importRestoredRanges(page.getHandoff().getRestoredRangesList());
+    }
+    recordProgress(page);
+  }
+
+  public void saveState(GroupSnapshot.Builder snapshot) {
+    snapshot
+        .addAllIncomingMoves(movesById.values())
+        .putAllFirstActiveSequences(firstActiveSequenceBySource);
+  }
+
+  private static void checkContinuation(IncomingMove progress, MovePage page) {
+    Position position = Position.fromMessage(progress.getPosition());
+    Position start = Position.fromMessage(page.getStart());
+    if (position.isBefore(start)) {
+      throw new CommandRejectedException(
+          Rejection.Reason.CONFLICT,
+          "the page starts at %s, but the import is at %s",
+          start,
+          position);
+    }
+    // A deposed leader's history can lack a version that was superseded before an earlier page.
+    if (page.getReadOffset() < progress.getReadOffset()) {
+      throw new CommandRejectedException(
+          Rejection.Reason.CONFLICT,
+          "the page has read_offset %d, but the previous one had %d",
+          page.getReadOffset(),
+          progress.getReadOffset());
+    }
+  }
+
+  /**
+   * Clears the range of a new import. Of two moves that share a key, the one with the higher epoch
+   * began after the other was installed or aborted, so the other's rows are obsolete.
+   */
+  private void reserveRange(Region region) {
+    List<OutgoingMove> exports = outgoingMoves.findOverlapping(region.range());
+    List<IncomingMove> imports =
+        movesById.values().stream()
+            .filter(move -> !isInstalled(move) && getRange(move).overlaps(region.range()))
+            .toList();
+    if (!regions.findOverlapping(region.range()).isEmpty()
+        || exports.stream().anyMatch(move -> move.getRegion().getEpoch() >= region.epoch())
+        || imports.stream().anyMatch(move -> move.getRegion().getEpoch() >= region.epoch())) {
+      throw new CommandRejectedException(
+          Rejection.Reason.CONFLICT,
+          "the move of region %s at epoch %d has been superseded",
+          region.range(),
+          region.epoch());
+    }
+    exports.forEach(move -> outgoingMoves.finishMove(move.getSequence()));
+    imports.forEach(this::dropMove);
+  }
+
+  private void recordProgress(MovePage page) {
+    IncomingMove progress =
+        IncomingMove.newBuilder()
+            .setSourceGroup(page.getSourceGroup())
+            .setSequence(page.getSequence())
+            .setRegion(page.getRegion())
+            .setPosition(page.getEnd())
+            .setReadOffset(page.getReadOffset())
+            .build();
+    // The copy shares no memory with the page, which it would otherwise keep on the heap.
+    movesById.put(
+        getId(progress), RowMessages.parseRow(IncomingMove.parser(), progress.toByteString()));
+    firstActiveSequenceBySource.merge(
+        page.getSourceGroup(), page.getFirstActiveSequence(), Math::max);
+    movesById.values().stream()
+        .filter(move -> hasEnded(getId(move)))
+        .toList()
+        .forEach(this::dropMove);
+  }
+
+  private void dropMove(IncomingMove move) {
+    movesById.remove(getId(move));
+    if (!isInstalled(move)) {
+      data.eraseRange(getRange(move));
+    }
+  }
+
+  private boolean hasEnded(MoveId id) {
+    return id.sequence() < firstActiveSequenceBySource.getOrDefault(id.sourceGroup(), 0L);
+  }
+
+  private static boolean isInstalled(IncomingMove move) {
+    return move.getPosition().getStage() == MoveStage.COMPLETE;
+  }
+
+  private static MoveId getId(IncomingMove move) {
+    return new MoveId(move.getSourceGroup(), move.getSequence());
+  }
+
+  private static KeyRange getRange(IncomingMove move) {
+    return KeyRange.fromMessage(move.getRegion().getRange());
+  }
+}

@@ -1,0 +1,182 @@
+package io.tidemark.store.move;
+
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.store.changelog.Changelog;
+import io.tidemark.store.error.CommandRejectedException;
+import io.tidemark.store.proto.BeginMove;
+import io.tidemark.store.proto.GroupSnapshot;
+import io.tidemark.store.proto.Handoff;
+import io.tidemark.store.proto.MovePage;
+import io.tidemark.store.proto.MovePosition;
+import io.tidemark.store.proto.OutgoingMove;
+import io.tidemark.store.proto.Rejection;
+import io.tidemark.store.proto.ReleaseRegion;
+import io.tidemark.store.region.Region;
+import io.tidemark.store.region.RegionTable;
+import io.tidemark.store.region.RestoreFences;
+import io.tidemark.store.storage.PreparedRead;
+import io.tidemark.store.watermark.WatermarkTracker;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+
+/**
+ * The source's side of moves.
+ *
+ * <p>A move is first <em>copying</em>: the region still serves, and the move can be aborted. Once
+ * <em>released</em>, the region's data is immutable and the move can only be finished, which erases
+ * that data. Any replica can produce the pages, so a new leader rolls a move forward.
+ */
+public final class OutgoingMoves {
+  private final int group;
+  private final RegionTable regions;
+  private final RestoreFences fences;
+  private final Changelog changelog;
+  private final WatermarkTracker watermarks;
+  private final RegionData data;
+  private final NavigableMap<Long, OutgoingMove> movesBySequence = new TreeMap<>();
+  private long nextSequence;
+
+  public OutgoingMoves(
+      RegionTable regions,
+      RestoreFences fences,
+      Changelog changelog,
+      WatermarkTracker watermarks,
+      RegionData data,
+      GroupSnapshot snapshot) {
+    this.group = snapshot.getGroup();
+    this.regions = regions;
+    this.fences = fences;
+    this.changelog = changelog;
+    this.watermarks = watermarks;
+    this.data = data;
+    nextSequence = snapshot.getNextMoveSequence();
+    snapshot.getOutgoingMovesList().forEach(this::putMove);
+  }
+
+  /** Starts a move, or returns the one that already takes the key to the same target. */
+  public OutgoingMove beginMove(BeginMove command) {
+    if (command.getTargetGroup() == group) {
+      throw new InvalidInputException("target_group " + group + " is the source group");
+    }
+    Key key = Key.of(command.getKey());
+    for (OutgoingMove move : findOverlapping(new KeyRange(key, key.getSuccessor()))) {
+      if (move.getTargetGroup() == command.getTargetGroup()) {
+        return move;
+      }
+    }
+    Region region = regions.getRegion(key);
+    checkNotMoving(region.range());
+    if (fences.isFenced(region.range())) {
+      throw new CommandRejectedException(
+          Rejection.Reason.CONFLICT, "region %s is being restored", region.range());
+    }
+    var move =
+        OutgoingMove.newBuilder()
+            .setSequence(nextSequence++)
+            .setTargetGroup(command.getTargetGroup())
+            .setRegion(regions.raiseEpoch(region).toMessage());
+    return command.hasReleaseTs()
+        ? releaseMove(move, command.getReleaseTs())
+        : putMove(move.setPrecopyOffset(changelog.getOffsets().last()).build());
+  }
+
+  public OutgoingMove releaseRegion(ReleaseRegion command) {
+    OutgoingMove move = movesBySequence.get(command.getSequence());
+    if (move == null) {
+      throw new CommandRejectedException(
+          Rejection.Reason.CONFLICT, "move %d is not in progress", command.getSequence());
+    }
+    return move.hasHandoff() ? move : releaseMove(move.toBuilder(), command.getReleaseTs());
+  }
+
+  public void finishMove(long sequence) {
+    OutgoingMove move = movesBySequence.get(sequence);
+    if (move == null) {
+      return;
+    }
+    if (!move.hasHandoff()) {
+      throw new CommandRejectedException(
+          Rejection.Reason.CONFLICT, "move %d has not been released", sequence);
+    }
+    movesBySequence.remove(sequence);
+    data.eraseRange(getRange(move));
+  }
+
+  public void abortMove(long sequence) {
+    OutgoingMove move = movesBySequence.get(sequence);
+    if (move != null && move.hasHandoff()) {
+      throw new CommandRejectedException(
+          Rejection.Reason.CONFLICT, "move %d has been released", sequence);
+    }
+    movesBySequence.remove(sequence);
+  }
+
+  /** Prepares to read the page at {@code start}, in the phase that {@code move} describes. */
+  public PreparedRead<MovePage> preparePage(OutgoingMove move, MovePosition start, int maxBytes) {
+    OutgoingMove current = movesBySequence.get(move.getSequence());
+    if (current == null || (move.hasHandoff() && !current.hasHandoff())) {
+      throw new UnavailableException(
+          "move %d of group %d is not in the requested phase".formatted(move.getSequence(), group));
+    }
+    var page =
+        MovePage.newBuilder()
+            .setSourceGroup(group)
+            .setSequence(move.getSequence())
+            .setFirstActiveSequence(movesBySequence.firstKey())
+            .setRegion(move.getRegion())
+            .setReadOffset(changelog.getOffsets().last())
+            .setStart(start);
+    return data.prepareExport(move, new MovePageBuilder(page, maxBytes));
+  }
+
+  public List<OutgoingMove> findOverlapping(KeyRange range) {
+    return movesBySequence.values().stream()
+        .filter(move -> getRange(move).overlaps(range))
+        .toList();
+  }
+
+  public KeyRanges getMovingRanges() {
+    return new KeyRanges(movesBySequence.values().stream().map(OutgoingMoves::getRange).toList());
+  }
+
+  /** Rejects the command if a part of {@code range} is moving. */
+  public void checkNotMoving(KeyRange range) {
+    if (!findOverlapping(range).isEmpty()) {
+      throw new CommandRejectedException(Rejection.Reason.CONFLICT, "range %s is moving", range);
+    }
+  }
+
+  /** Returns the changelog offsets from which moves have yet to copy recent writes. */
+  public LongStream streamHeldOffsets() {
+    return movesBySequence.values().stream()
+        .filter(OutgoingMove::hasPrecopyOffset)
+        .mapToLong(OutgoingMove::getPrecopyOffset);
+  }
+
+  public void saveState(GroupSnapshot.Builder snapshot) {
+    snapshot.setNextMoveSequence(nextSequence).addAllOutgoingMoves(movesBySequence.values());
+  }
+
+  private OutgoingMove releaseMove(OutgoingMove.Builder move, long releaseTs) {
+    Region region = Region.fromMessage(move.getRegion());
+    Handoff.Builder handoff =
+        watermarks.releaseRegion(region, releaseTs).toBuilder()
+            .addAllRestoredRanges(fences.exportRestoredRanges(region.range()));
+    return putMove(move.setHandoff(handoff).build());
+  }
+
+  private OutgoingMove putMove(OutgoingMove move) {
+    movesBySequence.put(move.getSequence(), move);
+    return move;
+  }
+
+  private static KeyRange getRange(OutgoingMove move) {
+    return KeyRange.fromMessage(move.getRegion().getRange());
+  }
+}

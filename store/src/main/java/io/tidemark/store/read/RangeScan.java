@@ -1,0 +1,74 @@
+package io.tidemark.store.read;
+
+import io.tidemark.api.Change;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.store.mvcc.Version;
+import io.tidemark.store.mvcc.VersionStore;
+import io.tidemark.store.region.Region;
+import io.tidemark.store.region.RegionTable;
+import io.tidemark.store.storage.RowIterator;
+import io.tidemark.store.storage.StorageReader;
+import io.tidemark.store.storage.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A scan of ranges that have been found free of blocking locks.
+ *
+ * @param ranges sorted and disjoint
+ * @param resumeKey where the next scan starts, if {@code ranges} are not all that was asked for
+ */
+record RangeScan(List<KeyRange> ranges, @Nullable Key resumeKey) {
+  /** Bounds the time for which planning a scan delays the apply thread. */
+  private static final int MAX_RANGE_COUNT = 2048;
+
+  /** Plans to scan the first parts of {@code requested} that lie in eligible regions. */
+  static RangeScan planScan(
+      RegionTable regions, KeyRanges requested, Predicate<Region> isEligible) {
+    List<KeyRange> ranges = new ArrayList<>();
+    for (KeyRange range : requested) {
+      for (Region region : regions.findOverlapping(range)) {
+        if (isEligible.test(region)) {
+          KeyRange part = region.range().intersect(range).orElseThrow();
+          if (ranges.size() == MAX_RANGE_COUNT) {
+            return new RangeScan(ranges, part.startKey());
+          }
+          ranges.add(part);
+        }
+      }
+    }
+    return new RangeScan(ranges, null);
+  }
+
+  /**
+   * Passes the versions that are live at {@code readTs} to {@code consumer}, in key order. Rows
+   * that are not live also count towards {@code maxBytes}, which so bounds the work.
+   *
+   * @return the part of this scan that has been completed
+   */
+  RangeScan scanVersions(
+      StorageReader reader, long readTs, long maxBytes, Consumer<Change> consumer) {
+    long byteCount = 0;
+    try (RowIterator rows = reader.openIterator(Table.LATEST, ranges)) {
+      while (rows.advanceRow()) {
+        Key key = rows.getKey();
+        if (byteCount > 0 && byteCount >= maxBytes) {
+          return new RangeScan(new KeyRanges(ranges).clip(new KeyRange(Key.MINIMUM, key)), key);
+        }
+        Version latest = VersionStore.decodeLatest(rows.getValue());
+        Version version = VersionStore.findVisible(reader, key, latest, readTs);
+        byteCount += key.size();
+        if (version != null && version.value() != null) {
+          byteCount += version.value().size();
+          consumer.accept(new Change(key, version.commitTs(), version.value()));
+        }
+      }
+    }
+    return this;
+  }
+}

@@ -1,0 +1,70 @@
+package io.tidemark.store.region;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Limits;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.proto.KvError;
+import io.tidemark.store.error.OperationFailedException;
+import io.tidemark.store.mvcc.GroupTimestamps;
+
+/** Decides whether a group may serve a key. Each check throws {@link OperationFailedException}. */
+public final class AccessChecker {
+  private final RegionTable regions;
+  private final RestoreFences fences;
+  private final GroupTimestamps timestamps;
+
+  public AccessChecker(RegionTable regions, RestoreFences fences, GroupTimestamps timestamps) {
+    this.regions = regions;
+    this.fences = fences;
+    this.timestamps = timestamps;
+  }
+
+  /** Returns {@code bytes} as a key that is valid and that the group holds. */
+  public Key parseHeldKey(ByteString bytes) {
+    Limits.checkKeySize(bytes.size());
+    Key key = Key.of(bytes);
+    if (!regions.holdsKey(key)) {
+      throw new OperationFailedException(KvError.Code.WRONG_GROUP, key, "is not in this group");
+    }
+    return key;
+  }
+
+  /** Checks that the group has the versions of {@code key} from {@code timestamp} onwards. */
+  public void checkReadable(Key key, long timestamp) {
+    checkNotCollected(key, timestamp);
+    if (!fences.isEmpty()) {
+      checkNotRestored(new KeyRange(key, key.getSuccessor()), timestamp);
+    }
+  }
+
+  public void checkReadable(KeyRange range, long timestamp) {
+    checkNotCollected(range.startKey(), timestamp);
+    checkNotRestored(range, timestamp);
+  }
+
+  private void checkNotCollected(Key key, long timestamp) {
+    if (timestamp < timestamps.getGcTs()) {
+      throw new OperationFailedException(
+          KvError.Code.TIMESTAMP_TOO_OLD,
+          key,
+          "has no history at %s: the garbage collection timestamp is %s"
+              .formatted(Timestamps.format(timestamp), Timestamps.format(timestamps.getGcTs())));
+    }
+  }
+
+  private void checkNotRestored(KeyRange range, long timestamp) {
+    if (fences.isFenced(range) || fences.isReserved(range)) {
+      throw new OperationFailedException(
+          KvError.Code.RESTORING, range.startKey(), "is in a range that is being restored");
+    }
+    if (fences.isHistoryReplaced(range, timestamp)) {
+      throw new OperationFailedException(
+          KvError.Code.TIMESTAMP_TOO_OLD,
+          range.startKey(),
+          "has no history at %s: its range has been restored"
+              .formatted(Timestamps.format(timestamp)));
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package io.tidemark.store.region;
+
+import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.store.proto.GroupSnapshot;
+import io.tidemark.store.proto.RestoreFenceState;
+import io.tidemark.store.proto.RestoredRanges;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeMap;
+
+/** The ranges that restores are filling, and those whose history a restore has replaced. */
+public final class RestoreFences {
+  /** How many ended restores are remembered, so that a late command cannot fence ranges again. */
+  private static final int MAX_ENDED_RESTORES = 64;
+
+  /** Neither set serves clients. Only {@code fenced} takes files, and it cannot move. */
+  private record Fence(KeyRanges fenced, KeyRanges reserved) {
+    Fence uniteWith(Fence other) {
+      return new Fence(uniteRanges(fenced, other.fenced), uniteRanges(reserved, other.reserved));
+    }
+  }
+
+  private final Map<String, Fence> fencesByRestoreId = new TreeMap<>();
+  private final Queue<String> endedRestoreIds = EvictingQueue.create(MAX_ENDED_RESTORES);
+  private final NavigableMap<Long, KeyRanges> rangesByMinReadTs = new TreeMap<>();
+
+  public RestoreFences(GroupSnapshot snapshot) {
+    for (RestoreFenceState fence : snapshot.getRestoreFencesList()) {
+      addFence(
+          fence.getRestoreId(),
+          KeyRanges.fromMessages(fence.getRangesList()),
+          KeyRanges.fromMessages(fence.getReservedRangesList()));
+    }
+    endedRestoreIds.addAll(snapshot.getEndedRestoreIdsList());
+    importRestoredRanges(snapshot.getRestoredRangesList());
+  }
+
+  public Optional<KeyRanges> findFence(String restoreId) {
+    return Optional.ofNullable(fencesByRestoreId.get(restoreId)).map(Fence::fenced);
+  }
+
+  public boolean hasEnded(String restoreId) {
+    return endedRestoreIds.contains(restoreId);
+  }
+
+  public void addFence(String restoreId, KeyRanges fenced, KeyRanges reserved) {
+    fencesByRestoreId.merge(restoreId, new Fence(fenced, reserved), Fence::uniteWith);
+  }
+
+  public void removeFence(String restoreId) {
+    fencesByRestoreId.remove(restoreId);
+    if (!hasEnded(restoreId)) {
+      endedRestoreIds.add(restoreId);
+    }
+  }
+
+  /** Returns whether no range is restricted, which is the normal case. */
+  public boolean isEmpty() {
+    return fencesByRestoreId.isEmpty() && rangesByMinReadTs.isEmpty();
+  }
+
+  public boolean isFenced(KeyRange range) {
+    return fencesByRestoreId.values().stream().anyMatch(fence -> fence.fenced().overlaps(range));
+  }
+
+  public boolean isReserved(KeyRange range) {
+    return fencesByRestoreId.values().stream().anyMatch(fence -> fence.reserved().overlaps(range));
+  }
+
+  /**
+   * Returns whether a restore has replaced what a read of {@code range} at {@code readTs} needs.
+   */
+  public boolean isHistoryReplaced(KeyRange range, long readTs) {
+    return rangesByMinReadTs.tailMap(readTs, false).values().stream()
+        .anyMatch(ranges -> ranges.overlaps(range));
+  }
+
+  public void raiseMinReadTs(KeyRanges ranges, long minReadTs) {
+    rangesByMinReadTs.merge(minReadTs, ranges, RestoreFences::uniteRanges);
+  }
+
+  /** Forgets the read limits that {@code gcTs} implies. */
+  public void dropReadLimits(long gcTs) {
+    rangesByMinReadTs.headMap(gcTs, true).clear();
+  }
+
+  public List<RestoredRanges> exportRestoredRanges(KeyRange range) {
+    return rangesByMinReadTs.entrySet().stream()
+        .filter(entry -> entry.getValue().overlaps(range))
+        .map(
+            entry ->
+                RestoredRanges.newBuilder()
+                    .setMinReadTs(entry.getKey())
+                    .addAllRanges(new KeyRanges(entry.getValue().clip(range)).toMessages())
+                    .build())
+        .toList();
+  }
+
+  public void importRestoredRanges(List<RestoredRanges> messages) {
+    for (RestoredRanges message : messages) {
+      raiseMinReadTs(KeyRanges.fromMessages(message.getRangesList()), message.getMinReadTs());
+    }
+  }
+
+  public void saveState(GroupSnapshot.Builder snapshot) {
+    fencesByRestoreId.forEach(
+        (restoreId, fence) ->
+            snapshot
+                .addRestoreFencesBuilder()
+                .setRestoreId(restoreId)
+                .addAllRanges(fence.fenced().toMessages())
+                .addAllReservedRanges(fence.reserved().toMessages()));
+    snapshot.addAllEndedRestoreIds(endedRestoreIds);
+    snapshot.addAllRestoredRanges(exportRestoredRanges(KeyRange.ALL));
+  }
+
+  private static KeyRanges uniteRanges(KeyRanges first, KeyRanges second) {
+    return new KeyRanges(Lists.newArrayList(Iterables.concat(first, second)));
+  }
+}

@@ -1,0 +1,45 @@
+package io.tidemark.store.storage;
+
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Limits;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import org.rocksdb.RocksDBException;
+
+/** Adapts calls to RocksDB's Java binding. */
+public final class RocksCalls {
+  /** Greater than every row key, since no row key starts with this many 0xff bytes. */
+  private static final byte[] UPPER_BOUND = new byte[Limits.MAX_KEY_BYTES + 1];
+
+  static {
+    Arrays.fill(UPPER_BOUND, (byte) 0xff);
+  }
+
+  /** A call that returns nothing. */
+  @FunctionalInterface
+  public interface Call {
+    void run() throws RocksDBException;
+  }
+
+  private RocksCalls() {}
+
+  /** Runs {@code call}, and reports its failure as {@link UncheckedIOException}. */
+  public static void runUnchecked(Call call) {
+    try {
+      call.run();
+    } catch (RocksDBException exception) {
+      throw toUnchecked(exception);
+    }
+  }
+
+  public static UncheckedIOException toUnchecked(RocksDBException exception) {
+    return new UncheckedIOException(
+        new IOException("RocksDB failed: " + exception.getMessage(), exception));
+  }
+
+  /** Returns the exclusive end of {@code range} as bytes, also if the range is unbounded. */
+  static byte[] getEndBytes(KeyRange range) {
+    return range.endKey().isMaximum() ? UPPER_BOUND : range.endKey().getBytes();
+  }
+}

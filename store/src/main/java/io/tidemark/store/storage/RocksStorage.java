@@ -1,0 +1,296 @@
+package io.tidemark.store.storage;
+
+import static io.tidemark.store.storage.RocksCalls.getEndBytes;
+import static io.tidemark.store.storage.RocksCalls.runUnchecked;
+import static io.tidemark.store.storage.RocksCalls.toUnchecked;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.UnavailableException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.DBOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.Range;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** One RocksDB database without a write-ahead log: the Raft log already is one. */
+public final class RocksStorage implements Storage {
+  private static final int MAX_BATCH_BYTES = 4 << 20;
+
+  /** Every range tombstone slows reads down until it is compacted, so small ranges get none. */
+  private static final int MAX_POINT_DELETES = 256;
+
+  private final Path directory;
+  private final DBOptions options;
+  private final List<ColumnFamilyDescriptor> descriptors;
+  private final List<ColumnFamilyHandle> columnFamilies = new ArrayList<>();
+  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private final WriteBatch batch = new WriteBatch();
+  private Set<Key> batchKeys = new HashSet<>();
+  private long batchBytes;
+
+  /** Keeps {@code database} open under snapshots and thread-safe methods. */
+  private final ReadWriteLock lifecycleLock = new ReentrantReadWriteLock();
+
+  private RocksDB database;
+
+  /**
+   * Creates an empty database, and deletes whatever {@code directory} held.
+   *
+   * @param descriptors one for each {@link Table}, in the same order
+   */
+  public RocksStorage(Path directory, DBOptions options, List<ColumnFamilyDescriptor> descriptors)
+      throws IOException {
+    this.directory = directory;
+    this.options = options;
+    this.descriptors = descriptors;
+    clearDirectory();
+    database = openDatabase();
+  }
+
+  @Override
+  public byte @Nullable [] findValue(Table table, Key key) {
+    if (batchKeys.contains(key)) {
+      commitWrites();
+    }
+    try {
+      return database.get(getColumnFamily(table), key.getBytes());
+    } catch (RocksDBException exception) {
+      throw toUnchecked(exception);
+    }
+  }
+
+  @Override
+  public RowIterator openIterator(Table table, List<KeyRange> ranges) {
+    commitWrites();
+    return new RocksRowIterator(database, getColumnFamily(table), null, ranges);
+  }
+
+  @Override
+  public StorageSnapshot openSnapshot() {
+    checkOpen();
+    Snapshot snapshot = database.getSnapshot();
+    lifecycleLock.readLock().lock();
+    return new StorageSnapshot() {
+      @Override
+      public RowIterator openIterator(Table table, List<KeyRange> ranges) {
+        return new RocksRowIterator(database, getColumnFamily(table), snapshot, ranges);
+      }
+
+      @Override
+      public void close() {
+        database.releaseSnapshot(snapshot);
+        lifecycleLock.readLock().unlock();
+      }
+    };
+  }
+
+  @Override
+  public long estimateBytes(Table table, KeyRange range) {
+    try (var start = new Slice(range.startKey().getBytes());
+        var end = new Slice(getEndBytes(range))) {
+      return database
+          .getApproximateSizes(
+              getColumnFamily(table),
+              List.of(new Range(start, end)),
+              SizeApproximationFlag.INCLUDE_FILES,
+              SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+    }
+  }
+
+  @Override
+  public void putRow(Table table, Key key, byte[] value) {
+    runUnchecked(() -> batch.put(getColumnFamily(table), key.getBytes(), value));
+    recordWrite(key, value.length);
+  }
+
+  @Override
+  public void deleteRow(Table table, Key key) {
+    runUnchecked(() -> batch.delete(getColumnFamily(table), key.getBytes()));
+    recordWrite(key, 0);
+  }
+
+  @Override
+  public void deleteRanges(Table table, List<KeyRange> ranges) {
+    List<Key> keys = new ArrayList<>();
+    try (RowIterator rows = openIterator(table, ranges)) {
+      while (keys.size() <= MAX_POINT_DELETES && rows.advanceRow()) {
+        keys.add(rows.getKey());
+      }
+    }
+    if (keys.size() <= MAX_POINT_DELETES) {
+      keys.forEach(key -> deleteRow(table, key));
+      return;
+    }
+    for (KeyRange range : ranges) {
+      byte[] start = range.startKey().getBytes();
+      runUnchecked(() -> batch.deleteRange(getColumnFamily(table), start, getEndBytes(range)));
+    }
+    writeBatch();
+  }
+
+  @Override
+  public void commitWrites() {
+    if (!batchKeys.isEmpty()) {
+      writeBatch();
+    }
+  }
+
+  @Override
+  public void ingestFile(Table table, ByteString contents) {
+    commitWrites();
+    Path file = directory.resolve("ingest.tmp");
+    try (var ingestOptions = new IngestExternalFileOptions().setMoveFiles(true)) {
+      Files.deleteIfExists(file);
+      try (OutputStream output = Files.newOutputStream(file)) {
+        contents.writeTo(output);
+      }
+      database.ingestExternalFile(getColumnFamily(table), List.of(file.toString()), ingestOptions);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    } catch (RocksDBException exception) {
+      if (exception.getStatus().getCode() == Status.Code.Corruption) {
+        throw new InvalidInputException("contents is not a valid SST file", exception);
+      }
+      throw toUnchecked(exception);
+    }
+  }
+
+  @Override
+  public void discardRange(Table table, KeyRange range) {
+    List<byte[]> bounds = List.of(range.startKey().getBytes(), getEndBytes(range));
+    runWhileOpen(
+        () ->
+            database.deleteFilesInRanges(getColumnFamily(table), bounds, /* includeEnd= */ false));
+  }
+
+  @Override
+  public void flushMemtables() {
+    try (var flushOptions = new FlushOptions().setWaitForFlush(true)) {
+      runWhileOpen(() -> database.flush(flushOptions, columnFamilies));
+    }
+  }
+
+  @Override
+  public void saveCheckpoint(Path checkpointDirectory) {
+    checkOpen();
+    try (var checkpoint = Checkpoint.create(database)) {
+      runUnchecked(() -> checkpoint.createCheckpoint(checkpointDirectory.toString()));
+    }
+  }
+
+  @Override
+  public void loadCheckpoint(Path checkpointDirectory) throws IOException {
+    lifecycleLock.writeLock().lock();
+    try {
+      closeDatabase();
+      clearDirectory();
+      for (Path file : MoreFiles.listFiles(checkpointDirectory)) {
+        Path target = directory.resolve(file.getFileName());
+        if (MoreFiles.getFileExtension(file).equals("sst")) {
+          Files.createLink(target, file);
+        } else {
+          Files.copy(file, target);
+        }
+      }
+      database = openDatabase();
+    } finally {
+      lifecycleLock.writeLock().unlock();
+    }
+  }
+
+  @Override
+  public void close() {
+    lifecycleLock.writeLock().lock();
+    try {
+      closeDatabase();
+      batch.close();
+      writeOptions.close();
+    } finally {
+      lifecycleLock.writeLock().unlock();
+    }
+  }
+
+  private void recordWrite(Key key, int valueBytes) {
+    batchKeys.add(key);
+    batchBytes += key.size() + valueBytes;
+    if (batchBytes >= MAX_BATCH_BYTES) {
+      writeBatch();
+    }
+  }
+
+  private void writeBatch() {
+    runUnchecked(() -> database.write(writeOptions, batch));
+    batch.clear();
+    batchKeys = HashSet.newHashSet(batchKeys.size());
+    batchBytes = 0;
+  }
+
+  private void runWhileOpen(RocksCalls.Call call) {
+    lifecycleLock.readLock().lock();
+    try {
+      checkOpen();
+      runUnchecked(call);
+    } finally {
+      lifecycleLock.readLock().unlock();
+    }
+  }
+
+  /** A call through a closed native handle would crash the process. */
+  private void checkOpen() {
+    if (columnFamilies.isEmpty()) {
+      throw new UnavailableException("the database in " + directory + " is closed");
+    }
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The handles are in the order of the descriptors.
+  private ColumnFamilyHandle getColumnFamily(Table table) {
+    checkOpen();
+    return columnFamilies.get(table.ordinal());
+  }
+
+  private void clearDirectory() throws IOException {
+    Files.createDirectories(directory);
+    MoreFiles.deleteDirectoryContents(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  private RocksDB openDatabase() throws IOException {
+    try {
+      return RocksDB.open(options, directory.toString(), descriptors, columnFamilies);
+    } catch (RocksDBException exception) {
+      throw new IOException("cannot open the database in " + directory, exception);
+    }
+  }
+
+  private void closeDatabase() {
+    columnFamilies.forEach(ColumnFamilyHandle::close);
+    columnFamilies.clear();
+    database.close();
+  }
+}

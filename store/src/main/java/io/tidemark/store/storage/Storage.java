@@ -1,0 +1,62 @@
+package io.tidemark.store.storage;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tables of one replica. Nothing is durable except checkpoints. An I/O failure throws {@link
+ * UncheckedIOException}.
+ *
+ * <p>Reads may run concurrently. The caller excludes all other calls during a write, and calls
+ * {@link #commitWrites} before it admits them again. Reads always see earlier writes. Methods that
+ * are documented as thread-safe, and open snapshots, need no such exclusion.
+ */
+public interface Storage extends StorageReader, AutoCloseable {
+  byte @Nullable [] findValue(Table table, Key key);
+
+  StorageSnapshot openSnapshot();
+
+  long estimateBytes(Table table, KeyRange range);
+
+  void putRow(Table table, Key key, byte[] value);
+
+  void deleteRow(Table table, Key key);
+
+  /** Deletes the rows in {@code ranges}, which are sorted and disjoint. */
+  void deleteRanges(Table table, List<KeyRange> ranges);
+
+  /** Ends a batch of writes. */
+  void commitWrites();
+
+  /**
+   * Adds the rows of an SST file to {@code table}.
+   *
+   * @throws InvalidInputException if {@code contents} is not such a file
+   */
+  void ingestFile(Table table, ByteString contents);
+
+  /**
+   * Frees the space of those rows in {@code range} that are cheap to drop, also from open
+   * snapshots. Thread-safe.
+   */
+  void discardRange(Table table, KeyRange range);
+
+  /** Does ahead of time most of the work of the next checkpoint. Thread-safe. */
+  void flushMemtables();
+
+  /** Saves the tables into {@code directory}, which must not exist. Counts as a read. */
+  void saveCheckpoint(Path directory) throws IOException;
+
+  /** Replaces the tables with a checkpoint, once every open snapshot has been closed. */
+  void loadCheckpoint(Path directory) throws IOException;
+
+  @Override
+  void close();
+}

@@ -1,0 +1,74 @@
+package io.tidemark.store.transaction;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.Key;
+import io.tidemark.api.proto.LockInfo;
+import io.tidemark.store.proto.LockState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A prewritten, unresolved write.
+ *
+ * @param minCommitTs the write cannot commit below it; it never decreases
+ * @param value null for a delete
+ */
+public record Lock(
+    Key key,
+    Key primaryKey,
+    long startTs,
+    long minCommitTs,
+    long expiryTs,
+    @Nullable ByteString value) {
+  /** Approximates the heap that a lock and its index entries take, apart from their bytes. */
+  private static final int OVERHEAD_BYTES = 256;
+
+  public static Lock fromMessage(LockState message) {
+    LockInfo info = message.getInfo();
+    return new Lock(
+        Key.of(info.getKey()),
+        Key.of(info.getPrimaryKey()),
+        info.getStartTs(),
+        info.getMinCommitTs(),
+        info.getExpiryTs(),
+        message.hasValue() ? message.getValue() : null);
+  }
+
+  public LockState toMessage() {
+    var message = LockState.newBuilder().setInfo(toInfo());
+    if (value != null) {
+      message.setValue(value);
+    }
+    return message.build();
+  }
+
+  public LockInfo toInfo() {
+    return LockInfo.newBuilder()
+        .setKey(key.toByteString())
+        .setPrimaryKey(primaryKey.toByteString())
+        .setStartTs(startTs)
+        .setMinCommitTs(minCommitTs)
+        .setExpiryTs(expiryTs)
+        .build();
+  }
+
+  /** Returns whether the write may still commit at or below {@code timestamp}. */
+  public boolean blocksTimestamp(long timestamp) {
+    return minCommitTs <= timestamp;
+  }
+
+  Lock raiseMinCommitTs(long timestamp) {
+    return new Lock(key, primaryKey, startTs, Math.max(minCommitTs, timestamp), expiryTs, value);
+  }
+
+  Lock raiseExpiryTs(long timestamp) {
+    return new Lock(key, primaryKey, startTs, minCommitTs, Math.max(expiryTs, timestamp), value);
+  }
+
+  public int getLogicalBytes() {
+    return key.size() + (value == null ? 0 : value.size());
+  }
+
+  int estimateHeapBytes() {
+    return OVERHEAD_BYTES + getLogicalBytes();
+  }
+}

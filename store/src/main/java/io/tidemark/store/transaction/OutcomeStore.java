@@ -1,0 +1,141 @@
+package io.tidemark.store.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Longs;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.proto.TransactionStatus;
+import io.tidemark.store.mvcc.ExpiringRows;
+import io.tidemark.store.mvcc.GroupTimestamps;
+import io.tidemark.store.mvcc.VersionStore;
+import io.tidemark.store.proto.GroupSnapshot;
+import io.tidemark.store.proto.PinnedCommit;
+import io.tidemark.store.region.RegionTable;
+import io.tidemark.store.storage.Storage;
+import io.tidemark.store.storage.Table;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcomes of the transactions whose primary key is in the group.
+ *
+ * <p>A commit is recorded by the primary's version, which garbage collection may remove while
+ * another group still has a lock of the transaction. That lock would then be rolled back. So a
+ * commit is also <em>pinned</em> until its client reports that no lock remains. Pins last for
+ * milliseconds and are kept in memory; those of clients that died are moved to storage for good.
+ *
+ * <p>A rollback record only has to refuse a late prewrite, so it expires when the garbage
+ * collection timestamp does that instead.
+ */
+public final class OutcomeStore {
+  private final Storage storage;
+  private final VersionStore versions;
+  private final GroupTimestamps timestamps;
+  private final NavigableMap<Key, Long> pinnedCommitTsByRowKey = new TreeMap<>();
+
+  public OutcomeStore(
+      Storage storage, VersionStore versions, GroupTimestamps timestamps, GroupSnapshot snapshot) {
+    this.storage = storage;
+    this.versions = versions;
+    this.timestamps = timestamps;
+    snapshot.getPinnedCommitsList().forEach(this::importPin);
+  }
+
+  /** Returns the recorded outcome of a transaction that has no primary lock. */
+  @Nullable TransactionStatus findOutcome(Key primaryKey, long startTs) {
+    Key rowKey = ExpiringRows.encodeRowKey(primaryKey, startTs);
+    Long pinnedCommitTs = pinnedCommitTsByRowKey.get(rowKey);
+    if (pinnedCommitTs != null) {
+      return TransactionStatuses.createCommitted(pinnedCommitTs);
+    }
+    OptionalLong commitTs = versions.findCommitTs(primaryKey, startTs, timestamps.getGcTs());
+    return commitTs.isPresent()
+        ? TransactionStatuses.createCommitted(commitTs.getAsLong())
+        : findStoredOutcome(rowKey);
+  }
+
+  boolean isRolledBack(Key primaryKey, long startTs) {
+    return TransactionStatuses.ROLLED_BACK.equals(
+        findStoredOutcome(ExpiringRows.encodeRowKey(primaryKey, startTs)));
+  }
+
+  void recordRollback(Key primaryKey, long startTs) {
+    storage.putRow(
+        Table.OUTCOMES,
+        ExpiringRows.encodeRowKey(primaryKey, startTs),
+        ExpiringRows.encodeRowValue(startTs + 1, new byte[0]));
+  }
+
+  void pinCommit(Key primaryKey, long startTs, long commitTs) {
+    pinnedCommitTsByRowKey.put(ExpiringRows.encodeRowKey(primaryKey, startTs), commitTs);
+  }
+
+  void unpinCommit(Key primaryKey, long startTs) {
+    Key rowKey = ExpiringRows.encodeRowKey(primaryKey, startTs);
+    if (pinnedCommitTsByRowKey.remove(rowKey) == null && !isRolledBack(primaryKey, startTs)) {
+      storage.deleteRow(Table.OUTCOMES, rowKey);
+    }
+  }
+
+  /** Moves old pins to storage. Those of keys that are not held stay, as a move is copying them. */
+  public void spillOldPins(RegionTable regions) {
+    List<Key> rowKeys =
+        pinnedCommitTsByRowKey.entrySet().stream()
+            .filter(pin -> pin.getValue() <= timestamps.getGcTs())
+            .map(Map.Entry::getKey)
+            .filter(rowKey -> regions.holdsKey(ExpiringRows.decodeKey(rowKey)))
+            .toList();
+    for (Key rowKey : rowKeys) {
+      byte[] commitTs = Longs.toByteArray(requireNonNull(pinnedCommitTsByRowKey.remove(rowKey)));
+      storage.putRow(Table.OUTCOMES, rowKey, ExpiringRows.encodeRowValue(Long.MAX_VALUE, commitTs));
+    }
+  }
+
+  /** Returns the in-memory pins of the primary keys in {@code range}, in row key order. */
+  public List<PinnedCommit> exportPins(KeyRange range) {
+    return findPins(range).entrySet().stream()
+        .map(
+            pin ->
+                PinnedCommit.newBuilder()
+                    .setRowKey(pin.getKey().toByteString())
+                    .setCommitTs(pin.getValue())
+                    .build())
+        .toList();
+  }
+
+  public void importPin(PinnedCommit pin) {
+    pinnedCommitTsByRowKey.put(Key.of(pin.getRowKey()), pin.getCommitTs());
+  }
+
+  public void eraseRange(KeyRange range) {
+    findPins(range).clear();
+    storage.deleteRanges(Table.OUTCOMES, List.of(ExpiringRows.encodeRange(range)));
+  }
+
+  public void saveState(GroupSnapshot.Builder snapshot) {
+    snapshot.addAllPinnedCommits(exportPins(KeyRange.ALL));
+  }
+
+  private SortedMap<Key, Long> findPins(KeyRange range) {
+    KeyRange rowKeys = ExpiringRows.encodeRange(range);
+    return pinnedCommitTsByRowKey.subMap(rowKeys.startKey(), rowKeys.endKey());
+  }
+
+  private @Nullable TransactionStatus findStoredOutcome(Key rowKey) {
+    byte[] row = storage.findValue(Table.OUTCOMES, rowKey);
+    if (row == null || ExpiringRows.decodeExpiryTs(row) <= timestamps.getGcTs()) {
+      return null;
+    }
+    return row.length == ExpiringRows.PAYLOAD_OFFSET
+        ? TransactionStatuses.ROLLED_BACK
+        : TransactionStatuses.createCommitted(
+            ByteBuffer.wrap(row).getLong(ExpiringRows.PAYLOAD_OFFSET));
+  }
+}

@@ -1,0 +1,105 @@
+package io.tidemark.store.transaction;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Key;
+import io.tidemark.api.Limits;
+import io.tidemark.api.proto.KvError;
+import io.tidemark.api.proto.LockInfo;
+import io.tidemark.api.proto.Mutation;
+import io.tidemark.api.proto.PrewriteRequest;
+import io.tidemark.api.proto.TransactionStatus;
+import io.tidemark.store.error.OperationFailedException;
+import io.tidemark.store.mvcc.GroupTimestamps;
+import io.tidemark.store.mvcc.Version;
+import io.tidemark.store.mvcc.VersionStore;
+import io.tidemark.store.region.AccessChecker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The first phase of a commit: checks for conflicts and takes locks, on all keys or on none. */
+public final class Prewriter {
+  /** Fits the largest transaction. It is not configurable, since all replicas must agree on it. */
+  static final long MAX_LOCK_BYTES = 2 * Limits.MAX_TRANSACTION_BYTES;
+
+  private final AccessChecker access;
+  private final GroupTimestamps timestamps;
+  private final VersionStore versions;
+  private final LockTable locks;
+  private final OutcomeStore outcomes;
+
+  public Prewriter(
+      AccessChecker access,
+      GroupTimestamps timestamps,
+      VersionStore versions,
+      LockTable locks,
+      OutcomeStore outcomes) {
+    this.access = access;
+    this.timestamps = timestamps;
+    this.versions = versions;
+    this.locks = locks;
+    this.outcomes = outcomes;
+  }
+
+  public TransactionStatus prewriteKeys(PrewriteRequest request) {
+    Limits.checkKeySize(request.getPrimaryKey().size());
+    Key primaryKey = Key.of(request.getPrimaryKey());
+    long startTs = request.getStartTs();
+    if (startTs <= 0 || startTs == Long.MAX_VALUE) {
+      throw new InvalidInputException("start_ts " + startTs + " is not a valid timestamp");
+    }
+    long minCommitTs = Math.max(startTs, timestamps.getClosedTs()) + 1;
+    long largestMinCommitTs = startTs + 1;
+    List<Lock> newLocks = new ArrayList<>(request.getMutationsCount());
+    Map<Long, LockInfo> blockingLocks = new TreeMap<>();
+    for (Mutation mutation : request.getMutationsList()) {
+      Limits.checkValueSize(mutation.getValue().size());
+      Key key = access.parseHeldKey(mutation.getKey());
+      Lock lock = locks.findLock(key);
+      if (lock == null) {
+        if (key.equals(primaryKey) && outcomes.isRolledBack(key, startTs)) {
+          return TransactionStatuses.ROLLED_BACK;
+        }
+        checkNoNewerVersion(key, startTs);
+        ByteString value = mutation.hasValue() ? mutation.getValue() : null;
+        lock = new Lock(key, primaryKey, startTs, minCommitTs, request.getExpiryTs(), value);
+        newLocks.add(lock);
+      } else if (lock.startTs() != startTs) {
+        blockingLocks.putIfAbsent(lock.startTs(), lock.toInfo());
+      }
+      largestMinCommitTs = Math.max(largestMinCommitTs, lock.minCommitTs());
+    }
+    if (!blockingLocks.isEmpty()) {
+      throw OperationFailedException.ofLocks(List.copyOf(blockingLocks.values()));
+    }
+    checkCapacity(newLocks);
+    newLocks.forEach(locks::putLock);
+    return TransactionStatuses.createPending(largestMinCommitTs);
+  }
+
+  private void checkNoNewerVersion(Key key, long startTs) {
+    access.checkReadable(key, startTs);
+    Version latest = versions.findLatest(key);
+    if (latest != null && latest.commitTs() > startTs) {
+      throw new OperationFailedException(
+          KvError.Code.WRITE_CONFLICT,
+          key,
+          "was written at commit_ts=" + latest.commitTs() + ", after start_ts=" + startTs);
+    }
+  }
+
+  private void checkCapacity(List<Lock> newLocks) {
+    long heapBytes = locks.getHeapBytes();
+    for (Lock lock : newLocks) {
+      heapBytes += lock.estimateHeapBytes();
+      if (heapBytes > MAX_LOCK_BYTES) {
+        throw new OperationFailedException(
+            KvError.Code.OVERLOADED,
+            lock.key(),
+            "cannot be locked: the group's locks would exceed " + MAX_LOCK_BYTES + " bytes");
+      }
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package io.tidemark.store.transaction;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Key;
+import io.tidemark.api.proto.CheckTransactionRequest;
+import io.tidemark.api.proto.CommitRequest;
+import io.tidemark.api.proto.ForgetTransactionRequest;
+import io.tidemark.api.proto.ResolveLocksRequest;
+import io.tidemark.api.proto.RollbackRequest;
+import io.tidemark.api.proto.TransactionHeartbeatRequest;
+import io.tidemark.api.proto.TransactionStatus;
+import io.tidemark.store.mvcc.GroupTimestamps;
+import io.tidemark.store.region.AccessChecker;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The second phase of a commit: decides a transaction at its primary key, and applies the decision
+ * to its locks.
+ *
+ * <p>At the primary, a transaction goes from absent to pending to committed, or from either of the
+ * first two to rolled back. Both outcomes are final.
+ */
+public final class TransactionResolver {
+  /** Receives each write at the moment at which it commits. */
+  @FunctionalInterface
+  public interface CommitSink {
+    void commitWrite(Lock lock, long commitTs);
+  }
+
+  private final AccessChecker access;
+  private final GroupTimestamps timestamps;
+  private final LockTable locks;
+  private final OutcomeStore outcomes;
+  private final CommitSink commitSink;
+
+  public TransactionResolver(
+      AccessChecker access,
+      GroupTimestamps timestamps,
+      LockTable locks,
+      OutcomeStore outcomes,
+      CommitSink commitSink) {
+    this.access = access;
+    this.timestamps = timestamps;
+    this.locks = locks;
+    this.outcomes = outcomes;
+    this.commitSink = commitSink;
+  }
+
+  public TransactionStatus commitTransaction(CommitRequest request) {
+    Key primaryKey = access.parseHeldKey(request.getPrimaryKey());
+    long startTs = request.getStartTs();
+    Lock primary = locks.findLock(primaryKey, startTs);
+    if (primary == null) {
+      return findOutcomeOrRollBack(primaryKey, startTs);
+    }
+    Map<Key, Lock> namedLocks = findNamedLocks(request.getSecondaryKeysList(), startTs);
+    namedLocks.put(primaryKey, primary);
+    long minCommitTs = findLargestMinCommitTs(namedLocks.values());
+    if (request.getCommitTs() < minCommitTs) {
+      // The primary takes over the bound, so it also rejects every duplicate of this request.
+      locks.putLock(primary.raiseMinCommitTs(minCommitTs));
+      return TransactionStatuses.createPending(minCommitTs);
+    }
+    commitLocks(namedLocks.values(), request.getCommitTs());
+    if (!request.getIncludesAllKeys()) {
+      outcomes.pinCommit(primaryKey, startTs, request.getCommitTs());
+    }
+    return TransactionStatuses.createCommitted(request.getCommitTs());
+  }
+
+  public TransactionStatus rollBackTransaction(RollbackRequest request) {
+    Key primaryKey = access.parseHeldKey(request.getPrimaryKey());
+    return locks.findLock(primaryKey, request.getStartTs()) == null
+        ? findOutcomeOrRollBack(primaryKey, request.getStartTs())
+        : recordRollback(primaryKey, request.getStartTs());
+  }
+
+  public TransactionStatus checkTransaction(CheckTransactionRequest request) {
+    Key primaryKey = access.parseHeldKey(request.getPrimaryKey());
+    long startTs = request.getStartTs();
+    Lock primary = locks.findLock(primaryKey, startTs);
+    if (primary == null) {
+      TransactionStatus outcome = outcomes.findOutcome(primaryKey, startTs);
+      if (outcome != null) {
+        return outcome;
+      }
+      // The caller's lock would have kept a commit pinned, so there was none, however old it is.
+      boolean mayStillPrewrite =
+          request.getCurrentTs() <= request.getLockExpiryTs() && startTs >= timestamps.getGcTs();
+      return mayStillPrewrite ? TransactionStatuses.ABSENT : recordRollback(primaryKey, startTs);
+    }
+    if (primary.expiryTs() < request.getCurrentTs()) {
+      return recordRollback(primaryKey, startTs);
+    }
+    if (request.getPush()) {
+      primary = primary.raiseMinCommitTs(request.getCurrentTs() + 1);
+      locks.putLock(primary);
+    }
+    return TransactionStatuses.createPending(primary.minCommitTs());
+  }
+
+  public void resolveLocks(ResolveLocksRequest request) {
+    Collection<Lock> targets =
+        request.getKeysCount() == 0
+            ? locks.listTransactionLocks(request.getStartTs())
+            : findNamedLocks(request.getKeysList(), request.getStartTs()).values();
+    TransactionStatus status = request.getStatus();
+    switch (status.getState()) {
+      case COMMITTED -> {
+        // A watermark may already have promised that nothing commits this low.
+        long minCommitTs = findLargestMinCommitTs(targets);
+        if (status.getCommitTs() < minCommitTs) {
+          throw new InvalidInputException(
+              "commit_ts %d is below min_commit_ts %d"
+                  .formatted(status.getCommitTs(), minCommitTs));
+        }
+        commitLocks(targets, status.getCommitTs());
+      }
+      case ROLLED_BACK -> targets.forEach(locks::removeLock);
+      case PENDING ->
+          targets.forEach(lock -> locks.putLock(lock.raiseMinCommitTs(status.getMinCommitTs())));
+      case ABSENT -> {}
+      case UNRECOGNIZED ->
+          throw new InvalidInputException("unknown transaction state " + status.getStateValue());
+    }
+  }
+
+  public TransactionStatus extendExpiry(TransactionHeartbeatRequest request) {
+    Key primaryKey = access.parseHeldKey(request.getPrimaryKey());
+    Lock primary = locks.findLock(primaryKey, request.getStartTs());
+    if (primary == null) {
+      TransactionStatus outcome = outcomes.findOutcome(primaryKey, request.getStartTs());
+      return outcome == null ? TransactionStatuses.ABSENT : outcome;
+    }
+    locks.putLock(primary.raiseExpiryTs(request.getExpiryTs()));
+    return TransactionStatuses.createPending(primary.minCommitTs());
+  }
+
+  public void forgetTransaction(ForgetTransactionRequest request) {
+    outcomes.unpinCommit(access.parseHeldKey(request.getPrimaryKey()), request.getStartTs());
+  }
+
+  private TransactionStatus findOutcomeOrRollBack(Key primaryKey, long startTs) {
+    TransactionStatus outcome = outcomes.findOutcome(primaryKey, startTs);
+    if (outcome != null) {
+      return outcome;
+    }
+    // Without the history since startTs, a missing commit record does not prove a rollback.
+    access.checkReadable(primaryKey, startTs);
+    return recordRollback(primaryKey, startTs);
+  }
+
+  private TransactionStatus recordRollback(Key primaryKey, long startTs) {
+    outcomes.recordRollback(primaryKey, startTs);
+    locks.listTransactionLocks(startTs).forEach(locks::removeLock);
+    return TransactionStatuses.ROLLED_BACK;
+  }
+
+  /** Returns the transaction's locks on {@code keys}. A key without one is already resolved. */
+  private Map<Key, Lock> findNamedLocks(List<ByteString> keys, long startTs) {
+    Map<Key, Lock> namedLocks = LinkedHashMap.newLinkedHashMap(keys.size() + 1);
+    for (ByteString key : keys) {
+      Lock lock = locks.findLock(access.parseHeldKey(key), startTs);
+      if (lock != null) {
+        namedLocks.put(lock.key(), lock);
+      }
+    }
+    return namedLocks;
+  }
+
+  private void commitLocks(Collection<Lock> targets, long commitTs) {
+    for (Lock lock : targets) {
+      locks.removeLock(lock);
+      commitSink.commitWrite(lock, commitTs);
+    }
+  }
+
+  private static long findLargestMinCommitTs(Collection<Lock> targets) {
+    long largest = 0;
+    for (Lock lock : targets) {
+      largest = Math.max(largest, lock.minCommitTs());
+    }
+    return largest;
+  }
+}

@@ -1,0 +1,170 @@
+package io.tidemark.store.watermark;
+
+import com.google.common.collect.Lists;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.FinalWatermark;
+import io.tidemark.api.feed.Predecessor;
+import io.tidemark.api.feed.RegionWatermark;
+import io.tidemark.api.feed.Watermark;
+import io.tidemark.store.changelog.Changelog;
+import io.tidemark.store.mvcc.GroupTimestamps;
+import io.tidemark.store.proto.GroupSnapshot;
+import io.tidemark.store.proto.Handoff;
+import io.tidemark.store.proto.ReleasedRegionState;
+import io.tidemark.store.region.Region;
+import io.tidemark.store.region.RegionTable;
+import io.tidemark.store.transaction.Lock;
+import io.tidemark.store.transaction.LockTable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Computes a group's {@link Watermark}, at a cost that follows its locks and its recent moves but
+ * not its region count.
+ *
+ * <p>Predecessors are kept by key range and not by region. Splits and merges therefore leave them
+ * alone, and a predecessor never gates more keys than it had when it was created.
+ */
+public final class WatermarkTracker {
+  /** Several flush intervals, by which time the target of the move reports the region. */
+  private static final Duration FINAL_WATERMARK_LIFETIME = Duration.ofSeconds(20);
+
+  private record ReleasedRegion(FinalWatermark watermark, long releaseTs) {}
+
+  private final GroupId group;
+  private final GroupTimestamps timestamps;
+  private final RegionTable regions;
+  private final LockTable locks;
+  private final Changelog changelog;
+  private final List<Predecessor> predecessors = new ArrayList<>();
+  private final List<ReleasedRegion> releasedRegions = new ArrayList<>();
+
+  public WatermarkTracker(
+      GroupTimestamps timestamps,
+      RegionTable regions,
+      LockTable locks,
+      Changelog changelog,
+      GroupSnapshot snapshot) {
+    this.group = new GroupId(snapshot.getGroup());
+    this.timestamps = timestamps;
+    this.regions = regions;
+    this.locks = locks;
+    this.changelog = changelog;
+    predecessors.addAll(Lists.transform(snapshot.getPredecessorsList(), Predecessor::fromMessage));
+    for (ReleasedRegionState state : snapshot.getReleasedRegionsList()) {
+      releasedRegions.add(
+          new ReleasedRegion(
+              FinalWatermark.fromMessage(state.getWatermark()), state.getReleaseTs()));
+    }
+  }
+
+  public void closeTimestamp(long timestamp) {
+    timestamps.raiseClosedTs(timestamp);
+    long expiredTs = Timestamps.minus(timestamps.getClosedTs(), FINAL_WATERMARK_LIFETIME);
+    releasedRegions.removeIf(released -> released.releaseTs() < expiredTs);
+  }
+
+  public void raiseRetentionTs(long timestamp) {
+    timestamps.raiseRetentionTs(timestamp);
+    predecessors.removeIf(predecessor -> predecessor.handoffTs() <= timestamps.getRetentionTs());
+  }
+
+  /** Returns the timestamp at or below which no further write to a held range can commit. */
+  public long computeResolvedTs(KeyRange range) {
+    long resolvedTs = timestamps.getClosedTs();
+    for (Lock lock : locks.findLocks(range)) {
+      resolvedTs = Math.min(resolvedTs, lock.minCommitTs() - 1);
+    }
+    return resolvedTs;
+  }
+
+  public Watermark readWatermark() {
+    List<RegionWatermark> lockedRegions =
+        locks.findLocks(KeyRange.ALL).stream()
+            .filter(lock -> lock.blocksTimestamp(timestamps.getClosedTs()))
+            .flatMap(lock -> Stream.ofNullable(regions.findRegion(lock.key())))
+            .map(Region::range)
+            .distinct()
+            .map(range -> new RegionWatermark(range, computeResolvedTs(range)))
+            .toList();
+    return new Watermark(
+        group,
+        changelog.getOffsets().last(),
+        timestamps.getClosedTs(),
+        timestamps.getRetentionTs(),
+        regions.getRegionSet(),
+        lockedRegions,
+        predecessors,
+        Lists.transform(releasedRegions, ReleasedRegion::watermark));
+  }
+
+  /** Gives up a region, fixes its final watermark, and returns what its next group inherits. */
+  public Handoff releaseRegion(Region region, long releaseTs) {
+    closeTimestamp(releaseTs);
+    KeyRange range = region.range();
+    List<Predecessor> inherited = extractPredecessors(range);
+    var finalWatermark = new FinalWatermark(range, computeResolvedTs(range), inherited);
+    releasedRegions.add(new ReleasedRegion(finalWatermark, timestamps.getClosedTs()));
+    regions.removeRegion(region);
+    long offset = changelog.getOffsets().last();
+    return Handoff.newBuilder()
+        .setClosedTs(timestamps.getClosedTs())
+        .setRetentionTs(timestamps.getRetentionTs())
+        .setGcTs(timestamps.getGcTs())
+        .setOffset(offset)
+        .addAllPredecessors(Lists.transform(inherited, Predecessor::toMessage))
+        .addPredecessors(
+            new Predecessor(range, group, offset, changelog.getMaxCommitTs()).toMessage())
+        .build();
+  }
+
+  /** Takes over a region, with every promise that its previous groups have made about it. */
+  public void installRegion(Region region, Handoff handoff) {
+    regions.addRegions(List.of(region));
+    // The offset of each later watermark covers the region's earlier stays in this group.
+    handoff.getPredecessorsList().stream()
+        .map(Predecessor::fromMessage)
+        .filter(predecessor -> !predecessor.group().equals(group))
+        .forEach(predecessors::add);
+    closeTimestamp(handoff.getClosedTs());
+    raiseRetentionTs(handoff.getRetentionTs());
+    timestamps.raiseGcTs(handoff.getGcTs());
+  }
+
+  public void saveState(GroupSnapshot.Builder snapshot) {
+    snapshot.addAllPredecessors(Lists.transform(predecessors, Predecessor::toMessage));
+    for (ReleasedRegion released : releasedRegions) {
+      snapshot
+          .addReleasedRegionsBuilder()
+          .setWatermark(released.watermark().toMessage())
+          .setReleaseTs(released.releaseTs());
+    }
+  }
+
+  /** Removes and returns the parts of the predecessors that lie in {@code range}. */
+  private List<Predecessor> extractPredecessors(KeyRange range) {
+    Predicate<Predecessor> isOverlapping = predecessor -> predecessor.range().overlaps(range);
+    List<Predecessor> overlapping = predecessors.stream().filter(isOverlapping).toList();
+    predecessors.removeIf(isOverlapping);
+    List<Predecessor> extracted = new ArrayList<>();
+    for (Predecessor predecessor : overlapping) {
+      extracted.add(
+          clipPredecessor(predecessor, predecessor.range().intersect(range).orElseThrow()));
+      for (KeyRange remainder : KeyRanges.of(predecessor.range()).subtract(KeyRanges.of(range))) {
+        predecessors.add(clipPredecessor(predecessor, remainder));
+      }
+    }
+    return extracted;
+  }
+
+  private static Predecessor clipPredecessor(Predecessor predecessor, KeyRange part) {
+    return new Predecessor(
+        part, predecessor.group(), predecessor.offset(), predecessor.handoffTs());
+  }
+}
