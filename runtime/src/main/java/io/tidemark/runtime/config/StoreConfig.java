@@ -1,16 +1,48 @@
 package io.tidemark.runtime.config;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code [store]} section.
  *
  * @param historyWindow how far back reads and new tasks can start
  * @param electionTimeout the time without a leader's heartbeat after which a replica campaigns
+ * @param batchInterval the time between the Raft entries of a busy group. A longer one saves CPU
+ *     and adds commit latency.
+ * @param groupsPerNode the number of groups that each node of a new cluster leads
+ * @param maxRegionBytes the size above which a region is split
+ * @param maxBacklogBytes the size of one group's changelog above which the task that holds it fails
+ * @param lockPushAge the age from which a lock is resolved or pushed before a flush
+ * @param lockPushTimeout how long a flush waits for the primaries of those locks
+ * @param blockCacheBytes the read cache of a node; null for a quarter of its maximum heap size
+ * @param writeBufferBytes the write buffers of a node; null for a quarter of its maximum heap size
  */
-public record StoreConfig(Duration historyWindow, Duration electionTimeout) {
+public record StoreConfig(
+    Duration historyWindow,
+    Duration electionTimeout,
+    Duration batchInterval,
+    int groupsPerNode,
+    long maxRegionBytes,
+    long maxBacklogBytes,
+    Duration lockPushAge,
+    Duration lockPushTimeout,
+    @Nullable Long blockCacheBytes,
+    @Nullable Long writeBufferBytes) {
   public StoreConfig {
     ConfigChecks.checkPositive("history_window", historyWindow);
     ConfigChecks.checkPositive("election_timeout", electionTimeout);
+    ConfigChecks.checkPositive("batch_interval", batchInterval);
+    ConfigChecks.checkPositive("groups_per_node", groupsPerNode);
+    ConfigChecks.checkPositive("max_region_bytes", maxRegionBytes);
+    ConfigChecks.checkPositive("max_backlog_bytes", maxBacklogBytes);
+    ConfigChecks.checkPositive("lock_push_age", lockPushAge);
+    ConfigChecks.checkPositive("lock_push_timeout", lockPushTimeout);
+    if (blockCacheBytes != null) {
+      ConfigChecks.checkPositive("block_cache_bytes", blockCacheBytes);
+    }
+    if (writeBufferBytes != null) {
+      ConfigChecks.checkPositive("write_buffer_bytes", writeBufferBytes);
+    }
   }
 }

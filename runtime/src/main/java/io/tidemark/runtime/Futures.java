@@ -1,0 +1,39 @@
+package io.tidemark.runtime;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.UnavailableException;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+
+/** Connects the blocking control paths of a server to its asynchronous operations. */
+public final class Futures {
+  private Futures() {}
+
+  /**
+   * Returns the result of {@code future}, or rethrows its {@link TidemarkException}.
+   *
+   * @param description names the operation in an error message
+   * @throws UnavailableException at {@code timeout} or on an interrupt; the operation continues
+   */
+  @CanIgnoreReturnValue
+  public static <T> T awaitResult(Future<T> future, Duration timeout, String description) {
+    try {
+      return future.get(timeout.toNanos(), NANOSECONDS);
+    } catch (TimeoutException e) {
+      throw new UnavailableException(
+          "%s did not complete within %d ms".formatted(description, timeout.toMillis()), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new UnavailableException("interrupted while waiting for " + description, e);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof TidemarkException cause
+          ? cause
+          : new IllegalStateException(description + " failed", e.getCause());
+    }
+  }
+}
