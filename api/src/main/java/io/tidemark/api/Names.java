@@ -8,9 +8,14 @@ public final class Names {
 
   private Names() {}
 
+  /** Returns whether {@code name} is a safe path component. */
+  public static boolean isValidName(String name) {
+    return SAFE_NAME.matcher(name).matches();
+  }
+
   /** Throws {@link InvalidInputException} unless {@code name} is a safe path component. */
   public static void checkName(String parameter, String name) {
-    if (!SAFE_NAME.matcher(name).matches()) {
+    if (!isValidName(name)) {
       throw new InvalidInputException(
           "%s must be 1 to 128 ASCII letters, digits, '.', '_' or '-' and start with a letter or digit: '%s'"
               .formatted(parameter, Key.ofUtf8(name)));

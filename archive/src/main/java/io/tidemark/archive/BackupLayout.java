@@ -22,13 +22,18 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
     return getRootDirectory() + "checkpoint.json";
   }
 
+  public String getWindowName() {
+    return getRootDirectory() + "window";
+  }
+
   public String getLogDirectory() {
     return getRootDirectory() + "log/";
   }
 
   /**
    * Returns the name of a segment. Names sort by {@code sealTime}, which must not decrease within a
-   * run, so that a delta report is listed after its parent. Clock skew between nodes is harmless.
+   * run, so that a delta report is listed after its parent. It is the time of the flush's largest
+   * closed timestamp.
    *
    * @param sequence increases with each segment of the run
    */

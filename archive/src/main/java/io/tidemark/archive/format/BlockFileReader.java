@@ -57,6 +57,12 @@ public final class BlockFileReader {
   public static BlockFileReader download(ObjectStore store, String name, Encryption encryption) {
     StoredObject object =
         store.getObject(name).orElseThrow(() -> new DamagedObjectException(name, "is missing"));
+    return decodeObject(store, name, object, encryption);
+  }
+
+  /** Reads an object that the caller has downloaded from {@code store}. */
+  public static BlockFileReader decodeObject(
+      ObjectStore store, String name, StoredObject object, Encryption encryption) {
     return new BlockFileReader(store, name, object.content(), 0, encryption);
   }
 
@@ -146,21 +152,18 @@ public final class BlockFileReader {
   public List<Change> readChanges() {
     List<Change> changes = new ArrayList<>();
     readBlocks(0, getFooter().getBlocksCount())
-        .forEachRemaining(
-            block -> {
-              for (int offset = 0;
-                  offset < block.length;
-                  offset += Records.getSize(block, offset)) {
-                changes.add(Records.decodeChange(block, offset));
-              }
-            });
+        .forEachRemaining(block -> changes.addAll(Records.decodeChanges(block)));
     return changes;
   }
 
   private ByteBuffer readRange(long offset, int length) {
-    return offset >= tailOffset
-        ? ByteBuffer.wrap(tail).slice((int) (offset - tailOffset), length)
-        : ByteBuffer.wrap(fetchRange(store, name, offset, length));
+    if (offset >= tailOffset) {
+      return ByteBuffer.wrap(tail).slice((int) (offset - tailOffset), length);
+    }
+    byte[] head = fetchRange(store, name, offset, (int) Math.min(length, tailOffset - offset));
+    return head.length == length
+        ? ByteBuffer.wrap(head)
+        : ByteBuffer.allocate(length).put(head).put(tail, 0, length - head.length).flip();
   }
 
   private static byte[] fetchRange(ObjectStore store, String name, long offset, int length) {

@@ -6,6 +6,7 @@ import com.google.common.primitives.Bytes;
 import io.tidemark.api.Change;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Limits;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.proto.BlockSummary;
 import io.tidemark.archive.proto.FileFooter;
@@ -43,6 +44,8 @@ public final class BlockFileWriter {
   }
 
   public void addChange(Change change) {
+    Limits.checkKeySize(change.key().size());
+    Limits.checkValueSize(change.getLogicalBytes() - change.key().size());
     int offset = block.getSize();
     block.addChange(change);
     finishRecord(offset);

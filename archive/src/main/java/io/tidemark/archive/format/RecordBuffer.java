@@ -38,6 +38,10 @@ public final class RecordBuffer {
     return data;
   }
 
+  public byte[] toByteArray() {
+    return Arrays.copyOf(data, size);
+  }
+
   public int getSize() {
     return size;
   }

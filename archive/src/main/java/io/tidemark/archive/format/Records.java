@@ -4,10 +4,13 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.Change;
 import io.tidemark.api.Key;
 import io.tidemark.api.Limits;
+import io.tidemark.api.StateChecksum;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The encoding of one record: key length (2 bytes), value length plus one or zero for a delete (4),
@@ -100,6 +103,17 @@ public final class Records {
         : Long.compare(getCommitTs(second, secondOffset), getCommitTs(first, firstOffset));
   }
 
+  /** Returns what the record's key and value add to a {@link StateChecksum}. */
+  public static long hashPair(byte[] data, int offset) {
+    return StateChecksum.hashPair(
+        data,
+        getKeyOffset(offset),
+        getKeyLength(data, offset),
+        data,
+        getValueOffset(data, offset),
+        getValueLength(data, offset));
+  }
+
   /** Returns a copy of the record that does not refer to {@code data}. */
   public static Change decodeChange(byte[] data, int offset) {
     return new Change(
@@ -111,16 +125,25 @@ public final class Records {
                 data, getValueOffset(data, offset), getValueLength(data, offset)));
   }
 
+  /** Returns copies of all records of {@code block}. */
+  public static List<Change> decodeChanges(byte[] block) {
+    List<Change> changes = new ArrayList<>();
+    for (int offset = 0; offset < block.length; offset += getSize(block, offset)) {
+      changes.add(decodeChange(block, offset));
+    }
+    return changes;
+  }
+
   static void encodeChange(Change change, byte[] data, int offset) {
     byte[] key = change.key().getBytes();
     ByteString value = change.value();
-    Limits.checkKeySize(key.length);
+
     UINT16.set(data, offset, (char) key.length);
     INT32.set(data, offset + VALUE_TAG_OFFSET, value == null ? 0 : value.size() + 1);
     INT64.set(data, offset + COMMIT_TS_OFFSET, change.commitTs());
     System.arraycopy(key, 0, data, getKeyOffset(offset), key.length);
     if (value != null) {
-      Limits.checkValueSize(value.size());
+
       value.copyTo(data, getKeyOffset(offset) + key.length);
     }
   }

@@ -1,0 +1,53 @@
+package io.tidemark.archive.window;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tidemark.api.IncarnationId;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.format.BlockFileReader;
+import io.tidemark.archive.format.BlockFileWriter;
+import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.proto.FileFooter;
+import io.tidemark.archive.proto.Window;
+import io.tidemark.archive.storage.ObjectStore;
+import java.util.Optional;
+
+/**
+ * One version of an incarnation's window object.
+ *
+ * @param etag the condition for replacing this version
+ */
+public record StoredWindow(Window window, String etag) {
+  /** Reads the window object, which does not exist until maintenance first runs. */
+  public static Optional<StoredWindow> readWindow(ObjectStore store, BackupLayout layout) {
+    String name = layout.getWindowName();
+    return store
+        .getObject(name)
+        .map(
+            object -> {
+              FileFooter footer =
+                  BlockFileReader.decodeObject(store, name, object, Encryption.NONE).getFooter();
+              if (!footer.getIncarnation().equals(layout.incarnation().value())
+                  || !isWellFormed(footer.getWindow())) {
+                throw new DamagedObjectException(
+                    name, "is not a window of incarnation " + layout.incarnation());
+              }
+              return new StoredWindow(footer.getWindow(), object.etag());
+            });
+  }
+
+  private static boolean isWellFormed(Window window) {
+    return window.getSnapshotsCount() > 0
+        && window.getSnapshots(0).getSnapshotTs() <= window.getEarliestTs();
+  }
+
+  /** Returns the object's content. It has a random file ID, so that an ETag never repeats. */
+  public static byte[] encodeWindow(IncarnationId incarnation, Window window) {
+    checkArgument(
+        isWellFormed(window), "window has no snapshot at or before earliest_ts: %s", window);
+    return new BlockFileWriter(incarnation, Encryption.NONE)
+        .sealFile(FileFooter.newBuilder().setWindow(window))
+        .content();
+  }
+}

@@ -1,0 +1,198 @@
+package io.tidemark.restore.catalog;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Timestamps;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.Publication;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.format.BlockFileReader;
+import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.proto.CompactedLogEntry;
+import io.tidemark.archive.proto.CompactedManifest;
+import io.tidemark.archive.proto.FileFooter;
+import io.tidemark.archive.proto.SnapshotEntry;
+import io.tidemark.archive.proto.SnapshotManifest;
+import io.tidemark.archive.proto.Window;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.window.StoredWindow;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * One published incarnation in storage, as of one read of its checkpoint and window. It needs only
+ * Get and List permission. Thread-safe; the caller owns {@code store}.
+ */
+public record Backup(
+    ObjectStore store,
+    BackupLayout layout,
+    Encryption encryption,
+    Checkpoint checkpoint,
+    Window window) {
+  private static final int MAX_WINDOW_READS = 3;
+
+  /**
+   * Reads the checkpoint and the window of an incarnation.
+   *
+   * @throws DamagedBackupException if either is damaged, or nothing has been published yet
+   */
+  public static Backup open(ObjectStore store, BackupLayout layout, Encryption encryption) {
+    // The window is read first: it never extends past the checkpoint that was current at the time.
+    Optional<StoredWindow> stored = StoredWindow.readWindow(store, layout);
+    Checkpoint checkpoint = new BackupCatalog(store).readCheckpoint(layout);
+    if (checkpoint.publication().isEmpty()) {
+      throw new DamagedBackupException(
+          "incarnation %s of task '%s' is incomplete: nothing is restorable until its base snapshot completes"
+              .formatted(layout.incarnation(), layout.task()));
+    }
+    return new Backup(
+        store,
+        layout,
+        encryption,
+        checkpoint,
+        stored.map(StoredWindow::window).orElseGet(() -> createInitialWindow(layout, checkpoint)));
+  }
+
+  /** Returns the window of a published incarnation before any maintenance. */
+  public static Window createInitialWindow(BackupLayout layout, Checkpoint checkpoint) {
+    long startTs = checkpoint.task().startTs();
+    String manifestName =
+        layout.getRootDirectory() + checkpoint.publication().orElseThrow().snapshot();
+    return Window.newBuilder()
+        .setEarliestTs(startTs)
+        .addSnapshots(
+            SnapshotEntry.newBuilder().setSnapshotTs(startTs).setManifestName(manifestName))
+        .build();
+  }
+
+  public Backup withWindow(Window newWindow) {
+    return new Backup(store, layout, encryption, checkpoint, newWindow);
+  }
+
+  public Publication getPublication() {
+    return checkpoint.publication().orElseThrow();
+  }
+
+  public long getEarliestTs() {
+    return window.getEarliestTs();
+  }
+
+  public long getCheckpointTs() {
+    return getPublication().checkpointTs();
+  }
+
+  /** Returns the time after which the log is in segments, not in compacted files. */
+  public long getCompactedTs() {
+    List<CompactedLogEntry> logs = window.getCompactedLogsList();
+    return logs.isEmpty() ? checkpoint.task().startTs() : logs.getLast().getUntilTs();
+  }
+
+  /** Throws {@link InvalidInputException} unless {@code timestamp} is in the restorable window. */
+  public void checkTimestamp(long timestamp) {
+    if (timestamp < getEarliestTs() || timestamp > getCheckpointTs()) {
+      throw new InvalidInputException(
+          "time %s is outside the restorable window, from %s to the checkpoint %s"
+              .formatted(
+                  Timestamps.format(timestamp),
+                  Timestamps.format(getEarliestTs()),
+                  Timestamps.format(getCheckpointTs())));
+    }
+  }
+
+  /** Returns the newest snapshot at or before {@code timestamp}, which is in the window. */
+  public SnapshotEntry findSnapshot(long timestamp) {
+    return window.getSnapshotsList().stream()
+        .filter(snapshot -> snapshot.getSnapshotTs() <= timestamp)
+        .max(Comparator.comparingLong(SnapshotEntry::getSnapshotTs))
+        .orElseThrow();
+  }
+
+  /** Reads the task's ranges from the newest intact snapshot manifest. */
+  public KeyRanges readTaskRanges() {
+    for (int index = window.getSnapshotsCount() - 1; ; index--) {
+      try {
+        return KeyRanges.fromMessages(
+            readSnapshotManifest(window.getSnapshots(index)).getTaskRangesList());
+      } catch (DamagedObjectException e) {
+        if (index == 0) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns the task's ranges if {@code requested} is all keys, and otherwise {@code requested}.
+   *
+   * @throws InvalidInputException if the task did not back up all of the requested keys
+   */
+  public KeyRanges selectRanges(KeyRanges requested) {
+    KeyRanges taskRanges = readTaskRanges();
+    if (requested.equals(KeyRanges.ALL)) {
+      return taskRanges;
+    }
+    KeyRanges uncovered = requested.subtract(taskRanges);
+    if (!uncovered.isEmpty()) {
+      throw new InvalidInputException(
+          "task '%s' backs up %s, which does not include %s"
+              .formatted(layout.task(), taskRanges, uncovered));
+    }
+    return requested;
+  }
+
+  public SnapshotManifest readSnapshotManifest(SnapshotEntry entry) {
+    return readManifest(
+            entry.getManifestName(),
+            footer ->
+                footer.hasManifest()
+                    && footer.getManifest().getSnapshotTs() == entry.getSnapshotTs())
+        .getManifest();
+  }
+
+  public CompactedManifest readCompactedManifest(CompactedLogEntry entry) {
+    return readManifest(
+            entry.getManifestName(),
+            footer ->
+                footer.hasCompactedManifest()
+                    && footer.getCompactedManifest().getAfterTs() == entry.getAfterTs()
+                    && footer.getCompactedManifest().getUntilTs() == entry.getUntilTs())
+        .getCompactedManifest();
+  }
+
+  private FileFooter readManifest(String name, Predicate<FileFooter> isExpected) {
+    FileFooter footer = BlockFileReader.download(store, name, encryption).getFooter();
+    if (!footer.getIncarnation().equals(layout.incarnation().value()) || !isExpected.test(footer)) {
+      throw new DamagedObjectException(name, "is not the manifest that the backup names");
+    }
+    return footer;
+  }
+
+  /**
+   * Applies {@code read} to this backup. If it finds damage and maintenance has changed the window
+   * meanwhile, which may have deleted the objects, applies it again with the new window.
+   */
+  @CanIgnoreReturnValue
+  public <T> T readWithCurrentWindow(Function<Backup, T> read) {
+    Backup backup = this;
+    for (int readCount = 1; ; readCount++) {
+      try {
+        return read.apply(backup);
+      } catch (DamagedBackupException e) {
+        Window current =
+            StoredWindow.readWindow(store, layout)
+                .map(StoredWindow::window)
+                .orElse(backup.window());
+        if (current.equals(backup.window()) || readCount == MAX_WINDOW_READS) {
+          throw e;
+        }
+        backup = open(store, layout, encryption);
+      }
+    }
+  }
+}

@@ -1,0 +1,255 @@
+package io.tidemark.restore.proof;
+
+import com.google.common.collect.Lists;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.RegionSet;
+import io.tidemark.api.feed.FlushReport;
+import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.api.feed.StreamFlush;
+import io.tidemark.api.feed.Watermark;
+import io.tidemark.api.proto.FlushReportMessage;
+import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.proto.ReplayState;
+import io.tidemark.archive.proto.SegmentFooter;
+import io.tidemark.archive.proto.StreamInterval;
+import io.tidemark.coverage.Advancer;
+import io.tidemark.coverage.Blocker;
+import io.tidemark.coverage.ReportCodec;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/**
+ * Replays segment footers through an {@link Advancer}.
+ *
+ * <p>Invariant: every write to the ranges with {@code afterTs < commitTs <= getProvenTs()} is in a
+ * segment that was added. A watermark counts only once the added segments hold its stream without a
+ * hole, so the invariant holds for any subset of the log in any order. Name order proves the most.
+ *
+ * <p>Memory depends on the number of groups and regions, not of segments. There is no I/O. Not
+ * thread-safe.
+ */
+public final class LogProof {
+  /** Past this count a group's newest blocked report replaces the previous one. */
+  private static final int MAX_BLOCKED_REPORTS_PER_GROUP = 16;
+
+  /** A report of one stream, found in {@code segment}, that waits for a hole to be filled. */
+  private record BlockedReport(String segment, FlushReport report) {
+    StreamFlush getStream() {
+      return report.streams().getFirst();
+    }
+  }
+
+  private final IncarnationId incarnation;
+  private final Map<GroupId, OffsetRange> publishedStreams;
+  private final Advancer advancer;
+  private final ReportChains chains = new ReportChains();
+  private final StoredOffsets storedOffsets = new StoredOffsets();
+  private final Map<GroupId, OffsetRange> reportedOffsets = new TreeMap<>();
+  private final Map<GroupId, List<BlockedReport>> blockedReports = new TreeMap<>();
+
+  /** By node, the first segment whose delta could not be decoded since the node's last report. */
+  private final Map<String, String> orphanedSegments = new TreeMap<>();
+
+  /**
+   * Starts a proof for the writes after {@code afterTs}.
+   *
+   * @param publishedStreams the offsets that the checkpoint lists
+   * @param state what earlier segments, which have no record after {@code afterTs}, established
+   */
+  public LogProof(
+      IncarnationId incarnation,
+      KeyRanges ranges,
+      long afterTs,
+      Map<GroupId, OffsetRange> publishedStreams,
+      ReplayState state) {
+    this.incarnation = incarnation;
+    this.publishedStreams = publishedStreams;
+    this.advancer = new Advancer(incarnation, ranges, afterTs);
+    state.getStoredIntervalsList().forEach(storedOffsets::addInterval);
+    state.getParentReportsList().forEach(chains::decodeReport);
+    state.getReportedIntervalsList().forEach(this::restoreReportedInterval);
+  }
+
+  /** Tells the advancer how far a stream is flushed, which later predecessors may depend on. */
+  private void restoreReportedInterval(StreamInterval interval) {
+    long floorTs = advancer.getFloorTs();
+    var watermark =
+        new Watermark(
+            new GroupId(interval.getGroup()),
+            interval.getLastOffset(),
+            floorTs,
+            floorTs,
+            RegionSet.EMPTY,
+            List.of(),
+            List.of(),
+            List.of());
+    mergeReport(
+        new FlushReport(
+            incarnation,
+            "compaction",
+            0,
+            0,
+            List.of(new StreamFlush(interval.getFirstOffset(), watermark))));
+  }
+
+  /**
+   * Adds a segment whose records the caller has read.
+   *
+   * @throws DamagedObjectException if {@code footer} is malformed
+   */
+  public void addSegment(String name, SegmentFooter footer) {
+    try {
+      footer.getIntervalsList().forEach(storedOffsets::addInterval);
+      footer
+          .getIntervalsList()
+          .forEach(interval -> mergeUnblockedReports(new GroupId(interval.getGroup())));
+      if (footer.hasReport()) {
+        addReport(name, footer.getReport());
+      }
+    } catch (InvalidInputException | IllegalArgumentException e) {
+      throw new DamagedObjectException(name, "has a malformed footer: " + e.getMessage());
+    }
+    // A higher floor can release gated spans and deferred reports, and so raise the minimum again.
+    for (OptionalLong minimumTs = advancer.findMinimumTs();
+        minimumTs.isPresent() && minimumTs.getAsLong() > getProvenTs();
+        minimumTs = advancer.findMinimumTs()) {
+      advancer.raiseFloor(minimumTs.getAsLong());
+    }
+  }
+
+  private void addReport(String segment, FlushReportMessage message) {
+    Optional<FlushReport> decoded = chains.decodeReport(message);
+    if (decoded.isEmpty()) {
+      orphanedSegments.putIfAbsent(message.getNode(), segment);
+      return;
+    }
+    FlushReport report = decoded.get();
+    orphanedSegments.remove(report.node());
+    for (StreamFlush stream : report.streams()) {
+      List<BlockedReport> blocked = getBlockedReports(stream.getGroup());
+      if (blocked.size() == MAX_BLOCKED_REPORTS_PER_GROUP) {
+        blocked.removeLast();
+      }
+      blocked.add(
+          new BlockedReport(
+              segment,
+              new FlushReport(
+                  report.incarnation(),
+                  report.node(),
+                  report.runId(),
+                  report.sequence(),
+                  List.of(stream))));
+      mergeUnblockedReports(stream.getGroup());
+    }
+  }
+
+  private List<BlockedReport> getBlockedReports(GroupId group) {
+    return blockedReports.computeIfAbsent(group, _ -> new ArrayList<>());
+  }
+
+  private void mergeUnblockedReports(GroupId group) {
+    for (Iterator<BlockedReport> reports = getBlockedReports(group).iterator();
+        reports.hasNext(); ) {
+      BlockedReport blocked = reports.next();
+      if (findHole(blocked.getStream()).isEmpty()) {
+        reports.remove();
+        mergeReport(blocked.report());
+      }
+    }
+  }
+
+  private void mergeReport(FlushReport report) {
+    advancer.mergeReport(report);
+    report
+        .streams()
+        .forEach(
+            stream ->
+                reportedOffsets.merge(stream.getGroup(), stream.getOffsets(), OffsetRange::span));
+  }
+
+  private Optional<OffsetRange> findHole(StreamFlush stream) {
+    OffsetRange published = publishedStreams.getOrDefault(stream.getGroup(), stream.getOffsets());
+    long firstOffset = Math.min(stream.firstOffset(), published.first());
+    return storedOffsets.findHole(
+        stream.getGroup(), new OffsetRange(firstOffset, stream.watermark().offset()));
+  }
+
+  public long getProvenTs() {
+    return advancer.getFloorTs();
+  }
+
+  /** Describes the first offsets that the checkpoint lists and no added segment holds. */
+  public Optional<String> findMissingPublishedOffsets() {
+    return publishedStreams.entrySet().stream()
+        .flatMap(
+            stream ->
+                storedOffsets.findHole(stream.getKey(), stream.getValue()).stream()
+                    .map(
+                        hole ->
+                            "no segment holds offsets %s of group %s, which the checkpoint lists"
+                                .formatted(hole, stream.getKey())))
+        .findFirst();
+  }
+
+  /** Names, as exactly as the remaining objects allow, the segment that the proof lacks. */
+  public String describeMissingSegment() {
+    return blockedReports.values().stream()
+        .flatMap(List::stream)
+        .min(Comparator.comparing(BlockedReport::segment))
+        .map(
+            blocked ->
+                "the segment with offsets %s of group %s, which precedes %s, is missing"
+                    .formatted(
+                        findHole(blocked.getStream()).orElseThrow(),
+                        blocked.getStream().getGroup(),
+                        blocked.segment()))
+        .or(
+            () ->
+                orphanedSegments.entrySet().stream()
+                    .findFirst()
+                    .map(
+                        orphan ->
+                            "the segment of node %s that precedes %s is missing"
+                                .formatted(orphan.getKey(), orphan.getValue())))
+        .or(this::findMissingPublishedOffsets)
+        .orElse("the last segments of the log are missing");
+  }
+
+  /** Returns a range that is proven no further than {@link #getProvenTs}. */
+  public Optional<KeyRange> findLimitingRange() {
+    return advancer.findBlockers(1).stream().findFirst().map(Blocker::range);
+  }
+
+  /**
+   * Captures what the segments so far have established. The state is encoded on demand, because
+   * whole reports are large and only compaction needs them.
+   */
+  public Supplier<ReplayState> captureState(String lastSegment) {
+    ReplayState offsets =
+        ReplayState.newBuilder()
+            .setLastSegment(lastSegment)
+            .addAllStoredIntervals(storedOffsets.listIntervals())
+            .addAllReportedIntervals(
+                reportedOffsets.entrySet().stream()
+                    .map(stream -> StoredOffsets.toInterval(stream.getKey(), stream.getValue()))
+                    .toList())
+            .build();
+    List<FlushReport> parents = chains.listParents();
+    return () ->
+        offsets.toBuilder()
+            .addAllParentReports(
+                Lists.transform(parents, parent -> ReportCodec.encodeReport(parent, null)))
+            .build();
+  }
+}

@@ -1,0 +1,60 @@
+package io.tidemark.restore.proof;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.archive.proto.StreamInterval;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** A set of changelog offsets for each group. */
+final class StoredOffsets {
+  private final Map<GroupId, RangeSet<Long>> offsetsByGroup = new TreeMap<>();
+
+  void addInterval(StreamInterval interval) {
+    getOffsets(new GroupId(interval.getGroup()))
+        .add(Range.closedOpen(interval.getFirstOffset(), interval.getLastOffset()));
+  }
+
+  /** Returns the first interval of {@code expected} that is not in this set. */
+  Optional<OffsetRange> findHole(GroupId group, OffsetRange expected) {
+    Range<Long> range = Range.closedOpen(expected.first(), expected.last());
+    if (range.isEmpty() || getOffsets(group).encloses(range)) {
+      return Optional.empty();
+    }
+    return getOffsets(group).complement().subRangeSet(range).asRanges().stream()
+        .findFirst()
+        .map(StoredOffsets::toOffsetRange);
+  }
+
+  List<StreamInterval> listIntervals() {
+    List<StreamInterval> intervals = new ArrayList<>();
+    offsetsByGroup.forEach(
+        (group, offsets) ->
+            offsets
+                .asRanges()
+                .forEach(range -> intervals.add(toInterval(group, toOffsetRange(range)))));
+    return intervals;
+  }
+
+  static StreamInterval toInterval(GroupId group, OffsetRange offsets) {
+    return StreamInterval.newBuilder()
+        .setGroup(group.value())
+        .setFirstOffset(offsets.first())
+        .setLastOffset(offsets.last())
+        .build();
+  }
+
+  private static OffsetRange toOffsetRange(Range<Long> range) {
+    return new OffsetRange(range.lowerEndpoint(), range.upperEndpoint());
+  }
+
+  private RangeSet<Long> getOffsets(GroupId group) {
+    return offsetsByGroup.computeIfAbsent(group, _ -> TreeRangeSet.create());
+  }
+}

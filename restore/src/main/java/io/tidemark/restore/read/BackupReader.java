@@ -1,0 +1,201 @@
+package io.tidemark.restore.read;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.Change;
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.StateChecksum;
+import io.tidemark.api.Timestamps;
+import io.tidemark.archive.format.Records;
+import io.tidemark.archive.proto.ReplayState;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.scan.BackupScan;
+import io.tidemark.restore.scan.LocalFileScanner;
+import io.tidemark.restore.scan.ScanObserver;
+import io.tidemark.restore.scan.ScanTotals;
+import io.tidemark.restore.sort.ExternalSorter;
+import io.tidemark.restore.sort.RecordCursor;
+import io.tidemark.restore.sort.SortResources;
+import io.tidemark.restore.sort.VersionPolicy;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Reads a backup in this process, in bounded memory. Every method proves its result complete before
+ * it delivers any of it, and otherwise throws {@link DamagedBackupException}.
+ *
+ * <p>A {@code ranges} argument is interpreted by {@link Backup#selectRanges}.
+ */
+public final class BackupReader {
+  /**
+   * Every version after the compacted logs up to some time.
+   *
+   * @param records readable, and to be closed by the caller
+   * @param replayState belongs in the manifest of the compacted log that {@code records} become
+   */
+  public record UncompactedLog(ExternalSorter records, ReplayState replayState) {}
+
+  private final Backup backup;
+  private final SortResources resources;
+
+  public BackupReader(Backup backup, SortResources resources) {
+    this.backup = backup;
+    this.resources = resources;
+  }
+
+  /** Passes every live key at {@code timestamp} to {@code consumer}, in key order. */
+  public void exportState(long timestamp, KeyRanges ranges, Consumer<Change> consumer) {
+    try (ExternalSorter sorter = sortState(timestamp, ranges)) {
+      for (RecordCursor cursor = sorter.openCursor(KeyRange.ALL); cursor.advanceLiveRecord(); ) {
+        consumer.accept(cursor.decodeChange());
+      }
+    }
+  }
+
+  /** Returns the checksum that the source cluster had at {@code timestamp}. */
+  public StateChecksum computeChecksum(long timestamp, KeyRanges ranges) {
+    try (ExternalSorter sorter = sortState(timestamp, ranges)) {
+      long keyCount = 0;
+      long hashSum = 0;
+      for (RecordCursor cursor = sorter.openCursor(KeyRange.ALL); cursor.advanceLiveRecord(); ) {
+        keyCount++;
+        hashSum += Records.hashPair(cursor.getBlock(), cursor.getOffset());
+      }
+      return new StateChecksum(keyCount, hashSum);
+    }
+  }
+
+  /**
+   * Returns the newest version of each key at {@code timestamp}, deletes included, in a readable
+   * sorter that the caller closes.
+   */
+  public ExternalSorter sortState(long timestamp, KeyRanges ranges) {
+    return backup.readWithCurrentWindow(
+        current ->
+            fillSorter(
+                VersionPolicy.NEWEST,
+                sorter ->
+                    runScan(
+                        current,
+                        ranges,
+                        sorter::addSequence,
+                        ScanObserver.NONE,
+                        scan -> scan.scanState(timestamp))));
+  }
+
+  /** Sorts the versions from {@link Backup#getCompactedTs} up to {@code untilTs}. */
+  public UncompactedLog sortUncompactedLog(long untilTs, ScanObserver observer) {
+    ReplayState.Builder state = ReplayState.newBuilder();
+    ExternalSorter records =
+        fillSorter(
+            VersionPolicy.ALL,
+            sorter ->
+                runScan(
+                    backup,
+                    KeyRanges.ALL,
+                    sorter::addSequence,
+                    observer,
+                    scan -> state.mergeFrom(scan.scanUncompactedLog(untilTs))));
+    return new UncompactedLog(records, state.build());
+  }
+
+  /**
+   * Passes every write with {@code afterTs < commitTs <= untilTs} to {@code consumer}, ordered by
+   * commit timestamp and then by key.
+   */
+  public void exportChanges(
+      long afterTs, long untilTs, KeyRanges ranges, Consumer<Change> consumer) {
+    try (ExternalSorter sorter =
+        backup.readWithCurrentWindow(current -> sortChanges(current, afterTs, untilTs, ranges))) {
+      for (RecordCursor cursor = sorter.openCursor(KeyRange.ALL); cursor.advanceRecord(); ) {
+        consumer.accept(CommitOrder.removePrefix(cursor.decodeChange()));
+      }
+    }
+  }
+
+  private ExternalSorter sortChanges(Backup current, long afterTs, long untilTs, KeyRanges ranges) {
+    checkInterval(current, afterTs, untilTs);
+    return fillSorter(
+        VersionPolicy.ALL,
+        sorter ->
+            runScan(
+                current,
+                ranges,
+                blocks -> sorter.addSequence(List.of(CommitOrder.prefixKeys(blocks))),
+                ScanObserver.NONE,
+                scan -> scan.scanLog(afterTs, untilTs, BackupScan.Strictness.NEEDED_OBJECTS)));
+  }
+
+  /** Reads every object that a restore to any time from {@code fromTs} to {@code toTs} uses. */
+  @CanIgnoreReturnValue
+  public ScanTotals verifyInterval(long fromTs, long toTs) {
+    return backup.readWithCurrentWindow(
+        current -> {
+          checkInterval(current, fromTs, toTs);
+          long baseTs = current.findSnapshot(fromTs).getSnapshotTs();
+          return runScan(
+              current,
+              KeyRanges.ALL,
+              _ -> {},
+              ScanObserver.NONE,
+              scan -> {
+                current.window().getSnapshotsList().stream()
+                    .filter(
+                        snapshot ->
+                            baseTs <= snapshot.getSnapshotTs() && snapshot.getSnapshotTs() <= toTs)
+                    .forEach(scan::scanSnapshot);
+                scan.scanLog(baseTs, toTs, BackupScan.Strictness.ALL_OBJECTS);
+              });
+        });
+  }
+
+  /** Reads and proves what a restore to {@code timestamp} needs, with exactly this window. */
+  @CanIgnoreReturnValue
+  public ScanTotals proveState(long timestamp, KeyRanges ranges) {
+    return runScan(backup, ranges, _ -> {}, ScanObserver.NONE, scan -> scan.scanState(timestamp));
+  }
+
+  private static void checkInterval(Backup current, long fromTs, long toTs) {
+    current.checkTimestamp(fromTs);
+    current.checkTimestamp(toTs);
+    if (fromTs > toTs) {
+      throw new InvalidInputException(
+          "from time %s is after to time %s"
+              .formatted(Timestamps.format(fromTs), Timestamps.format(toTs)));
+    }
+  }
+
+  private ExternalSorter fillSorter(VersionPolicy policy, Consumer<ExternalSorter> producer) {
+    var sorter = new ExternalSorter(resources, policy);
+    try {
+      producer.accept(sorter);
+      sorter.finishInput();
+      return sorter;
+    } catch (RuntimeException e) {
+      sorter.close();
+      throw e;
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private ScanTotals runScan(
+      Backup current,
+      KeyRanges ranges,
+      Consumer<List<byte[]>> consumer,
+      ScanObserver observer,
+      Consumer<BackupScan> steps) {
+    try (var scanner =
+        new LocalFileScanner(
+            current.store(),
+            current.layout().incarnation(),
+            current.encryption(),
+            resources.threadCount(),
+            consumer)) {
+      var scan = new BackupScan(current, current.selectRanges(ranges), scanner, observer);
+      steps.accept(scan);
+      return scan.getTotals();
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package io.tidemark.restore.read;
+
+import java.util.OptionalLong;
+
+/** The time that an operator asks to restore or export. */
+public sealed interface RecoveryTarget {
+  /** Exactly {@code timestamp}. */
+  record At(long timestamp) implements RecoveryTarget {}
+
+  /** The published checkpoint. */
+  record Latest() implements RecoveryTarget {}
+
+  /** The latest time up to the checkpoint and {@code limitTs} that the intact objects prove. */
+  record LatestProvable(long limitTs) implements RecoveryTarget {
+    public LatestProvable() {
+      this(Long.MAX_VALUE);
+    }
+  }
+
+  /** Returns the timestamp if it does not depend on the backup. */
+  default OptionalLong findTimestamp() {
+    return this instanceof At(long timestamp) ? OptionalLong.of(timestamp) : OptionalLong.empty();
+  }
+}

@@ -1,0 +1,210 @@
+package io.tidemark.restore.scan;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterators;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Timestamps;
+import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.proto.CompactedLogEntry;
+import io.tidemark.archive.proto.CompactedManifest;
+import io.tidemark.archive.proto.FileReference;
+import io.tidemark.archive.proto.ReplayState;
+import io.tidemark.archive.proto.SnapshotEntry;
+import io.tidemark.archive.proto.SnapshotFooter;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.proof.UnprovenTimeException;
+import io.tidemark.restore.proto.ScanInput;
+import io.tidemark.restore.proto.ScannedFile;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * The read path of restore, export, verification and compaction. It decides which files a read
+ * needs, has a {@link FileScanner} read each once, and proves from their footers that they are
+ * complete. A method returns only after the scanner has received every selected record; otherwise
+ * it throws {@link DamagedBackupException} and the scanner's records must be discarded.
+ *
+ * <p>Not thread-safe.
+ */
+public final class BackupScan {
+  /** Which damage fails a scan. */
+  public enum Strictness {
+    /** Only damage that the remaining objects do not make up for. */
+    NEEDED_OBJECTS,
+    /** Any damaged object in the interval, and any missing offset that the checkpoint lists. */
+    ALL_OBJECTS
+  }
+
+  private final Backup backup;
+  private final KeyRanges ranges;
+  private final ScanPipeline pipeline;
+  private final ScanObserver observer;
+
+  /** Creates a scan of {@code ranges}, which must be within the task's ranges. */
+  public BackupScan(Backup backup, KeyRanges ranges, FileScanner scanner, ScanObserver observer) {
+    this.backup = backup;
+    this.ranges = ranges;
+    this.pipeline = new ScanPipeline(scanner);
+    this.observer = observer;
+  }
+
+  /** Scans versions of which the newest for each key is its state at {@code timestamp}. */
+  public void scanState(long timestamp) {
+    backup.checkTimestamp(timestamp);
+    SnapshotEntry snapshot = backup.findSnapshot(timestamp);
+    scanSnapshot(snapshot);
+    // A segment can hold a put from before the snapshot without the delete that followed it.
+    scanLog(snapshot.getSnapshotTs(), timestamp, Strictness.NEEDED_OBJECTS);
+  }
+
+  /** Scans a snapshot, and checks that the footers of its files cover the ranges. */
+  public void scanSnapshot(SnapshotEntry snapshot) {
+    List<FileReference> files = backup.readSnapshotManifest(snapshot).getFilesList();
+    long initialCount = getTotals().objectCount();
+    List<KeyRange> coveredRanges = new ArrayList<>();
+    scanListedFiles(
+        files,
+        new RecordFilter(ranges, Long.MIN_VALUE, snapshot.getSnapshotTs()),
+        file -> {
+          if (file.hasDamage()) {
+            throw createSnapshotFailure(snapshot, findKeyRange(files, file), file.getDamage());
+          }
+          SnapshotFooter footer = file.getFooter().getSnapshot();
+          if (footer.getSnapshotTs() == snapshot.getSnapshotTs()) {
+            footer
+                .getCoveredRangesList()
+                .forEach(range -> coveredRanges.add(KeyRange.fromMessage(range)));
+          }
+          observer.onSnapshotProgress(getTotals().objectCount() - initialCount, files.size());
+        });
+    KeyRanges uncovered = ranges.subtract(new KeyRanges(coveredRanges));
+    if (!uncovered.isEmpty()) {
+      throw createSnapshotFailure(
+          snapshot,
+          uncovered.ranges().getFirst(),
+          "no file of " + snapshot.getManifestName() + " covers it");
+    }
+  }
+
+  private static DamagedBackupException createSnapshotFailure(
+      SnapshotEntry snapshot, KeyRange range, String cause) {
+    return new DamagedBackupException(
+        "cannot prove range '%s' at %s: %s; no time is provable from this snapshot"
+            .formatted(range, Timestamps.format(snapshot.getSnapshotTs()), cause));
+  }
+
+  /** Scans every version with {@code afterTs < commitTs <= untilTs}. */
+  public void scanLog(long afterTs, long untilTs, Strictness strictness) {
+    long provenTs = afterTs;
+    for (CompactedLogEntry log : backup.window().getCompactedLogsList()) {
+      if (provenTs < untilTs && provenTs < log.getUntilTs()) {
+        scanCompactedLog(log, new RecordFilter(ranges, provenTs, untilTs));
+        provenTs = Math.min(log.getUntilTs(), untilTs);
+        observer.onLogProgress(provenTs);
+      }
+    }
+    if (provenTs < untilTs) {
+      scanSegments(new RecordFilter(ranges, provenTs, untilTs), strictness);
+    }
+  }
+
+  /**
+   * Scans every version from the end of the compacted logs up to {@code untilTs}, and returns the
+   * state with which a later scan resumes there.
+   */
+  public ReplayState scanUncompactedLog(long untilTs) {
+    backup.checkTimestamp(untilTs);
+    long afterTs = backup.getCompactedTs();
+    checkArgument(afterTs <= untilTs, "untilTs=%s is before compactedTs=%s", untilTs, afterTs);
+    return scanSegments(new RecordFilter(ranges, afterTs, untilTs), Strictness.NEEDED_OBJECTS)
+        .get();
+  }
+
+  private void scanCompactedLog(CompactedLogEntry log, RecordFilter filter) {
+    if (log.getAfterTs() > filter.afterTs()) {
+      throw createLogFailure(
+          filter,
+          KeyRange.ALL,
+          backup.layout().getWindowName() + " names no log before " + log.getManifestName());
+    }
+    List<FileReference> files =
+        readCompactedManifest(log, filter).getFilesList().stream()
+            .filter(file -> filter.maySelectAny(file.getRecords()))
+            .toList();
+    scanListedFiles(
+        files,
+        filter,
+        file -> {
+          if (file.hasDamage()) {
+            throw createLogFailure(filter, findKeyRange(files, file), file.getDamage());
+          }
+        });
+  }
+
+  @CanIgnoreReturnValue
+  private Supplier<ReplayState> scanSegments(RecordFilter filter, Strictness strictness) {
+    List<CompactedLogEntry> logs = backup.window().getCompactedLogsList();
+    ReplayState state =
+        logs.isEmpty()
+            ? ReplayState.getDefaultInstance()
+            : readCompactedManifest(logs.getLast(), filter).getReplayState();
+    var scan = new SegmentScan(backup, filter, state, strictness, observer);
+    scan.scanSegments(pipeline, state.getLastSegment());
+    if (!scan.isComplete() && !state.getLastSegment().isEmpty()) {
+      // A group that held no range of the task can upload late, under a name that compaction has
+      // passed. Its stream has a hole without that segment.
+      scan = new SegmentScan(backup, filter, state, strictness, observer);
+      scan.scanSegments(pipeline, "");
+    }
+    return scan.finishScan();
+  }
+
+  private CompactedManifest readCompactedManifest(CompactedLogEntry log, RecordFilter filter) {
+    try {
+      return backup.readCompactedManifest(log);
+    } catch (DamagedObjectException e) {
+      throw createLogFailure(filter, KeyRange.ALL, requireNonNull(e.getMessage()));
+    }
+  }
+
+  private static UnprovenTimeException createLogFailure(
+      RecordFilter filter, KeyRange range, String cause) {
+    return new UnprovenTimeException(filter.untilTs(), filter.afterTs(), range, cause);
+  }
+
+  private void scanListedFiles(
+      List<FileReference> files, RecordFilter filter, Consumer<ScannedFile> consumer) {
+    Iterator<ScanInput> inputs =
+        Iterators.transform(
+            files.iterator(),
+            file ->
+                ScanInput.newBuilder()
+                    .setName(file.getName())
+                    .setSizeBytes(file.getSizeBytes())
+                    .setFileId(file.getFileId())
+                    .build());
+    pipeline.scanFiles(inputs, filter, () -> false, consumer);
+  }
+
+  private static KeyRange findKeyRange(List<FileReference> files, ScannedFile scanned) {
+    return files.stream()
+        .filter(
+            file ->
+                file.getName().equals(scanned.getName()) && file.getRecords().getRecordCount() > 0)
+        .map(file -> RecordFilter.getKeyRange(file.getRecords()))
+        .findFirst()
+        .orElse(KeyRange.ALL);
+  }
+
+  public ScanTotals getTotals() {
+    return pipeline.getTotals();
+  }
+}

@@ -1,0 +1,154 @@
+package io.tidemark.restore.scan;
+
+import io.tidemark.api.IncarnationId;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.format.BlockFileReader;
+import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.format.RecordSummaries;
+import io.tidemark.archive.format.Records;
+import io.tidemark.archive.proto.BlockSummary;
+import io.tidemark.archive.proto.FileFooter;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.restore.proto.ScanInput;
+import io.tidemark.restore.proto.ScanRequest;
+import io.tidemark.restore.proto.ScanResponse;
+import io.tidemark.restore.proto.ScannedFile;
+import io.tidemark.restore.sort.ThreadPool;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Scans files in this process, and passes the selected records to a consumer. */
+public final class LocalFileScanner implements FileScanner, AutoCloseable {
+  /** The size of one request. A typical segment needs one, for both its footer and its blocks. */
+  private static final int FETCH_BYTES = 2 << 20;
+
+  private static final int MAX_SEQUENCE_BYTES = 1 << 20;
+
+  /** Threads mostly wait for storage, so there are several for each core. */
+  private static final int THREADS_PER_CORE = 4;
+
+  private final ObjectStore store;
+  private final IncarnationId incarnation;
+  private final Encryption encryption;
+  private final Consumer<List<byte[]>> consumer;
+  private final int threadCount;
+  private final ThreadPool pool;
+
+  /**
+   * Creates a scanner that passes sorted sequences of blocks to {@code consumer} from any thread.
+   */
+  public LocalFileScanner(
+      ObjectStore store,
+      IncarnationId incarnation,
+      Encryption encryption,
+      int coreCount,
+      Consumer<List<byte[]>> consumer) {
+    this.store = store;
+    this.incarnation = incarnation;
+    this.encryption = encryption;
+    this.consumer = consumer;
+    this.threadCount = THREADS_PER_CORE * coreCount;
+    this.pool = new ThreadPool("restore-scan", threadCount);
+  }
+
+  @Override
+  public int getConcurrency() {
+    return threadCount; // A request can be one large file, which occupies one thread.
+  }
+
+  @Override
+  public ScanResponse scanFiles(ScanRequest request) {
+    RecordFilter filter = RecordFilter.fromRequest(request);
+    return ScanResponse.newBuilder()
+        .addAllFiles(pool.mapAll(request.getFilesList(), file -> scanFile(file, filter)))
+        .build();
+  }
+
+  /**
+   * The intact blocks of a damaged file may have been delivered. That is harmless: they hold
+   * committed writes, and the file contributes nothing to the proof.
+   */
+  private ScannedFile scanFile(ScanInput file, RecordFilter filter) {
+    ScannedFile.Builder result = ScannedFile.newBuilder().setName(file.getName());
+    try {
+      BlockFileReader reader = openFile(file);
+      List<BlockSummary> blocks = reader.getFooter().getBlocksList();
+      for (int fromIndex = 0; fromIndex < blocks.size(); ) {
+        int toIndex = findFetchEnd(blocks, fromIndex, filter);
+        scanBlocks(reader, fromIndex, toIndex, filter, result);
+        fromIndex = Math.max(toIndex, fromIndex + 1);
+      }
+      return result
+          .setMaxCommitTs(RecordSummaries.summarizeFile(reader.getFooter()).getMaxCommitTs())
+          .setFooter(reader.getFooter().toBuilder().clearBlocks())
+          .build();
+    } catch (DamagedObjectException e) {
+      return ScannedFile.newBuilder().setName(file.getName()).setDamage(e.getMessage()).build();
+    }
+  }
+
+  private BlockFileReader openFile(ScanInput file) {
+    var reader =
+        BlockFileReader.open(store, file.getName(), file.getSizeBytes(), encryption, FETCH_BYTES);
+    FileFooter footer = reader.getFooter();
+    if (!footer.getIncarnation().equals(incarnation.value())) {
+      throw new DamagedObjectException(
+          file.getName(), "belongs to incarnation " + footer.getIncarnation());
+    }
+    if (file.hasFileId()
+        ? file.getFileId() != reader.getMetadata().fileId()
+        : !footer.hasSegment()) {
+      throw new DamagedObjectException(file.getName(), "has been replaced by another file");
+    }
+    return reader;
+  }
+
+  /** Returns the end of the needed blocks from {@code fromIndex} that one request should fetch. */
+  private static int findFetchEnd(List<BlockSummary> blocks, int fromIndex, RecordFilter filter) {
+    int toIndex = fromIndex;
+    long fetchBytes = 0;
+    while (toIndex < blocks.size()
+        && fetchBytes < FETCH_BYTES
+        && filter.maySelectAny(blocks.get(toIndex).getRecords())) {
+      fetchBytes += blocks.get(toIndex++).getStoredBytes();
+    }
+    return toIndex;
+  }
+
+  private void scanBlocks(
+      BlockFileReader reader,
+      int fromIndex,
+      int toIndex,
+      RecordFilter filter,
+      ScannedFile.Builder result) {
+    Iterator<byte[]> blocks = reader.readBlocks(fromIndex, toIndex);
+    for (int index = fromIndex; index < toIndex; ) {
+      List<byte[]> sequence = new ArrayList<>();
+      for (int sequenceBytes = 0; index < toIndex && sequenceBytes < MAX_SEQUENCE_BYTES; index++) {
+        byte[] block =
+            filter.filterBlock(blocks.next(), reader.getFooter().getBlocks(index).getRecords());
+        countRecords(block, result);
+        sequence.add(block);
+        sequenceBytes += block.length;
+      }
+      consumer.accept(sequence);
+    }
+  }
+
+  private static void countRecords(byte[] block, ScannedFile.Builder result) {
+    long recordCount = 0;
+    for (int offset = 0; offset < block.length; offset += Records.getSize(block, offset)) {
+      recordCount++;
+    }
+    result.setRecordCount(result.getRecordCount() + recordCount);
+    result.setLogicalBytes(
+        result.getLogicalBytes() + block.length - recordCount * Records.HEADER_BYTES);
+  }
+
+  @Override
+  public void close() {
+    pool.close();
+  }
+}

@@ -1,0 +1,63 @@
+package io.tidemark.restore.scan;
+
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.archive.format.RecordBuffer;
+import io.tidemark.archive.format.Records;
+import io.tidemark.archive.proto.RecordSummary;
+import io.tidemark.restore.proto.ScanInput;
+import io.tidemark.restore.proto.ScanRequest;
+import java.util.List;
+
+/** Selects the records in {@code ranges} with {@code afterTs < commitTs <= untilTs}. */
+record RecordFilter(KeyRanges ranges, long afterTs, long untilTs) {
+  static RecordFilter fromRequest(ScanRequest request) {
+    return new RecordFilter(
+        KeyRanges.fromMessages(request.getRangesList()),
+        request.getAfterTs(),
+        request.getUntilTs());
+  }
+
+  ScanRequest toRequest(List<ScanInput> files) {
+    return ScanRequest.newBuilder()
+        .addAllFiles(files)
+        .addAllRanges(ranges.toMessages())
+        .setAfterTs(afterTs)
+        .setUntilTs(untilTs)
+        .build();
+  }
+
+  boolean maySelectAny(RecordSummary records) {
+    return records.getRecordCount() > 0
+        && records.getMaxCommitTs() > afterTs
+        && records.getMinCommitTs() <= untilTs
+        && ranges.overlaps(getKeyRange(records));
+  }
+
+  /** Returns the selected records of {@code block}, without a copy if that is all of them. */
+  byte[] filterBlock(byte[] block, RecordSummary records) {
+    boolean selectsAllKeys = ranges.encloses(getKeyRange(records));
+    if (selectsAllKeys
+        && selectsTime(records.getMinCommitTs())
+        && selectsTime(records.getMaxCommitTs())) {
+      return block;
+    }
+    var selected = new RecordBuffer(block.length);
+    for (int offset = 0; offset < block.length; offset += Records.getSize(block, offset)) {
+      if (selectsTime(Records.getCommitTs(block, offset))
+          && (selectsAllKeys || ranges.contains(Key.wrap(Records.copyKey(block, offset))))) {
+        selected.addRecord(block, offset);
+      }
+    }
+    return selected.toByteArray();
+  }
+
+  private boolean selectsTime(long commitTs) {
+    return afterTs < commitTs && commitTs <= untilTs;
+  }
+
+  static KeyRange getKeyRange(RecordSummary records) {
+    return new KeyRange(Key.of(records.getFirstKey()), Key.of(records.getLastKey()).getSuccessor());
+  }
+}

@@ -1,0 +1,117 @@
+package io.tidemark.restore.scan;
+
+import com.google.common.collect.Comparators;
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Timestamps;
+import io.tidemark.archive.proto.ReplayState;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.proof.LogProof;
+import io.tidemark.restore.proof.UnprovenTimeException;
+import io.tidemark.restore.proto.ScanInput;
+import io.tidemark.restore.proto.ScannedFile;
+import java.util.Iterator;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One pass over the uncompacted log, in name order, until it proves a time. Not thread-safe. */
+final class SegmentScan {
+  private final Backup backup;
+  private final RecordFilter filter;
+  private final BackupScan.Strictness strictness;
+  private final ScanObserver observer;
+  private final LogProof proof;
+  private String lastCoveredSegment;
+
+  /** The state before the first segment that a read after the filter's end may need. */
+  private @Nullable Supplier<ReplayState> coveredState;
+
+  private @Nullable String firstDamage;
+
+  SegmentScan(
+      Backup backup,
+      RecordFilter filter,
+      ReplayState state,
+      BackupScan.Strictness strictness,
+      ScanObserver observer) {
+    this.backup = backup;
+    this.filter = filter;
+    this.strictness = strictness;
+    this.observer = observer;
+    this.proof =
+        new LogProof(
+            backup.layout().incarnation(),
+            filter.ranges(),
+            filter.afterTs(),
+            backup.getPublication().streams(),
+            state);
+    this.lastCoveredSegment = state.getLastSegment();
+  }
+
+  void scanSegments(ScanPipeline pipeline, String startAfter) {
+    Iterator<ScanInput> segments =
+        backup
+            .store()
+            .listObjects(backup.layout().getLogDirectory(), startAfter)
+            .map(
+                object ->
+                    ScanInput.newBuilder()
+                        .setName(object.name())
+                        .setSizeBytes(object.sizeBytes())
+                        .build())
+            .iterator();
+    pipeline.scanFiles(segments, filter, this::isComplete, this::addSegment);
+  }
+
+  private void addSegment(ScannedFile segment) {
+    if (segment.hasDamage()) {
+      // Another leader's upload may hold the same offsets, so the proof decides whether it matters.
+      firstDamage = Objects.requireNonNullElse(firstDamage, segment.getDamage());
+      return;
+    }
+    if (coveredState == null && findNewestTs(segment) > filter.untilTs()) {
+      coveredState = proof.captureState(lastCoveredSegment);
+    }
+    proof.addSegment(segment.getName(), segment.getFooter().getSegment());
+    if (coveredState == null) {
+      lastCoveredSegment = Comparators.max(lastCoveredSegment, segment.getName());
+      observer.onSegmentCovered(segment.getName());
+    }
+    observer.onLogProgress(getProvenTs());
+  }
+
+  private static long findNewestTs(ScannedFile segment) {
+    return segment.getFooter().getSegment().getReport().getStreamsList().stream()
+        .mapToLong(stream -> Math.max(stream.getClosedTs(), stream.getRetentionTs()))
+        .reduce(segment.getMaxCommitTs(), Math::max);
+  }
+
+  private long getProvenTs() {
+    return Math.min(proof.getProvenTs(), filter.untilTs());
+  }
+
+  boolean isComplete() {
+    boolean needsPublishedOffsets =
+        strictness == BackupScan.Strictness.ALL_OBJECTS
+            && filter.untilTs() == backup.getCheckpointTs();
+    return getProvenTs() == filter.untilTs()
+        && !(needsPublishedOffsets && proof.findMissingPublishedOffsets().isPresent());
+  }
+
+  /** Returns the replay state for the end of the filter, or throws if the pass found damage. */
+  Supplier<ReplayState> finishScan() {
+    if (isComplete()
+        && (firstDamage == null || strictness == BackupScan.Strictness.NEEDED_OBJECTS)) {
+      return coveredState != null ? coveredState : proof.captureState(lastCoveredSegment);
+    }
+    String cause = firstDamage != null ? firstDamage : proof.describeMissingSegment();
+    if (getProvenTs() == filter.untilTs()) {
+      throw new DamagedBackupException(
+          "%s; the other objects still prove %s"
+              .formatted(cause, Timestamps.format(filter.untilTs())));
+    }
+    throw new UnprovenTimeException(
+        filter.untilTs(), getProvenTs(), proof.findLimitingRange().orElse(KeyRange.ALL), cause);
+  }
+}

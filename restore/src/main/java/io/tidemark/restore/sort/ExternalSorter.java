@@ -1,0 +1,196 @@
+package io.tidemark.restore.sort;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.UnavailableException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Sorts more records than fit in memory. Every backup file is already sorted, so the sorter only
+ * merges: buffered sequences into runs on disk, and those runs into the result.
+ *
+ * <p>Use it in this order: {@link #addSequence} from any threads, {@link #finishInput}, optionally
+ * {@link #consolidateRuns}, then the read methods from any threads.
+ */
+public final class ExternalSorter implements AutoCloseable {
+  /** The heap that a buffered sequence needs besides its blocks. */
+  private static final int SEQUENCE_OVERHEAD_BYTES = 512;
+
+  /** The heap that a merge needs for each run. */
+  private static final int MERGE_INPUT_BYTES = 64 << 10;
+
+  private static final int SLICES_PER_THREAD = 4;
+
+  private final SortResources resources;
+  private final VersionPolicy policy;
+  private final Semaphore spillPermits;
+  private final int maxFanIn;
+
+  /** Every run that holds disk space. */
+  private final Set<SortedRun> openRuns = ConcurrentHashMap.newKeySet();
+
+  private volatile boolean isClosed;
+  private volatile boolean isConsolidated;
+  private List<List<byte[]>> bufferedSequences = new ArrayList<>();
+  private long bufferedBytes;
+
+  public ExternalSorter(SortResources resources, VersionPolicy policy) {
+    this.resources = resources;
+    this.policy = policy;
+    this.spillPermits = new Semaphore(resources.threadCount());
+    this.maxFanIn = (int) Math.max(2, resources.getBytesPerThread() / MERGE_INPUT_BYTES);
+  }
+
+  /** Adds blocks whose concatenation is sorted. Blocks while the memory budget is in use. */
+  public void addSequence(List<byte[]> blocks) {
+    List<List<byte[]>> fullBuffer;
+    synchronized (this) {
+      bufferedSequences.add(blocks);
+      bufferedBytes +=
+          SEQUENCE_OVERHEAD_BYTES + blocks.stream().mapToLong(block -> block.length).sum();
+      if (bufferedBytes < resources.memoryBytes() / (resources.threadCount() + 1)) {
+        return;
+      }
+      // Waiting with the lock held also stops the other producers.
+      spillPermits.acquireUninterruptibly();
+      fullBuffer = takeBuffer();
+    }
+    try {
+      spillSequences(fullBuffer);
+    } finally {
+      spillPermits.release();
+    }
+  }
+
+  /** Makes the records readable. Every call of {@link #addSequence} must have returned. */
+  public void finishInput() {
+    spillSequences(takeBuffer());
+    if (openRuns.size() > maxFanIn) {
+      consolidateRuns();
+    }
+  }
+
+  private synchronized List<List<byte[]>> takeBuffer() {
+    List<List<byte[]>> sequences = bufferedSequences;
+    bufferedSequences = new ArrayList<>();
+    bufferedBytes = 0;
+    return sequences;
+  }
+
+  private void spillSequences(List<List<byte[]>> sequences) {
+    writeRun(new RecordCursor(Lists.transform(sequences, List::iterator), policy));
+  }
+
+  /**
+   * Merges the runs in parallel until they are disjoint, so that opening a cursor costs one block
+   * instead of one block per run. Needs disk space for a second copy meanwhile.
+   */
+  public void consolidateRuns() {
+    if (isConsolidated) {
+      return;
+    }
+    List<SortedRun> inputs = List.copyOf(openRuns);
+    long sliceBytes =
+        KeySample.sumBytes(listSamples()) / ((long) SLICES_PER_THREAD * resources.threadCount());
+    try (var pool = new ThreadPool("restore-merge", resources.threadCount())) {
+      pool.mapAll(
+          splitKeySpace(sliceBytes), slice -> mergeRuns(findOverlapping(inputs, slice), slice));
+    }
+    inputs.forEach(this::closeRun);
+    isConsolidated = true;
+  }
+
+  private SortedRun mergeRuns(List<SortedRun> runs, KeyRange range) {
+    if (runs.size() <= maxFanIn) {
+      return writeRun(openCursor(runs, range));
+    }
+    List<SortedRun> intermediateRuns =
+        Lists.partition(runs, maxFanIn).stream().map(part -> mergeRuns(part, range)).toList();
+    SortedRun merged = mergeRuns(intermediateRuns, range);
+    intermediateRuns.forEach(this::closeRun);
+    return merged;
+  }
+
+  /** Returns a cursor over the records of {@code range}. It needs no closing. */
+  public RecordCursor openCursor(KeyRange range) {
+    return openCursor(findReadableRuns(range), range);
+  }
+
+  private RecordCursor openCursor(List<SortedRun> runs, KeyRange range) {
+    return new RecordCursor(Lists.transform(runs, run -> run.readBlocks(range)), policy);
+  }
+
+  /** Reads the records of {@code range} on demand, without a merge. Requires consolidated runs. */
+  public Iterator<byte[]> readBlocks(KeyRange range) {
+    checkState(isConsolidated, "readBlocks requires consolidateRuns");
+    return Iterators.concat(
+        findReadableRuns(range).stream()
+            .sorted(Comparator.comparing(SortedRun::getFirstKey))
+            .map(run -> run.readBlocks(range))
+            .iterator());
+  }
+
+  private List<SortedRun> findReadableRuns(KeyRange range) {
+    List<SortedRun> runs = findOverlapping(openRuns, range);
+    // Checked second: a concurrent close must not be mistaken for an empty range.
+    checkOpen();
+    return runs;
+  }
+
+  private static List<SortedRun> findOverlapping(Collection<SortedRun> runs, KeyRange range) {
+    return runs.stream().filter(run -> run.overlaps(range)).toList();
+  }
+
+  /** Returns the distribution of the records, in key order, with one sample per stored block. */
+  public List<KeySample> listSamples() {
+    return openRuns.stream()
+        .flatMap(SortedRun::streamSamples)
+        .sorted(Comparator.comparing(KeySample::key))
+        .toList();
+  }
+
+  /** Partitions the key space into ranges of about {@code targetBytes}, to read in parallel. */
+  public List<KeyRange> splitKeySpace(long targetBytes) {
+    return KeySample.splitKeySpace(listSamples(), targetBytes);
+  }
+
+  @CanIgnoreReturnValue
+  private SortedRun writeRun(RecordCursor cursor) {
+    SortedRun run = SortedRun.writeRun(cursor, resources.temporaryDirectory());
+    openRuns.add(run);
+    if (isClosed) {
+      closeRun(run);
+    }
+    checkOpen();
+    return run;
+  }
+
+  private void checkOpen() {
+    if (isClosed) {
+      throw new UnavailableException("the sort has been cancelled");
+    }
+  }
+
+  private void closeRun(SortedRun run) {
+    openRuns.remove(run);
+    run.close();
+  }
+
+  /** Frees the disk space. Concurrent and later calls fail with {@link UnavailableException}. */
+  @Override
+  public void close() {
+    isClosed = true;
+    openRuns.forEach(this::closeRun);
+  }
+}
