@@ -2,7 +2,9 @@ package io.tidemark.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.tidemark.cli.kv.KvCommand;
 import io.tidemark.cli.server.ServerCommand;
+import io.tidemark.cli.workload.WorkloadCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
@@ -25,6 +27,8 @@ import picocli.CommandLine.ScopeType;
     footer = {"  tidemark demo", "  tidemark cluster up --directory ./cluster --nodes 3"},
     subcommands = {
       ServerCommand.class,
+      KvCommand.class,
+      WorkloadCommand.class,
     })
 final class TidemarkCommand {
   @Option(

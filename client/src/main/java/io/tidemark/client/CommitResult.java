@@ -2,9 +2,19 @@ package io.tidemark.client;
 
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
+import java.util.OptionalLong;
 
 /** The outcome of {@link Transaction#commit}. */
 public sealed interface CommitResult {
+  /** Returns the only timestamp at which the transaction can have committed, if there is one. */
+  default OptionalLong findCommitTs() {
+    return switch (this) {
+      case Committed(long commitTs) -> OptionalLong.of(commitTs);
+      case Unknown(long commitTs, _) -> OptionalLong.of(commitTs);
+      case Aborted _ -> OptionalLong.empty();
+    };
+  }
+
   /** Returns whether the transaction aborted because of a conflict or an outage. */
   default boolean isRetryable() {
     return this instanceof Aborted(TidemarkException cause)

@@ -1,0 +1,37 @@
+package io.tidemark.cli;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+
+/**
+ * Lets a command finish its cleanup on SIGINT or SIGTERM: the signal runs a stop action, and the
+ * process exits only once the guard is closed. Thread-safe.
+ */
+public final class ShutdownGuard implements AutoCloseable {
+  private static final Duration CLEANUP_TIMEOUT = Duration.ofMinutes(2);
+
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private volatile Runnable stopAction = Thread.currentThread()::interrupt;
+
+  /** Creates a guard whose stop action interrupts the calling thread. */
+  public ShutdownGuard() {
+    Runtime.getRuntime().addShutdownHook(new Thread(this::stopCommand, "shutdown-guard"));
+  }
+
+  public void setStopAction(Runnable stopAction) {
+    this.stopAction = stopAction;
+  }
+
+  @Override
+  public void close() {
+    closed.countDown();
+  }
+
+  private void stopCommand() {
+    if (closed.getCount() > 0) {
+      stopAction.run();
+      var _ = Uninterruptibles.awaitUninterruptibly(closed, CLEANUP_TIMEOUT);
+    }
+  }
+}

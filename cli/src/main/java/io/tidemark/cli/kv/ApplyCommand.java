@@ -1,0 +1,90 @@
+package io.tidemark.cli.kv;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.cli.option.EncodingOption;
+import io.tidemark.client.CommitResult;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.testkit.history.Outcome;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
+/** {@code kv apply}. */
+@Command(
+    name = "apply",
+    description = {
+      "Apply JSON Lines from standard input, one atomic transaction per line.",
+      "Prints each line's id, outcome (committed, aborted or unknown) and commit_ts as it finishes."
+          + " Conflicts are retried. Stops reading at a malformed line, and exits with status 1"
+          + " unless every transaction committed."
+    },
+    footer = {
+      "  echo '{\"id\": 1, \"puts\": [{\"key\": \"a\", \"value\": \"1\"}], \"deletes\": [\"b\"]}' | tidemark kv apply",
+      "  tidemark kv apply --concurrency 64 < transactions.jsonl > outcomes.jsonl"
+    })
+final class ApplyCommand extends ClientCommand {
+  private static final int MAX_CONCURRENCY = 10_000;
+
+  private record Result(
+      JsonNode id,
+      Outcome outcome,
+      @Nullable String commitTs,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String error) {}
+
+  @Option(
+      names = "--concurrency",
+      paramLabel = "N",
+      description =
+          "Transactions in flight. Lines that share a key still apply in input order. Default: 1.")
+  private int concurrency = 1;
+
+  @Mixin private EncodingOption encodingOption;
+
+  private final LongAdder committedCount = new LongAdder();
+
+  @Override
+  void executeWithClient(TidemarkClient client) throws IOException, InterruptedException {
+    if (concurrency < 1 || concurrency > MAX_CONCURRENCY) {
+      throw createUsageError(
+          "--concurrency must be from 1 to %d: %d".formatted(MAX_CONCURRENCY, concurrency));
+    }
+    var reader = new TransactionLineReader(System.in, encodingOption.getEncoding());
+    long submittedCount = 0;
+    try (var executor = new KeyOrderedExecutor(concurrency)) {
+      // Once outcomes cannot be reported, no further transaction starts.
+      for (Optional<TransactionLine> next = reader.readLine();
+          next.isPresent() && !getOut().checkError();
+          next = reader.readLine()) {
+        TransactionLine line = next.get();
+        executor.submitTask(line.writes().keySet(), () -> applyLine(client, line));
+        submittedCount++;
+      }
+    }
+    if (committedCount.sum() < submittedCount) {
+      throw new TidemarkException(
+          "%d of %d transactions aborted or have an unknown outcome"
+              .formatted(submittedCount - committedCount.sum(), submittedCount));
+    }
+  }
+
+  private void applyLine(TidemarkClient client, TransactionLine line) {
+    printJsonLine(
+        switch (client.runTransaction(line::bufferWrites)) {
+          case CommitResult.Committed(long commitTs) -> {
+            committedCount.increment();
+            yield new Result(line.id(), Outcome.COMMITTED, Long.toString(commitTs), null);
+          }
+          case CommitResult.Aborted(TidemarkException cause) ->
+              new Result(line.id(), Outcome.ABORTED, null, cause.getMessage());
+          case CommitResult.Unknown(long commitTs, TidemarkException cause) ->
+              new Result(line.id(), Outcome.UNKNOWN, Long.toString(commitTs), cause.getMessage());
+        });
+    getOut().flush();
+  }
+}

@@ -1,0 +1,46 @@
+package io.tidemark.testkit.workload;
+
+/**
+ * The figures of a ledger run. Rates and latencies cover the measured period, and counts also the
+ * ramp-up. Latency runs from a payment's scheduled arrival to its commit, including any retries.
+ *
+ * @param abortedCount the payments that were still failing at the operation timeout
+ * @param droppedCount the payments that were not started because too many were in flight
+ * @param stressCommittedCount the long and bulk transactions that committed; no other figure
+ *     includes the transactions of {@link StressOptions}
+ * @param stressUncommittedCount the orphaned transactions, and the long and bulk ones that failed
+ */
+public record LedgerResult(
+    double offeredWritesPerSecond,
+    double committedWritesPerSecond,
+    long committedCount,
+    long abortedCount,
+    long unknownCount,
+    long droppedCount,
+    long retryCount,
+    long stressCommittedCount,
+    long stressUncommittedCount,
+    double commitLatencyP50Seconds,
+    double commitLatencyP99Seconds,
+    double commitLatencyMaxSeconds) {
+
+  /** Returns a few lines of text for a terminal. */
+  public String formatSummary() {
+    return """
+        Writes/s: %.0f committed of %.0f offered
+        Payments: %d committed, %d aborted, %d unknown, %d dropped; %d retries
+        Commit latency: p50 %.3f s, p99 %.3f s, max %.3f s\
+        """
+        .formatted(
+            committedWritesPerSecond,
+            offeredWritesPerSecond,
+            committedCount,
+            abortedCount,
+            unknownCount,
+            droppedCount,
+            retryCount,
+            commitLatencyP50Seconds,
+            commitLatencyP99Seconds,
+            commitLatencyMaxSeconds);
+  }
+}

@@ -1,0 +1,81 @@
+package io.tidemark.testkit.workload;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import io.tidemark.testkit.history.Outcome;
+import io.tidemark.testkit.history.TransactionRecord;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
+
+/** Accumulates a {@link LedgerResult}. Times are nanoseconds into the run. Thread-safe. */
+final class LedgerStatistics {
+  private static final double NANOS_PER_SECOND = 1e9;
+
+  private final LoadProfile load;
+  private final Multiset<Outcome> outcomes = ConcurrentHashMultiset.create();
+  private final LongAdder offeredWriteCount = new LongAdder();
+  private final LongAdder committedWriteCount = new LongAdder();
+  private final LongAdder droppedCount = new LongAdder();
+  private final LongAdder retryCount = new LongAdder();
+  private final LongAdder stressCommittedCount = new LongAdder();
+  private final LongAdder stressUncommittedCount = new LongAdder();
+  private final Histogram latencyNanos = new ConcurrentHistogram(3);
+
+  LedgerStatistics(LoadProfile load) {
+    this.load = load;
+  }
+
+  void recordArrival(Payment payment, long arrivalNanos) {
+    if (load.isMeasured(arrivalNanos)) {
+      offeredWriteCount.add(payment.getWriteCount());
+    }
+  }
+
+  void recordDrop() {
+    droppedCount.increment();
+  }
+
+  void recordRetry() {
+    retryCount.increment();
+  }
+
+  /** A commit after the measured period adds to the latency but not to the rate. */
+  void recordOutcome(Payment payment, Outcome outcome, long arrivalNanos, long completionNanos) {
+    outcomes.add(outcome);
+    if (outcome == Outcome.COMMITTED && load.isMeasured(completionNanos)) {
+      committedWriteCount.add(payment.getWriteCount());
+    }
+    if (outcome == Outcome.COMMITTED && load.isMeasured(arrivalNanos)) {
+      latencyNanos.recordValue(completionNanos - arrivalNanos);
+    }
+  }
+
+  void recordStressTransaction(TransactionRecord record) {
+    (record.outcome() == Outcome.COMMITTED ? stressCommittedCount : stressUncommittedCount)
+        .increment();
+  }
+
+  long getCommittedCount() {
+    return outcomes.count(Outcome.COMMITTED);
+  }
+
+  LedgerResult buildResult(long endNanos) {
+    double measuredSeconds =
+        Math.clamp(endNanos - load.rampUp().toNanos(), 1, load.duration().toNanos())
+            / NANOS_PER_SECOND;
+    return new LedgerResult(
+        offeredWriteCount.sum() / measuredSeconds,
+        committedWriteCount.sum() / measuredSeconds,
+        getCommittedCount(),
+        outcomes.count(Outcome.ABORTED),
+        outcomes.count(Outcome.UNKNOWN),
+        droppedCount.sum(),
+        retryCount.sum(),
+        stressCommittedCount.sum(),
+        stressUncommittedCount.sum(),
+        latencyNanos.getValueAtPercentile(50) / NANOS_PER_SECOND,
+        latencyNanos.getValueAtPercentile(99) / NANOS_PER_SECOND,
+        latencyNanos.getMaxValue() / NANOS_PER_SECOND);
+  }
+}

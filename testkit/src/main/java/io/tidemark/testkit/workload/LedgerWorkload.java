@@ -1,0 +1,110 @@
+package io.tidemark.testkit.workload;
+
+import io.tidemark.client.CommitResult;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.Transaction;
+import io.tidemark.client.routing.Backoff;
+import io.tidemark.client.routing.Deadlines;
+import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.testkit.history.Outcome;
+import io.tidemark.testkit.history.Posting;
+import io.tidemark.testkit.history.TransactionRecord;
+import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * One run of open-loop payments: they arrive as a Poisson process, whether or not earlier ones have
+ * finished. A payment reads two balances and makes four writes. Thread-safe.
+ */
+public final class LedgerWorkload {
+  private static final int WRITES_PER_PAYMENT = 2 * Posting.WRITE_COUNT;
+
+  /** The payments in flight are limited to the arrivals of this many seconds, within bounds. */
+  private static final int IN_FLIGHT_SECONDS = 3;
+
+  private static final int MIN_IN_FLIGHT_LIMIT = 1000;
+  private static final int MAX_IN_FLIGHT_LIMIT = 50_000;
+
+  private final ClusterConfig config;
+  private final LedgerOptions options;
+  private final Consumer<TransactionRecord> history;
+  private final LedgerStatistics statistics;
+  private final CountDownLatch stopSignal = new CountDownLatch(1);
+
+  /** {@code history} receives every commit attempt, from many threads at once. */
+  public LedgerWorkload(
+      ClusterConfig config, LedgerOptions options, Consumer<TransactionRecord> history) {
+    this.config = config;
+    this.options = options;
+    this.history = history;
+    this.statistics = new LedgerStatistics(options.load());
+  }
+
+  /** Runs the load profile, and returns once every started payment has an outcome. */
+  public LedgerResult runPayments() throws InterruptedException {
+    LoadProfile load = options.load();
+    var accounts =
+        new AccountDistribution(
+            (double) load.writesPerSecond() * options.processCount() / Posting.WRITE_COUNT);
+    var random = new SplittableRandom(options.seed());
+    long inFlightLimit = Math.round(IN_FLIGHT_SECONDS * load.getPeakRate() / WRITES_PER_PAYMENT);
+    try (var client = TidemarkClient.connect(config);
+        var executor =
+            new OpenLoopExecutor(
+                Math.clamp(inFlightLimit, MIN_IN_FLIGHT_LIMIT, MAX_IN_FLIGHT_LIMIT),
+                this::requestStop)) {
+      client.preloadRoutes();
+      var schedule = new Schedule(load.getTotalDuration(), stopSignal);
+      new StressTransactions(
+              config, client, schedule, history.andThen(statistics::recordStressTransaction))
+          .startLoops(options.stress(), executor, random.split());
+      for (long nanos = drawNextArrival(0, random);
+          schedule.sleepUntil(nanos);
+          nanos = drawNextArrival(nanos, random)) {
+        long arrivalNanos = nanos;
+        Payment payment = Payment.createRandom(accounts.chooseAccounts(random), random);
+        statistics.recordArrival(payment, arrivalNanos);
+        if (!executor.tryStartTask(() -> commitPayment(client, payment, schedule, arrivalNanos))) {
+          statistics.recordDrop();
+        }
+      }
+      long endNanos = schedule.getElapsedNanos();
+      executor.awaitTasks();
+      return statistics.buildResult(endNanos);
+    }
+  }
+
+  /** Ends the arrivals early. */
+  public void requestStop() {
+    stopSignal.countDown();
+  }
+
+  /** Returns the number of payments that have committed so far. */
+  public long getCommittedCount() {
+    return statistics.getCommittedCount();
+  }
+
+  /** Draws arrivals at the peak rate, and thins them to the rate of their moment. */
+  private long drawNextArrival(long previousNanos, RandomGenerator random) {
+    LoadProfile load = options.load();
+    double meanGapNanos = 1e9 * WRITES_PER_PAYMENT / load.getPeakRate();
+    long nanos = previousNanos;
+    do {
+      nanos += Math.round(random.nextExponential() * meanGapNanos);
+    } while (random.nextDouble(load.getPeakRate()) >= load.getRate(nanos));
+    return nanos;
+  }
+
+  private void commitPayment(
+      TidemarkClient client, Payment payment, Schedule schedule, long arrivalNanos) {
+    var backoff = new Backoff(Deadlines.createDeadline(config.client().operationTimeout()));
+    CommitResult result = payment.attemptCommit(client, Transaction::commit, history);
+    while (result.isRetryable() && backoff.tryAwaitRetry()) {
+      statistics.recordRetry();
+      result = payment.attemptCommit(client, Transaction::commit, history);
+    }
+    statistics.recordOutcome(payment, Outcome.of(result), arrivalNanos, schedule.getElapsedNanos());
+  }
+}

@@ -1,0 +1,90 @@
+package io.tidemark.testkit.workload;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.Key;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.client.CommitResult;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.Transaction;
+import io.tidemark.testkit.history.AccountState;
+import io.tidemark.testkit.history.LedgerKeys;
+import io.tidemark.testkit.history.Outcome;
+import io.tidemark.testkit.history.Posting;
+import io.tidemark.testkit.history.TransactionRecord;
+import io.tidemark.testkit.history.Write;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** A transaction in which the first of {@code accounts} pays {@code amount} to each other one. */
+record Payment(int[] accounts, long amount) {
+  private static final long MAX_AMOUNT = 10_000;
+
+  static Payment createRandom(int[] accounts, RandomGenerator random) {
+    return new Payment(accounts, random.nextLong(1, MAX_AMOUNT + 1));
+  }
+
+  int getWriteCount() {
+    return accounts.length * Posting.WRITE_COUNT;
+  }
+
+  /**
+   * Makes one attempt, and passes it to {@code history} unless it fails before its first write.
+   *
+   * @param finisher commits the transaction, or ends it in some other way
+   */
+  CommitResult attemptCommit(
+      TidemarkClient client,
+      Function<Transaction, CommitResult> finisher,
+      Consumer<TransactionRecord> history) {
+    Instant invocationTime = Instant.now();
+    Transaction transaction;
+    List<Posting> postings;
+    try {
+      transaction = client.beginTransaction();
+      postings = readPostings(transaction);
+    } catch (UnavailableException e) {
+      return new CommitResult.Aborted(e);
+    }
+    postings.forEach(posting -> bufferWrites(transaction, posting));
+    CommitResult result = finisher.apply(transaction);
+    history.accept(
+        new TransactionRecord(
+            Outcome.of(result),
+            transaction.getStartTs(),
+            result.findCommitTs(),
+            invocationTime,
+            Instant.now(),
+            postings));
+    return result;
+  }
+
+  private List<Posting> readPostings(Transaction transaction) {
+    List<Key> keys = Arrays.stream(accounts).mapToObj(LedgerKeys::getBalanceKey).toList();
+    Map<Key, ByteString> values = transaction.getAll(keys);
+    List<Posting> postings = new ArrayList<>(accounts.length);
+    for (int index = 0; index < accounts.length; index++) {
+      postings.add(
+          new Posting(
+              accounts[index],
+              index == 0 ? -amount * (accounts.length - 1) : amount,
+              AccountState.decodeValue(values.get(keys.get(index)))));
+    }
+    return postings;
+  }
+
+  private static void bufferWrites(Transaction transaction, Posting posting) {
+    for (Write write : posting.listWrites(transaction.getStartTs())) {
+      if (write.value() == null) {
+        transaction.delete(write.key());
+      } else {
+        transaction.put(write.key(), write.value());
+      }
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package io.tidemark.testkit.workload;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Transactions that stress lock resolution, run beside the payments. Null disables a kind.
+ *
+ * @param longTransactionDuration how long one transaction after another holds its locks
+ * @param orphanInterval how often a client stops between prewrite and commit
+ * @param bulkInterval how often a transaction writes 10,000 keys
+ */
+public record StressOptions(
+    @Nullable Duration longTransactionDuration,
+    @Nullable Duration orphanInterval,
+    @Nullable Duration bulkInterval) {
+  public static final StressOptions NONE = new StressOptions(null, null, null);
+}

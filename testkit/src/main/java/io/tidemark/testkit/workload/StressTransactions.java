@@ -1,0 +1,93 @@
+package io.tidemark.testkit.workload;
+
+import io.tidemark.api.TidemarkException;
+import io.tidemark.client.CommitResult;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.Transaction;
+import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.testkit.history.Posting;
+import io.tidemark.testkit.history.TransactionRecord;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** The loops of {@link StressOptions}. They use accounts that ordinary payments do not. */
+record StressTransactions(
+    ClusterConfig config,
+    TidemarkClient client,
+    Schedule schedule,
+    Consumer<TransactionRecord> history) {
+  private static final int BULK_WRITE_COUNT = 10_000;
+
+  void startLoops(StressOptions options, OpenLoopExecutor executor, SplittableRandom random) {
+    Duration longDuration = options.longTransactionDuration();
+    if (longDuration != null) {
+      SplittableRandom loopRandom = random.split();
+      executor.tryStartTask(() -> runLongTransactions(longDuration, loopRandom));
+    }
+    Duration orphanInterval = options.orphanInterval();
+    if (orphanInterval != null) {
+      SplittableRandom loopRandom = random.split();
+      executor.tryStartTask(() -> runOrphanedTransactions(orphanInterval, loopRandom));
+    }
+    Duration bulkInterval = options.bulkInterval();
+    if (bulkInterval != null) {
+      SplittableRandom loopRandom = random.split();
+      executor.tryStartTask(() -> runBulkTransactions(bulkInterval, loopRandom));
+    }
+  }
+
+  private void runLongTransactions(Duration duration, RandomGenerator random)
+      throws InterruptedException {
+    while (schedule.sleepFor(Duration.ZERO)) {
+      createPayment(2, random)
+          .attemptCommit(client, transaction -> commitAfterDelay(transaction, duration), history);
+    }
+  }
+
+  private void runOrphanedTransactions(Duration interval, RandomGenerator random)
+      throws InterruptedException {
+    while (schedule.sleepFor(interval)) {
+      try (var orphanClient = TidemarkClient.connect(config)) {
+        createPayment(2, random)
+            .attemptCommit(orphanClient, StressTransactions::abandonLocks, history);
+      }
+    }
+  }
+
+  private void runBulkTransactions(Duration interval, RandomGenerator random)
+      throws InterruptedException {
+    while (schedule.sleepFor(interval)) {
+      createPayment(BULK_WRITE_COUNT / Posting.WRITE_COUNT, random)
+          .attemptCommit(client, Transaction::commit, history);
+    }
+  }
+
+  private CommitResult commitAfterDelay(Transaction transaction, Duration delay) {
+    try {
+      transaction.prepare();
+      schedule.sleepFor(delay);
+    } catch (TidemarkException e) {
+      return new CommitResult.Aborted(e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    return transaction.commit();
+  }
+
+  /** Leaves the transaction prepared, so that closing its client looks like a crash. */
+  private static CommitResult abandonLocks(Transaction transaction) {
+    try {
+      transaction.prepare();
+      return new CommitResult.Aborted(new TidemarkException("the client abandoned its locks"));
+    } catch (TidemarkException e) {
+      return new CommitResult.Aborted(e);
+    }
+  }
+
+  private static Payment createPayment(int accountCount, RandomGenerator random) {
+    return Payment.createRandom(
+        AccountDistribution.chooseReservedAccounts(random, accountCount), random);
+  }
+}
