@@ -2,6 +2,7 @@ package io.tidemark.metadata.task;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
@@ -96,7 +97,7 @@ public record RegistryState(
     }
     checkNoRestoreAfter(spec.ranges(), spec.startTs());
     checkCapacity(spec.ranges());
-    var task = new TaskRecord(spec, version + 1, TaskIntent.RUN, version + 1, null);
+    var task = new TaskRecord(spec, version + 1, TaskIntent.RUN, version + 1, null, spec.startTs());
     return withEntries(Stream.concat(tasks.stream(), Stream.of(task)).toList(), restores);
   }
 
@@ -121,12 +122,7 @@ public record RegistryState(
         task ->
             task.intent() == intent
                 ? task
-                : new TaskRecord(
-                    task.spec(),
-                    task.registryVersion(),
-                    intent,
-                    version + 1,
-                    task.failureReason()));
+                : task.withLifecycle(intent, task.failureReason(), version + 1));
   }
 
   /** Marks a live task as failed, which ends its holds. The first reason is kept. */
@@ -135,14 +131,7 @@ public record RegistryState(
     return updateTask(
         incarnation,
         task ->
-            task.isLive()
-                ? new TaskRecord(
-                    task.spec(),
-                    task.registryVersion(),
-                    task.intent(),
-                    version + 1,
-                    truncatedReason)
-                : task);
+            task.isLive() ? task.withLifecycle(task.intent(), truncatedReason, version + 1) : task);
   }
 
   /**
@@ -163,22 +152,27 @@ public record RegistryState(
    * Raises {@code retentionTs} and {@code gcTs} towards {@code limitTs}, as far as live tasks
    * allow.
    *
-   * @param publishedCheckpoints checkpoints that are known to be in backup storage. A live task
-   *     without an entry holds both timestamps at its start time, so an incomplete map is safe.
+   * @param publishedCheckpoints checkpoints that are known to be in backup storage. A task without
+   *     an entry keeps its hold, so an incomplete or stale map is safe.
    */
   public RegistryState raiseRetention(long limitTs, Map<IncarnationId, Long> publishedCheckpoints) {
+    List<TaskRecord> newTasks =
+        tasks.stream()
+            .map(
+                task ->
+                    task.withHoldAtLeast(
+                        publishedCheckpoints.getOrDefault(task.getIncarnation(), task.holdTs())))
+            .toList();
     long retentionLimit = limitTs;
     long gcLimit = limitTs;
-    for (TaskRecord task : listLiveTasks()) {
-      long startTs = task.spec().startTs();
-      retentionLimit =
-          Math.min(
-              retentionLimit, publishedCheckpoints.getOrDefault(task.getIncarnation(), startTs));
-      if (!publishedCheckpoints.containsKey(task.getIncarnation())) {
-        gcLimit = Math.min(gcLimit, startTs);
+    for (TaskRecord task : Iterables.filter(newTasks, TaskRecord::isLive)) {
+      retentionLimit = Math.min(retentionLimit, task.holdTs());
+      // A checkpoint above the start time proves that the base snapshot is complete.
+      if (task.holdTs() == task.spec().startTs()) {
+        gcLimit = Math.min(gcLimit, task.holdTs());
       }
     }
-    if (retentionLimit <= retentionTs && gcLimit <= gcTs) {
+    if (retentionLimit <= retentionTs && gcLimit <= gcTs && newTasks.equals(tasks)) {
       return this;
     }
     long newRetentionTs = Math.max(retentionTs, retentionLimit);
@@ -186,7 +180,7 @@ public record RegistryState(
         version + 1,
         newRetentionTs,
         Math.max(gcTs, gcLimit),
-        tasks,
+        newTasks,
         restores.stream().filter(restore -> restore.endsAfter(newRetentionTs)).toList());
   }
 

@@ -11,13 +11,16 @@ import org.jspecify.annotations.Nullable;
  * @param intentVersion the version of the registry at which {@code intent} or {@code failureReason}
  *     last changed
  * @param failureReason why the task has failed, which is final, or null
+ * @param holdTs the time from which the task needs the changelog: its start time, or a checkpoint
+ *     that it has published
  */
 public record TaskRecord(
     TaskSpec spec,
     long registryVersion,
     TaskIntent intent,
     long intentVersion,
-    @Nullable String failureReason) {
+    @Nullable String failureReason,
+    long holdTs) {
   public TaskName getName() {
     return spec.name();
   }
@@ -33,5 +36,19 @@ public record TaskRecord(
   /** Returns whether the task holds history. A task that is not live never becomes live again. */
   public boolean isLive() {
     return intent != TaskIntent.REMOVE && !hasFailed();
+  }
+
+  TaskRecord withLifecycle(TaskIntent newIntent, @Nullable String newFailureReason, long version) {
+    return new TaskRecord(spec, registryVersion, newIntent, version, newFailureReason, holdTs);
+  }
+
+  TaskRecord withHoldAtLeast(long checkpointTs) {
+    return new TaskRecord(
+        spec,
+        registryVersion,
+        intent,
+        intentVersion,
+        failureReason,
+        Math.max(holdTs, checkpointTs));
   }
 }

@@ -4,7 +4,9 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,5 +42,9 @@ public record TaskSpec(
       throw new InvalidInputException(
           "retention must be positive: %dms".formatted(retention.toMillis()));
     }
+  }
+
+  public Optional<Path> findKeysetFile() {
+    return Optional.ofNullable(keysetPath).map(Path::of);
   }
 }

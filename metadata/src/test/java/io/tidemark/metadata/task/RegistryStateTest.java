@@ -44,9 +44,10 @@ class RegistryStateTest {
             .setIntent(incarnation, TaskIntent.PAUSE)
             .raiseRetention(500, Map.of(incarnation, 200L));
     assertThat(List.of(state.retentionTs(), state.gcTs())).containsExactly(200L, 500L);
-    assertThat(state.raiseRetention(600, Map.of()))
-        .as("an owner that knows no checkpoint")
+    assertThat(state.raiseRetention(500, Map.of(incarnation, 150L)))
+        .as("a stale checkpoint")
         .isEqualTo(state);
+    assertThat(state.raiseRetention(600, Map.of()).retentionTs()).isEqualTo(200);
     assertThatThrownBy(() -> state.registerTask(createSpec("late", 499, LOW_RANGES)))
         .hasMessageContaining("below the retained history");
   }

@@ -1,0 +1,23 @@
+package io.tidemark.agent;
+
+import io.tidemark.api.feed.ChangeFeed;
+import io.tidemark.api.feed.SnapshotSource;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.runtime.config.BackupConfig;
+import java.util.function.Function;
+
+/**
+ * What an agent needs from the process that hosts it.
+ *
+ * @param node the process name, which appears in reports and object names
+ * @param storeFactory opens a task's storage URL
+ * @param maxObjectBytes the approximate size at which a segment or snapshot file is sealed; one
+ *     task uses a small multiple of it in heap
+ */
+public record AgentEnvironment(
+    String node,
+    BackupConfig config,
+    ChangeFeed feed,
+    SnapshotSource snapshotSource,
+    Function<String, ObjectStore> storeFactory,
+    int maxObjectBytes) {}

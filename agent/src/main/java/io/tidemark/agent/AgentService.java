@@ -1,0 +1,76 @@
+package io.tidemark.agent;
+
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.AgentGrpc;
+import io.tidemark.api.proto.AgentUpdate;
+import io.tidemark.api.proto.FlushNowRequest;
+import io.tidemark.api.proto.FlushNowResponse;
+import io.tidemark.api.proto.SnapshotRangesRequest;
+import io.tidemark.api.proto.SnapshotRangesResponse;
+import io.tidemark.api.proto.SubscribeRequest;
+import io.tidemark.runtime.rpc.RpcErrors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** Routes each call to the agent of its incarnation. Handlers may block. */
+final class AgentService extends AgentGrpc.AgentImplBase {
+  private final Function<IncarnationId, TaskAgent> agentLookup;
+
+  AgentService(Function<IncarnationId, TaskAgent> agentLookup) {
+    this.agentLookup = agentLookup;
+  }
+
+  @Override
+  public void subscribe(SubscribeRequest request, StreamObserver<AgentUpdate> observer) {
+    startStream(request.getIncarnation(), observer, TaskAgent::serveSubscription);
+  }
+
+  @Override
+  public void flushNow(FlushNowRequest request, StreamObserver<FlushNowResponse> observer) {
+    RpcErrors.respond(
+        observer,
+        () -> {
+          agentLookup
+              .apply(new IncarnationId(request.getIncarnation()))
+              .getFlushLoop()
+              .requestFlush();
+          return FlushNowResponse.getDefaultInstance();
+        });
+  }
+
+  @Override
+  public void snapshotRanges(
+      SnapshotRangesRequest request, StreamObserver<SnapshotRangesResponse> observer) {
+    startStream(
+        request.getIncarnation(),
+        observer,
+        (agent, call) ->
+            agent.serveSnapshot(
+                new GroupId(request.getGroup()),
+                KeyRanges.fromMessages(request.getRangesList()),
+                call));
+  }
+
+  private <T> void startStream(
+      String incarnation,
+      StreamObserver<T> observer,
+      BiConsumer<TaskAgent, ServerCallStreamObserver<T>> handler) {
+    try {
+      handler.accept(
+          agentLookup.apply(new IncarnationId(incarnation)),
+          (ServerCallStreamObserver<T>) observer);
+    } catch (RejectedExecutionException e) {
+      observer.onError(
+          RpcErrors.toStatusException(
+              new UnavailableException("incarnation " + incarnation + " has ended", e)));
+    } catch (RuntimeException e) {
+      observer.onError(RpcErrors.toStatusException(e));
+    }
+  }
+}

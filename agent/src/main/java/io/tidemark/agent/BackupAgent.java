@@ -1,0 +1,134 @@
+package io.tidemark.agent;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.RateLimiter;
+import io.grpc.BindableService;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.feed.ChangeFeed;
+import io.tidemark.api.feed.SnapshotSource;
+import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.metadata.task.RegistryState;
+import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.runtime.PeriodicTask;
+import io.tidemark.runtime.ServerContext;
+import io.tidemark.runtime.rpc.Role;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The backup agent of one node. It runs every live task of the registry, and keeps running the
+ * tasks that it knows while the registry is unreachable. Thread-safe.
+ */
+public final class BackupAgent implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(BackupAgent.class);
+  private static final Duration RECONCILE_INTERVAL = Duration.ofSeconds(10);
+  private static final int MAX_OBJECT_BYTES = 32 << 20;
+  private static final int HEAP_TO_OBJECT_SIZE_RATIO = 32;
+
+  private final AgentEnvironment environment;
+  private final Supplier<RegistryState> cachedRegistry;
+  private final RateLimiter snapshotByteLimiter;
+
+  /** Changed only while holding this object's monitor, which also guards {@code closed}. */
+  private final Map<IncarnationId, TaskAgent> agents = new ConcurrentHashMap<>();
+
+  private boolean closed;
+
+  /** {@code cachedRegistry} must not block, and the versions that it returns must not decrease. */
+  BackupAgent(AgentEnvironment environment, Supplier<RegistryState> cachedRegistry) {
+    this.environment = environment;
+    this.cachedRegistry = cachedRegistry;
+    snapshotByteLimiter =
+        RateLimiter.create((double) environment.config().snapshotBytesPerSecond());
+    environment
+        .feed()
+        .addLeadershipListener(
+            () -> agents.values().forEach(agent -> agent.getFlushLoop().handleNewLeadership()));
+  }
+
+  /** Starts an agent for a store, and serves its API on the RPC port of {@code context}. */
+  public static AutoCloseable start(
+      ServerContext context,
+      TaskRegistry registry,
+      ChangeFeed feed,
+      SnapshotSource snapshotSource) {
+    int maxObjectBytes =
+        (int)
+            Math.min(
+                MAX_OBJECT_BYTES, Runtime.getRuntime().maxMemory() / HEAP_TO_OBJECT_SIZE_RATIO);
+    var environment =
+        new AgentEnvironment(
+            context.getName(),
+            context.getConfig().backup(),
+            feed,
+            snapshotSource,
+            ObjectStores::open,
+            maxObjectBytes);
+    var agent = new BackupAgent(environment, registry::getCachedState);
+    context.getRpcServer().addService(agent.createService(), Role.NODE);
+
+    PeriodicTask reconciler =
+        PeriodicTask.start("reconcile-tasks", RECONCILE_INTERVAL, agent::reconcileTasks);
+    Runnable listener = reconciler::requestRun;
+    registry.addListener(listener);
+    listener.run();
+    // A read refreshes the cache, and so notifies the listener, if a watch event was lost.
+    PeriodicTask poller = PeriodicTask.start("read-tasks", RECONCILE_INTERVAL, registry::readState);
+    return () -> {
+      registry.removeListener(listener);
+      poller.close();
+      reconciler.close();
+      agent.close();
+    };
+  }
+
+  BindableService createService() {
+    return new AgentService(this::getTaskAgent);
+  }
+
+  /** Starts, updates and stops task agents to match the cached registry. Does not block. */
+  synchronized void reconcileTasks() {
+    if (closed) {
+      return;
+    }
+    RegistryState state = cachedRegistry.get();
+    for (TaskRecord task : state.listLiveTasks()) {
+      agents.computeIfAbsent(task.getIncarnation(), _ -> startTask(task)).updateTask(task);
+    }
+    for (IncarnationId ended :
+        Sets.difference(agents.keySet(), state.listLiveIncarnations()).immutableCopy()) {
+      LOG.info("Stopping incarnation {}", ended);
+      Thread.startVirtualThread(requireNonNull(agents.remove(ended))::close);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    agents.values().forEach(TaskAgent::close);
+    agents.clear();
+  }
+
+  private TaskAgent startTask(TaskRecord task) {
+    LOG.info("Starting task {}, incarnation {}", task.getName(), task.getIncarnation());
+    return new TaskAgent(environment, task, snapshotByteLimiter);
+  }
+
+  private TaskAgent getTaskAgent(IncarnationId incarnation) {
+    reconcileTasks();
+    TaskAgent agent = agents.get(incarnation);
+    if (agent == null) {
+      throw new UnavailableException(
+          "node '%s' does not run incarnation %s".formatted(environment.node(), incarnation));
+    }
+    return agent;
+  }
+}

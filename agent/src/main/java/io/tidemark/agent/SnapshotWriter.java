@@ -1,0 +1,135 @@
+package io.tidemark.agent;
+
+import com.google.common.util.concurrent.RateLimiter;
+import io.tidemark.agent.metrics.AgentCounters;
+import io.tidemark.agent.upload.Uploader;
+import io.tidemark.api.Change;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.feed.SnapshotPage;
+import io.tidemark.api.proto.SnapshotRangesResponse;
+import io.tidemark.archive.format.BlockFileWriter;
+import io.tidemark.archive.format.SealedFile;
+import io.tidemark.archive.proto.RecordSummary;
+import io.tidemark.metadata.task.TaskSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+
+/**
+ * Writes one incarnation's base snapshot files. Scanning, encoding and uploading overlap.
+ * Thread-safe.
+ */
+final class SnapshotWriter {
+  private static final int PAGE_BYTES = 1 << 20;
+
+  /** Bounds the heap that one task's snapshot uses. Further calls wait. */
+  private static final int MAX_PARALLEL_SCANS = 2;
+
+  private final AgentEnvironment environment;
+  private final TaskSpec spec;
+  private final Uploader uploader;
+  private final RateLimiter byteLimiter;
+  private final Semaphore scanPermits = new Semaphore(MAX_PARALLEL_SCANS);
+
+  SnapshotWriter(
+      AgentEnvironment environment, TaskSpec spec, Uploader uploader, RateLimiter byteLimiter) {
+    this.environment = environment;
+    this.spec = spec;
+    this.uploader = uploader;
+    this.byteLimiter = byteLimiter;
+  }
+
+  /**
+   * Makes one pass, in key order, over the parts of {@code ranges} that the group can scan. Passes
+   * each stored file to {@code fileConsumer}, one at a time.
+   */
+  void writeFiles(GroupId group, KeyRanges ranges, Consumer<SnapshotRangesResponse> fileConsumer)
+      throws InterruptedException, ExecutionException {
+    scanPermits.acquire();
+    // Scans run in native code, which would occupy a carrier of the node's virtual threads.
+    try (var executor =
+        Executors.newFixedThreadPool(
+            2, Thread.ofPlatform().name("snapshot-", 0).daemon().factory())) {
+      try {
+        copyRanges(executor, group, ranges.intersect(spec.ranges()), fileConsumer);
+      } finally {
+        executor.shutdownNow();
+      }
+    } finally {
+      scanPermits.release();
+    }
+  }
+
+  private void copyRanges(
+      ExecutorService executor,
+      GroupId group,
+      KeyRanges ranges,
+      Consumer<SnapshotRangesResponse> fileConsumer)
+      throws InterruptedException, ExecutionException {
+    Future<?> upload = CompletableFuture.completedFuture(true);
+    SnapshotPage page = executor.submit(() -> scanPage(group, ranges, Key.MINIMUM)).get();
+    while (!page.coveredRanges().isEmpty()) {
+      BlockFileWriter writer = uploader.createWriter();
+      List<KeyRange> coveredRanges = new ArrayList<>();
+      while (!page.coveredRanges().isEmpty()
+          && writer.estimateSizeBytes() < environment.maxObjectBytes()) {
+        coveredRanges.addAll(page.coveredRanges().ranges());
+        Key nextKey = coveredRanges.getLast().endKey();
+        Future<SnapshotPage> nextPage = executor.submit(() -> scanPage(group, ranges, nextKey));
+        page.changes().forEach(writer::addChange);
+        page = nextPage.get();
+      }
+      upload.get();
+      upload =
+          executor.submit(
+              () -> fileConsumer.accept(uploadFile(writer, new KeyRanges(coveredRanges))));
+    }
+    upload.get();
+  }
+
+  /** Never goes back below {@code startKey}, where a region may have become scannable meanwhile. */
+  private SnapshotPage scanPage(GroupId group, KeyRanges ranges, Key startKey) {
+    KeyRanges remaining =
+        startKey.isMaximum()
+            ? KeyRanges.of()
+            : new KeyRanges(ranges.clip(new KeyRange(startKey, Key.MAXIMUM)));
+    if (remaining.isEmpty()) {
+      return new SnapshotPage(remaining, List.of());
+    }
+    SnapshotPage page =
+        environment
+            .snapshotSource()
+            .scanSnapshot(
+                group,
+                remaining,
+                spec.startTs(),
+                Math.min(PAGE_BYTES, environment.maxObjectBytes()));
+    int logicalBytes = page.changes().stream().mapToInt(Change::getLogicalBytes).sum();
+    AgentCounters.SNAPSHOT_BYTES.inc(logicalBytes);
+    byteLimiter.acquire(Math.max(1, logicalBytes));
+    return page;
+  }
+
+  private SnapshotRangesResponse uploadFile(BlockFileWriter writer, KeyRanges coveredRanges) {
+    SealedFile file = writer.sealSnapshotFile(spec.startTs(), coveredRanges);
+    String name = uploader.getLayout().generateSnapshotFileName(spec.startTs());
+    uploader.uploadObject(name, file.content(), Uploader.Mode.BULK);
+    RecordSummary records = file.metadata().toReference(name).getRecords();
+    return SnapshotRangesResponse.newBuilder()
+        .setObjectName(name.substring(uploader.getLayout().getRootDirectory().length()))
+        .addAllCoveredRanges(coveredRanges.toMessages())
+        .setObjectBytes(file.content().length)
+        .setRecordCount(records.getRecordCount())
+        .setLogicalBytes(records.getLogicalBytes())
+        .build();
+  }
+}

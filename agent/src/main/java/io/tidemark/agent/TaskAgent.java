@@ -1,0 +1,106 @@
+package io.tidemark.agent;
+
+import com.google.common.util.concurrent.RateLimiter;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.tidemark.agent.flush.FlushLoop;
+import io.tidemark.agent.flush.FlushRun;
+import io.tidemark.agent.upload.Uploader;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.proto.AgentStatusMessage;
+import io.tidemark.api.proto.AgentUpdate;
+import io.tidemark.api.proto.SnapshotRangesResponse;
+import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.runtime.PeriodicTask;
+import io.tidemark.runtime.config.BackupConfig;
+import io.tidemark.runtime.rpc.RpcErrors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * Everything that one node does for one incarnation. It shares no thread, buffer or storage
+ * connection with another incarnation, so one task's fault cannot delay another. Thread-safe.
+ */
+final class TaskAgent implements AutoCloseable {
+  /** Limits how many footers a reader of the log must go back to find a full report. */
+  private static final int FULL_REPORT_INTERVAL = 30;
+
+  private final Uploader uploader;
+  private final ReportPublisher publisher;
+  private final SnapshotWriter snapshotWriter;
+  private final FlushLoop flushLoop;
+  private final ExecutorService callExecutor = Executors.newVirtualThreadPerTaskExecutor();
+  private final AtomicReference<TaskRecord> task;
+
+  TaskAgent(AgentEnvironment environment, TaskRecord initialTask, RateLimiter snapshotByteLimiter) {
+    task = new AtomicReference<>(initialTask);
+    TaskSpec spec = initialTask.spec();
+    BackupConfig config = environment.config();
+    uploader = new Uploader(spec, config, environment.storeFactory());
+    publisher = new ReportPublisher(config);
+    snapshotWriter = new SnapshotWriter(environment, spec, uploader, snapshotByteLimiter);
+    var settings =
+        new FlushRun.Settings(
+            spec.incarnation(),
+            spec.ranges(),
+            environment.node(),
+            environment.maxObjectBytes(),
+            config.deltaReports() ? FULL_REPORT_INTERVAL : 1);
+    flushLoop =
+        new FlushLoop(
+            environment.feed(), task::get, settings, config, uploader, publisher::publishReport);
+  }
+
+  /** Applies a newer record of the same incarnation. */
+  void updateTask(TaskRecord newTask) {
+    if (task.getAndSet(newTask).intent() != newTask.intent()) {
+      // Other nodes may have led the groups during a pause.
+      flushLoop.handleNewLeadership();
+    }
+  }
+
+  FlushLoop getFlushLoop() {
+    return flushLoop;
+  }
+
+  void serveSubscription(ServerCallStreamObserver<AgentUpdate> call) {
+    serveCall(call, () -> publisher.streamUpdates(call, this::describeStatus));
+  }
+
+  void serveSnapshot(
+      GroupId group, KeyRanges ranges, ServerCallStreamObserver<SnapshotRangesResponse> call) {
+    serveCall(call, () -> snapshotWriter.writeFiles(group, ranges, call::onNext));
+  }
+
+  /** Cancels uploads and calls without waiting for storage or for a subscriber. */
+  @Override
+  public void close() {
+    callExecutor.shutdownNow();
+    flushLoop.close();
+    uploader.close();
+  }
+
+  private AgentStatusMessage describeStatus() {
+    return uploader.describeUploads().toBuilder()
+        .addAllStreams(flushLoop.describeStreams())
+        .build();
+  }
+
+  /** Runs {@code handler} on a thread that is interrupted when the call or the task ends. */
+  private void serveCall(ServerCallStreamObserver<?> call, PeriodicTask.Action handler) {
+    Future<?> execution =
+        callExecutor.submit(
+            () -> {
+              try {
+                handler.run();
+                call.onCompleted();
+              } catch (Exception e) {
+                call.onError(RpcErrors.toStatusException(e));
+              }
+            });
+    call.setOnCancelHandler(() -> execution.cancel(true));
+  }
+}

@@ -1,0 +1,232 @@
+package io.tidemark.agent.flush;
+
+import com.google.common.collect.Sets;
+import io.tidemark.agent.flush.WatermarkCollector.ClosedStream;
+import io.tidemark.agent.metrics.AgentCounters;
+import io.tidemark.agent.metrics.FlushStage;
+import io.tidemark.agent.upload.Uploader;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.feed.ChangeFeed;
+import io.tidemark.api.feed.FlushReport;
+import io.tidemark.api.proto.StreamStatusMessage;
+import io.tidemark.metadata.task.TaskIntent;
+import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.runtime.PeriodicTask;
+import io.tidemark.runtime.config.BackupConfig;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives the {@link FlushRun} of one incarnation on its own thread. Public methods are thread-safe.
+ *
+ * <p>Flushes do not overlap. During a storage outage the loop holds a few sealed segments and the
+ * rest of the backlog stays in the changelog, so memory is bounded and the store is never blocked.
+ */
+public final class FlushLoop implements AutoCloseable {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  private static final int MAX_PARALLEL_UPLOADS = 4;
+
+  private final ChangeFeed feed;
+  private final Supplier<TaskRecord> currentTask;
+  private final FlushRun.Settings settings;
+  private final FlushSchedule schedule;
+  private final Uploader uploader;
+  private final Consumer<FlushReport> reportConsumer;
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final Semaphore flushRequests = new Semaphore(0);
+  private final WatermarkCollector collector;
+  private final CursorCommitter cursorCommitter;
+  private final PeriodicTask runTask;
+  private volatile @Nullable String runError;
+
+  /** Starts to flush. {@code reportConsumer} receives each report in order, and must not block. */
+  public FlushLoop(
+      ChangeFeed feed,
+      Supplier<TaskRecord> currentTask,
+      FlushRun.Settings settings,
+      BackupConfig config,
+      Uploader uploader,
+      Consumer<FlushReport> reportConsumer) {
+    this.feed = feed;
+    this.currentTask = currentTask;
+    this.settings = settings;
+    this.uploader = uploader;
+    this.reportConsumer = reportConsumer;
+    TaskSpec spec = currentTask.get().spec();
+    schedule =
+        config.staggeredFlushes()
+            ? FlushSchedule.createStaggered(spec.flushInterval())
+            : FlushSchedule.createAligned(spec.flushInterval());
+    collector = new WatermarkCollector(feed, currentTask, executor);
+    cursorCommitter = new CursorCommitter(feed, spec.incarnation());
+    runTask = PeriodicTask.start("flush-" + spec.name(), RETRY_DELAY, this::executeRun);
+  }
+
+  /** Makes a flush begin after this call, without waiting for a tick. Requests coalesce. */
+  public void requestFlush() {
+    flushRequests.release();
+  }
+
+  /** Resumes from the committed cursors and flushes at once. Never blocks. */
+  public void handleNewLeadership() {
+    collector.invalidateCursors();
+    requestFlush();
+  }
+
+  /** Returns the backlog and the latest error of each led group. */
+  public List<StreamStatusMessage> describeStreams() {
+    return feed.listLedGroups().stream().sorted().map(this::describeStream).toList();
+  }
+
+  @Override
+  public void close() {
+    runTask.close();
+    executor.shutdownNow();
+    cursorCommitter.close();
+  }
+
+  /** Flushes until a failure or an interrupt. The next call starts a new run. */
+  private void executeRun() throws InterruptedException, ExecutionException {
+    var run = new FlushRun(settings, new SecureRandom().nextLong());
+    collector.invalidateCursors();
+    // Opening storage takes up to a second in a new process; no watermark should age meanwhile.
+    uploader.awaitDestination();
+    try {
+      while (!Thread.currentThread().isInterrupted()) {
+        flushUntilNextTick(run);
+      }
+    } catch (RuntimeException | ExecutionException e) {
+      runError = e.getMessage();
+      throw e;
+    }
+  }
+
+  /** Flushes every led group, and retries those that fail, until the next tick or flush request. */
+  private void flushUntilNextTick(FlushRun run) throws InterruptedException, ExecutionException {
+    // The deadline is monotonic, so a step of the wall clock cannot postpone a flush.
+    long tickNanos = schedule.getDelayToNextTick(Instant.now()).toNanos() + System.nanoTime();
+    flushRequests.drainPermits();
+    Set<GroupId> failedGroups = flushGroups(run, listActiveGroups());
+    while (!failedGroups.isEmpty() && tickNanos - System.nanoTime() > RETRY_DELAY.toNanos()) {
+      if (flushRequests.tryAcquire(RETRY_DELAY.toNanos(), TimeUnit.NANOSECONDS)) {
+        return;
+      }
+      failedGroups = flushGroups(run, failedGroups);
+    }
+    var _ = flushRequests.tryAcquire(tickNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+  }
+
+  /**
+   * Flushes if any of {@code dueGroups} yields a watermark, and returns the led groups that did
+   * not. The other led groups join that flush, because each report is the node's whole state.
+   */
+  private Set<GroupId> flushGroups(FlushRun run, Set<GroupId> dueGroups)
+      throws InterruptedException, ExecutionException {
+    Map<GroupId, ClosedStream> streams;
+    try (var _ = FlushStage.CLOSE.startTimer()) {
+      streams = collector.closeStreams(dueGroups);
+      if (streams.isEmpty()) {
+        return Sets.intersection(listActiveGroups(), dueGroups).immutableCopy();
+      }
+      streams.putAll(collector.closeStreams(Sets.difference(listActiveGroups(), dueGroups)));
+    }
+    streams.forEach((group, stream) -> run.resumeStream(group, stream.storedOffsets()));
+    run.beginFlush(streams.values().stream().map(ClosedStream::watermark).toList());
+    uploadSegments(run);
+    runError = null;
+    return Sets.difference(listActiveGroups(), streams.keySet()).immutableCopy();
+  }
+
+  private Set<GroupId> listActiveGroups() {
+    return currentTask.get().intent() == TaskIntent.RUN ? feed.listLedGroups() : Set.of();
+  }
+
+  private void uploadSegments(FlushRun run) throws InterruptedException, ExecutionException {
+    Deque<Future<Long>> uploads = new ArrayDeque<>();
+    try {
+      while (run.isFlushing()) {
+        Callable<Long> upload = sealSegment(run);
+        // The last segment waits for the others, so that a report in storage is true by itself.
+        int maxUploadCount = run.isFlushing() ? MAX_PARALLEL_UPLOADS - 1 : 0;
+        awaitUploads(run, uploads, maxUploadCount);
+        uploads.add(executor.submit(upload));
+      }
+      awaitUploads(run, uploads, 0);
+    } finally {
+      uploads.forEach(upload -> upload.cancel(true));
+    }
+  }
+
+  /**
+   * Returns the upload of the next segment, which retains only its bytes and yields its sequence.
+   */
+  private Callable<Long> sealSegment(FlushRun run) {
+    Segment segment;
+    try (var _ = FlushStage.SEAL.startTimer()) {
+      segment = run.sealSegment(feed::readChanges);
+    }
+    byte[] content;
+    try (var _ = FlushStage.ENCODE.startTimer()) {
+      content = segment.encodeObject(uploader.createWriter());
+    }
+    AgentCounters.RECORDS.inc(segment.changes().size());
+    String name = segment.getObjectName(uploader.getLayout());
+    long sequence = segment.sequence();
+    // The rest of a backlog is limited by throughput, which hedging would only reduce.
+    Uploader.Mode mode =
+        segment.footer().hasReport() ? Uploader.Mode.LOW_LATENCY : Uploader.Mode.BULK;
+    return () -> {
+      try (var _ = FlushStage.UPLOAD.startTimer()) {
+        uploader.uploadObject(name, content, mode);
+      }
+      AgentCounters.SEGMENTS.inc();
+      AgentCounters.SEGMENT_BYTES.inc(content.length);
+      return sequence;
+    };
+  }
+
+  private void awaitUploads(FlushRun run, Deque<Future<Long>> uploads, int maxRemainingCount)
+      throws InterruptedException, ExecutionException {
+    while (uploads.size() > maxRemainingCount) {
+      for (FlushRun.Progress progress : run.acknowledgeUpload(uploads.element().get())) {
+        progress.report().ifPresent(reportConsumer);
+        cursorCommitter.raiseCursors(progress.cursors());
+      }
+      uploads.remove();
+    }
+  }
+
+  private StreamStatusMessage describeStream(GroupId group) {
+    var status = StreamStatusMessage.newBuilder().setGroup(group.value());
+    try {
+      status.setBacklogBytes(
+          feed.estimateBacklogBytes(group, cursorCommitter.getStoredOffset(group)));
+    } catch (TidemarkException e) {
+      status.setFeedError(String.valueOf(e.getMessage()));
+    }
+    collector
+        .findError(group)
+        .or(() -> Optional.ofNullable(runError))
+        .ifPresent(status::setFeedError);
+    return status.build();
+  }
+}

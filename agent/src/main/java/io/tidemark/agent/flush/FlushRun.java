@@ -1,0 +1,225 @@
+package io.tidemark.agent.flush;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Preconditions;
+import io.tidemark.api.Change;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.feed.ChangeBatch;
+import io.tidemark.api.feed.ChangeFeed;
+import io.tidemark.api.feed.FlushReport;
+import io.tidemark.api.feed.HistoryUnavailableException;
+import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.api.feed.StreamFlush;
+import io.tidemark.api.feed.Watermark;
+import io.tidemark.archive.proto.SegmentFooter;
+import io.tidemark.coverage.ReportCodec;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The decisions of one incarnation's agent on one node: what goes into each segment, and what may
+ * be reported after an upload. It has no threads or clock, and is not thread-safe.
+ *
+ * <p>A flush is {@link #beginFlush}, then {@link #sealSegment} while {@link #isFlushing}. The
+ * caller uploads every sealed segment and passes its sequence to {@link #acknowledgeUpload}, in any
+ * order. A caller that abandons a segment, or gets an exception, discards the run and starts one
+ * with a new ID; that run resumes from the committed cursors.
+ *
+ * <p>Invariant: a cursor or report is returned only when its segment and every earlier segment of
+ * the run are stored. Each stream resumes at a committed cursor, so it then has no hole in storage.
+ */
+public final class FlushRun {
+  private static final int MAX_READ_BYTES = 1 << 20;
+
+  /** The approximate heap size of a {@link Change} beyond its key and value. */
+  private static final int RECORD_OVERHEAD_BYTES = 100;
+
+  /**
+   * The fixed parameters of a run.
+   *
+   * @param maxSegmentBytes the approximate heap size of records at which a segment is sealed
+   * @param fullReportInterval one footer in this many has a full report; the others have deltas
+   */
+  public record Settings(
+      IncarnationId incarnation,
+      KeyRanges ranges,
+      String node,
+      int maxSegmentBytes,
+      int fullReportInterval) {}
+
+  /** Reads a changelog, as {@link ChangeFeed#readChanges} does. */
+  @FunctionalInterface
+  public interface ChangeReader {
+    ChangeBatch readChanges(GroupId group, OffsetRange offsets, int maxBytes);
+  }
+
+  /** What a stored segment permits: committing {@code cursors} and sending {@code report}. */
+  public record Progress(Map<GroupId, Long> cursors, Optional<FlushReport> report) {}
+
+  private final Settings settings;
+  private final long runId;
+
+  /** For each stream, the offsets that are in storage or in a sealed segment. */
+  private final Map<GroupId, OffsetRange> sealedOffsets = new HashMap<>();
+
+  /** The progress of the newest segments, starting with the oldest one that is not stored. */
+  private final Deque<Progress> pendingProgress = new ArrayDeque<>();
+
+  private final Set<Long> acknowledgedSequences = new HashSet<>();
+  private List<Watermark> flushWatermarks = List.of();
+  private @Nullable FlushReport lastFooterReport;
+  private long reportCount;
+  private long nextSequence;
+  private long closedTs;
+
+  public FlushRun(Settings settings, long runId) {
+    this.settings = settings;
+    this.runId = runId;
+  }
+
+  /**
+   * Records the result of {@link ChangeFeed#openStream}. Calling it again skips the records that
+   * another leader has stored meanwhile.
+   */
+  public void resumeStream(GroupId group, OffsetRange storedOffsets) {
+    OffsetRange known = sealedOffsets.getOrDefault(group, storedOffsets);
+    if (known.first() != storedOffsets.first()) {
+      throw new HistoryUnavailableException(
+          "the stream of group %s was dropped: it began at offset %d and now begins at %d"
+              .formatted(group, known.first(), storedOffsets.first()));
+    }
+    sealedOffsets.put(group, known.span(storedOffsets));
+  }
+
+  /** Starts a flush up to {@code watermarks}, whose streams must have been resumed. */
+  public void beginFlush(List<Watermark> watermarks) {
+    checkState(!isFlushing(), "the flush at closedTs=%s has unsealed records", closedTs);
+    // A deposed leader can return a watermark from before the stream was opened.
+    flushWatermarks =
+        watermarks.stream()
+            .filter(watermark -> watermark.offset() >= getSealedOffsets(watermark).first())
+            .sorted(Comparator.comparing(Watermark::group))
+            .toList();
+    flushWatermarks.forEach(watermark -> closedTs = Math.max(closedTs, watermark.closedTs()));
+  }
+
+  public boolean isFlushing() {
+    return !flushWatermarks.isEmpty();
+  }
+
+  /** Seals the next segment of the flush. The last one carries the report and ends the flush. */
+  public Segment sealSegment(ChangeReader reader) {
+    checkState(isFlushing(), "no flush is in progress");
+    List<Change> changes = new ArrayList<>();
+    var footer = SegmentFooter.newBuilder();
+    Map<GroupId, Long> cursors = new TreeMap<>();
+    int remainingBytes = settings.maxSegmentBytes();
+    for (Watermark watermark : flushWatermarks) {
+      long firstOffset = getSealedOffsets(watermark).last();
+      while (remainingBytes > 0 && !isSealed(watermark)) {
+        remainingBytes -=
+            readBatch(reader, watermark, Math.min(remainingBytes, MAX_READ_BYTES), changes);
+      }
+      long lastOffset = getSealedOffsets(watermark).last();
+      cursors.put(watermark.group(), lastOffset);
+      if (lastOffset > firstOffset) {
+        footer
+            .addIntervalsBuilder()
+            .setGroup(watermark.group().value())
+            .setFirstOffset(firstOffset)
+            .setLastOffset(lastOffset);
+      }
+    }
+    changes.sort(Change.STORAGE_ORDER);
+    boolean isLastSegment = flushWatermarks.stream().allMatch(this::isSealed);
+    pendingProgress.add(
+        new Progress(cursors, isLastSegment ? Optional.of(finishFlush(footer)) : Optional.empty()));
+    return new Segment(settings.node(), runId, nextSequence++, closedTs, changes, footer.build());
+  }
+
+  /** Records that a segment is in storage. Returns the progress that this permits, oldest first. */
+  public List<Progress> acknowledgeUpload(long sequence) {
+    checkArgument(
+        sequence < nextSequence,
+        "sequence=%s is not sealed; nextSequence=%s",
+        sequence,
+        nextSequence);
+    if (sequence >= getOldestPendingSequence()) {
+      acknowledgedSequences.add(sequence);
+    }
+    List<Progress> permitted = new ArrayList<>();
+    while (acknowledgedSequences.remove(getOldestPendingSequence())) {
+      permitted.add(pendingProgress.remove());
+    }
+    return permitted;
+  }
+
+  /** Appends the task's records of the stream's next batch, and returns their heap size. */
+  private int readBatch(
+      ChangeReader reader, Watermark watermark, int maxBytes, List<Change> changes) {
+    OffsetRange sealed = getSealedOffsets(watermark);
+    var requested = new OffsetRange(sealed.last(), watermark.offset());
+    ChangeBatch batch = reader.readChanges(watermark.group(), requested, maxBytes);
+    checkState(
+        batch.firstOffset() == requested.first()
+            && !batch.changes().isEmpty()
+            && batch.getNextOffset() <= requested.last(),
+        "group %s returned offsets [%s, %s); expected a non-empty prefix of %s",
+        watermark.group(),
+        batch.firstOffset(),
+        batch.getNextOffset(),
+        requested);
+    int heapBytes = 0;
+    for (Change change : batch.changes()) {
+      if (settings.ranges().contains(change.key())) {
+        changes.add(change);
+        heapBytes += change.getLogicalBytes() + RECORD_OVERHEAD_BYTES;
+      }
+    }
+    sealedOffsets.put(watermark.group(), new OffsetRange(sealed.first(), batch.getNextOffset()));
+    return heapBytes;
+  }
+
+  private FlushReport finishFlush(SegmentFooter.Builder footer) {
+    List<StreamFlush> streams =
+        flushWatermarks.stream()
+            .map(watermark -> new StreamFlush(getSealedOffsets(watermark).first(), watermark))
+            .toList();
+    var report =
+        new FlushReport(settings.incarnation(), settings.node(), runId, nextSequence, streams);
+    boolean isFullReport = reportCount++ % settings.fullReportInterval() == 0;
+    footer.setReport(ReportCodec.encodeReport(report, isFullReport ? null : lastFooterReport));
+    lastFooterReport = report;
+    flushWatermarks = List.of();
+    return report;
+  }
+
+  private boolean isSealed(Watermark watermark) {
+    return getSealedOffsets(watermark).last() >= watermark.offset();
+  }
+
+  private OffsetRange getSealedOffsets(Watermark watermark) {
+    return Preconditions.checkNotNull(
+        sealedOffsets.get(watermark.group()),
+        "the stream of group %s was not resumed",
+        watermark.group());
+  }
+
+  private long getOldestPendingSequence() {
+    return nextSequence - pendingProgress.size();
+  }
+}

@@ -1,0 +1,23 @@
+package io.tidemark.agent.metrics;
+
+import io.prometheus.metrics.core.metrics.Counter;
+
+/** Totals over all tasks of the process. */
+public final class AgentCounters {
+  public static final Counter SEGMENTS = registerCounter("segments", "Segments stored");
+  public static final Counter SEGMENT_BYTES =
+      registerCounter("segment_bytes", "Size of the segments stored");
+  public static final Counter RECORDS = registerCounter("records", "Records sealed into segments");
+  public static final Counter FAILED_UPLOADS =
+      registerCounter("failed_uploads", "Upload attempts that failed and were retried");
+  public static final Counter HEDGED_UPLOADS =
+      registerCounter("hedged_uploads", "Second PUTs sent for slow uploads");
+  public static final Counter SNAPSHOT_BYTES =
+      registerCounter("snapshot_bytes", "Size of the keys and values scanned for base snapshots");
+
+  private AgentCounters() {}
+
+  private static Counter registerCounter(String name, String help) {
+    return Counter.builder().name("tidemark_agent_" + name + "_total").help(help).register();
+  }
+}

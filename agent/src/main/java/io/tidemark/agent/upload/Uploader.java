@@ -1,0 +1,165 @@
+package io.tidemark.agent.upload;
+
+import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.RateLimiter;
+import dev.failsafe.Failsafe;
+import dev.failsafe.RetryPolicy;
+import dev.failsafe.function.CheckedRunnable;
+import io.tidemark.agent.metrics.AgentCounters;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.AgentStatusMessage;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.format.BlockFileWriter;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.runtime.config.BackupConfig;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes the objects of one incarnation. Every failure is retried until the calling thread is
+ * interrupted, because an operator can repair a permission or a keyset as well. Thread-safe.
+ */
+public final class Uploader implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Uploader.class);
+  private static final double FAILURE_LOGS_PER_SECOND = 0.1;
+  private static final RetryPolicy<Object> RETRY_POLICY =
+      RetryPolicy.builder()
+          .abortIf(
+              (_, failure) ->
+                  failure instanceof InterruptedException || Thread.currentThread().isInterrupted())
+          .withMaxAttempts(-1)
+          .withBackoff(Duration.ofMillis(20), Duration.ofSeconds(1))
+          .withJitter(0.25)
+          .build();
+
+  /** What an upload is optimized for. */
+  public enum Mode {
+    /** Hedged, if the configuration allows it. */
+    LOW_LATENCY,
+    BULK
+  }
+
+  /** An operation that has not succeeded yet. */
+  private static final class PendingOperation {
+    final long startNanos = System.nanoTime();
+    volatile @Nullable String error;
+  }
+
+  private final TaskSpec spec;
+  private final BackupConfig config;
+  private final Function<String, ObjectStore> storeFactory;
+  private final Supplier<Encryption> encryption;
+  private final RequestHedger hedger = new RequestHedger();
+  private final Set<PendingOperation> pendingOperations = ConcurrentHashMap.newKeySet();
+  private final RateLimiter failureLogLimiter = RateLimiter.create(FAILURE_LOGS_PER_SECOND);
+  private @Nullable ObjectStore store;
+  private boolean closed;
+
+  /** Does no I/O. {@code storeFactory} opens a storage URL on first use. */
+  public Uploader(TaskSpec spec, BackupConfig config, Function<String, ObjectStore> storeFactory) {
+    this.spec = spec;
+    this.config = config;
+    this.storeFactory = storeFactory;
+    encryption = Suppliers.memoize(() -> Encryption.load(spec.findKeysetFile().orElse(null)));
+  }
+
+  public BackupLayout getLayout() {
+    return new BackupLayout(spec.name(), spec.incarnation());
+  }
+
+  /** Blocks until the storage client and the keyset are loaded. */
+  public void awaitDestination() {
+    retryOperation(
+        () -> {
+          var _ = encryption.get();
+          openStore();
+        });
+  }
+
+  /** Returns a writer for one object, with the task's encryption. */
+  public BlockFileWriter createWriter() {
+    return new BlockFileWriter(spec.incarnation(), encryption.get());
+  }
+
+  /** Blocks until storage holds exactly {@code content} under {@code name}. */
+  public void uploadObject(String name, byte[] content, Mode mode) {
+    Runnable request = () -> openStore().putImmutable(name, content);
+    retryOperation(
+        mode == Mode.LOW_LATENCY && config.hedgedUploads()
+            ? () -> hedger.sendRequest(request)
+            : request::run);
+  }
+
+  /** Returns a status with the age and the latest error of the oldest pending operation. */
+  public AgentStatusMessage describeUploads() {
+    var status = AgentStatusMessage.newBuilder();
+    long nowNanos = System.nanoTime();
+    pendingOperations.stream()
+        .max(Comparator.comparingLong(pending -> nowNanos - pending.startNanos))
+        .ifPresent(
+            oldest -> {
+              status.setPendingUploadMillis(
+                  TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - oldest.startNanos));
+              Optional.ofNullable(oldest.error).ifPresent(status::setUploadError);
+            });
+    return status.build();
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    if (store != null) {
+      store.close();
+    }
+  }
+
+  private synchronized ObjectStore openStore() {
+    if (closed) {
+      throw new UnavailableException("task '%s' has ended".formatted(spec.name()));
+    }
+    if (store == null) {
+      store = storeFactory.apply(spec.storageUrl());
+    }
+    return store;
+  }
+
+  private void retryOperation(CheckedRunnable operation) {
+    var pending = new PendingOperation();
+    pendingOperations.add(pending);
+    try {
+      Failsafe.with(RETRY_POLICY)
+          .run(
+              () -> {
+                try {
+                  operation.run();
+                } catch (RuntimeException e) {
+                  recordFailure(pending, e);
+                  throw e;
+                }
+              });
+    } finally {
+      pendingOperations.remove(pending);
+    }
+  }
+
+  private void recordFailure(PendingOperation pending, RuntimeException failure) {
+    pending.error =
+        failure instanceof TidemarkException ? failure.getMessage() : failure.toString();
+    AgentCounters.FAILED_UPLOADS.inc();
+    if (!Thread.currentThread().isInterrupted() && failureLogLimiter.tryAcquire()) {
+      LOG.warn("Retrying an upload of task {}: {}", spec.name(), pending.error);
+    }
+  }
+}

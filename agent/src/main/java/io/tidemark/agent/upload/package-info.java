@@ -1,0 +1,5 @@
+/** Uploads immutable objects, with retries and hedging. */
+@NullMarked
+package io.tidemark.agent.upload;
+
+import org.jspecify.annotations.NullMarked;
