@@ -1,0 +1,366 @@
+package io.tidemark.agent;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterators;
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Server;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.tidemark.api.Change;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.TaskName;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.feed.FlushReport;
+import io.tidemark.api.feed.SnapshotPage;
+import io.tidemark.api.feed.SnapshotSource;
+import io.tidemark.api.proto.AgentGrpc;
+import io.tidemark.api.proto.AgentUpdate;
+import io.tidemark.api.proto.FlushNowRequest;
+import io.tidemark.api.proto.FlushReportMessage;
+import io.tidemark.api.proto.SnapshotRangesRequest;
+import io.tidemark.api.proto.SnapshotRangesResponse;
+import io.tidemark.api.proto.SubscribeRequest;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.format.BlockFileReader;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.archive.storage.StorageAccessException;
+import io.tidemark.coverage.ReportCodec;
+import io.tidemark.metadata.task.RegistryState;
+import io.tidemark.metadata.task.TaskIntent;
+import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.runtime.config.BackupConfig;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs an agent against an in-memory feed, a directory and a real gRPC connection. */
+class BackupAgentTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration SHORT_INTERVAL = Duration.ofMillis(50);
+  private static final Duration LONG_INTERVAL = Duration.ofHours(1);
+  private static final GroupId GROUP = new GroupId(1);
+  private static final GroupId OTHER_GROUP = new GroupId(2);
+  private static final int MAX_OBJECT_BYTES = 1000;
+
+  private final InMemoryFeed feed = new InMemoryFeed();
+  private final AtomicReference<RegistryState> registry =
+      new AtomicReference<>(RegistryState.EMPTY);
+
+  /** Receives the name and the action of every upload. */
+  private volatile BiConsumer<String, Runnable> uploadInterceptor = (_, upload) -> upload.run();
+
+  private volatile SnapshotSource snapshotSource;
+  private String storageUrl;
+  private ObjectStore store;
+  private BackupAgent agent;
+  private Server server;
+  private ManagedChannel channel;
+  private AgentGrpc.AgentBlockingStub stub;
+
+  @BeforeEach
+  void startAgent(@TempDir Path directory) throws IOException {
+    storageUrl = "file://" + directory;
+    store = ObjectStores.open(storageUrl);
+    var environment =
+        new AgentEnvironment(
+            "node-1",
+            new BackupConfig(true, false, true, Long.MAX_VALUE),
+            feed,
+            (group, ranges, snapshotTs, maxBytes) ->
+                snapshotSource.scanSnapshot(group, ranges, snapshotTs, maxBytes),
+            _ -> createInterceptedStore(),
+            MAX_OBJECT_BYTES);
+    agent = new BackupAgent(environment, registry::get);
+    server =
+        NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
+            .addService(agent.createService())
+            .build()
+            .start();
+    channel =
+        Grpc.newChannelBuilderForAddress(
+                "127.0.0.1", server.getPort(), InsecureChannelCredentials.create())
+            .build();
+    stub = AgentGrpc.newBlockingStub(channel).withDeadlineAfter(TIMEOUT);
+    feed.startLeading(GROUP);
+  }
+
+  @AfterEach
+  void stopAgent() {
+    // Waits for a write in progress, which would race with the deletion of the directory.
+    synchronized (this) {
+      store = null;
+    }
+    agent.close();
+    channel.shutdownNow();
+    server.shutdownNow();
+  }
+
+  @Test
+  void everyReportIsBackedByStorageThroughFailuresAndLostReplies() {
+    var random = new Random(1);
+    uploadInterceptor =
+        (_, upload) -> {
+          int outcome = random.nextInt(4);
+          if (outcome > 0) {
+            upload.run();
+          }
+          if (outcome < 2) {
+            throw new UnavailableException("503");
+          }
+        };
+    TaskSpec spec = startTask("ledger", SHORT_INTERVAL);
+    Iterator<AgentUpdate> updates = subscribeTo(spec);
+    List<Change> committed = new ArrayList<>();
+    FlushReport report = null;
+    for (int round = 0; round < 20; round++) {
+      IntStream.range(0, 2 * round)
+          .forEach(index -> committed.add(feed.commitWrite(GROUP, "key" + index)));
+      report =
+          ReportCodec.decodeReport(
+              Iterators.find(updates, AgentUpdate::hasReport).getReport(), report);
+      long claimedOffset =
+          Math.max(
+              report.streams().getFirst().getOffsets().last(),
+              feed.getCursor(GROUP, spec.incarnation()));
+      assertThat(readLog(spec).containsAll(committed.subList(0, (int) claimedOffset)))
+          .as("offset %d is stored", claimedOffset)
+          .isTrue();
+    }
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> feed.getCursor(GROUP, spec.incarnation()) == committed.size());
+  }
+
+  @Test
+  void outageOfOneTaskHoldsFewSegmentsShowsInStatusAndDoesNotDelayAnother() {
+    Set<String> rejectedNames = ConcurrentHashMap.newKeySet();
+    uploadInterceptor =
+        (name, upload) -> {
+          if (name.startsWith("blocked/")) {
+            rejectedNames.add(name);
+            throw new StorageAccessException("access denied", null);
+          }
+          upload.run();
+        };
+    IntStream.range(0, 200).forEach(index -> feed.commitWrite(GROUP, "key" + index));
+    TaskSpec blocked = startTask("blocked", SHORT_INTERVAL);
+    awaitOffset(subscribeTo(startTask("healthy", SHORT_INTERVAL)), GROUP, 200);
+
+    Iterator<AgentUpdate> updates = subscribeTo(blocked);
+    AgentUpdate update =
+        Iterators.find(
+            updates, candidate -> candidate.hasReport() || candidate.getStatus().hasUploadError());
+    assertThat(update.hasReport()).isFalse();
+    assertThat(update.getStatus().getUploadError()).isEqualTo("access denied");
+    assertThat(update.getStatus().getStreams(0).getBacklogBytes()).isEqualTo(200);
+    assertThat(rejectedNames).hasSizeLessThanOrEqualTo(4);
+
+    uploadInterceptor = (_, upload) -> upload.run();
+    awaitOffset(updates, GROUP, 200);
+    assertThat(readLog(blocked)).hasSize(200);
+  }
+
+  @Test
+  void newLeaderResumesFromTheCommittedCursorWithoutWaitingForATick() {
+    TaskSpec spec = startTask("ledger", LONG_INTERVAL);
+    Iterator<AgentUpdate> updates = subscribeTo(spec);
+    awaitOffset(updates, GROUP, 0);
+    feed.commitWrite(OTHER_GROUP, "stored-by-the-previous-leader");
+    feed.commitCursor(OTHER_GROUP, spec.incarnation(), 1);
+    Change expected = feed.commitWrite(OTHER_GROUP, "key");
+
+    feed.unavailableGroups.add(OTHER_GROUP);
+    feed.startLeading(OTHER_GROUP);
+    assertThat(
+            Iterators.any(
+                updates,
+                update ->
+                    update.getStatus().getStreamsList().stream()
+                        .anyMatch(stream -> stream.getFeedError().equals("group 2 has no quorum"))))
+        .isTrue();
+    feed.unavailableGroups.clear();
+
+    assertThat(awaitOffset(updates, OTHER_GROUP, 2).getStreamsCount()).isEqualTo(2);
+    assertThat(readLog(spec)).containsExactly(expected);
+  }
+
+  @Test
+  void flushNowDoesNotWaitForATickAndLateSubscriberGetsFullState() {
+    TaskSpec spec = startTask("ledger", LONG_INTERVAL);
+    Iterator<AgentUpdate> updates = subscribeTo(spec);
+    awaitOffset(updates, GROUP, 0);
+    feed.commitWrite(GROUP, "key");
+    var _ =
+        stub.flushNow(
+            FlushNowRequest.newBuilder().setIncarnation(spec.incarnation().value()).build());
+
+    assertThat(awaitOffset(updates, GROUP, 1).hasParentSequence()).isTrue();
+    assertThat(awaitOffset(subscribeTo(spec), GROUP, 1).hasParentSequence()).isFalse();
+  }
+
+  @Test
+  void pausedTaskSendsOnlyHeartbeatsAndCatchesUpOnResume() {
+    feed.ledGroups.clear();
+    TaskSpec spec = startTask("ledger", SHORT_INTERVAL);
+    updateRegistry(state -> state.setIntent(spec.incarnation(), TaskIntent.PAUSE));
+    Iterator<AgentUpdate> updates = subscribeTo(spec);
+    assertThat(updates.next().hasReport()).isFalse();
+    Change expected = feed.commitWrite(GROUP, "key");
+    feed.startLeading(GROUP);
+    assertThat(updates.next().hasReport()).isFalse();
+    assertThat(readLog(spec)).isEmpty();
+
+    updateRegistry(state -> state.setIntent(spec.incarnation(), TaskIntent.RUN));
+    awaitOffset(updates, GROUP, 1);
+    assertThat(readLog(spec)).containsExactly(expected);
+  }
+
+  @Test
+  void removalEndsSubscriptionsAndSuccessorStartsFromItsOwnCursor() {
+    Change expected = feed.commitWrite(GROUP, "key");
+    TaskSpec removed = startTask("ledger", SHORT_INTERVAL);
+    Iterator<AgentUpdate> updates = subscribeTo(removed);
+    awaitOffset(updates, GROUP, 1);
+    updateRegistry(state -> state.setIntent(removed.incarnation(), TaskIntent.REMOVE));
+    TaskSpec successor = startTask("ledger", SHORT_INTERVAL);
+
+    assertThatThrownBy(() -> Iterators.size(updates)).hasMessageContaining("CANCELLED");
+    assertThatThrownBy(() -> subscribeTo(removed).next())
+        .hasMessageContaining("does not run incarnation");
+    assertThat(awaitOffset(subscribeTo(successor), GROUP, 1).getIncarnation())
+        .isEqualTo(successor.incarnation().value());
+    assertThat(readLog(successor)).containsExactly(expected);
+  }
+
+  @Test
+  void snapshotFilesCoverExactlyTheScannableRegions() {
+    List<Change> rows =
+        IntStream.range(10, 40)
+            .mapToObj(
+                index -> new Change(Key.ofUtf8(index + "a"), 1, ByteString.copyFrom(new byte[200])))
+            .toList();
+    snapshotSource =
+        (_, ranges, _, _) ->
+            rows.stream()
+                .filter(row -> ranges.contains(row.key()))
+                .findFirst()
+                .map(
+                    row ->
+                        new SnapshotPage(KeyRanges.of(KeyRange.ofPrefix(row.key())), List.of(row)))
+                .orElse(new SnapshotPage(KeyRanges.of(), List.of()));
+    TaskSpec spec = startTask("ledger", LONG_INTERVAL);
+    var request =
+        SnapshotRangesRequest.newBuilder()
+            .setIncarnation(spec.incarnation().value())
+            .setGroup(GROUP.value())
+            .addAllRanges(KeyRanges.ALL.toMessages())
+            .build();
+    List<SnapshotRangesResponse> files = ImmutableList.copyOf(stub.snapshotRanges(request));
+
+    assertThat(files).hasSizeGreaterThan(1);
+    assertThat(files)
+        .flatMap(SnapshotRangesResponse::getCoveredRangesList)
+        .isEqualTo(rows.stream().map(row -> KeyRange.ofPrefix(row.key()).toMessage()).toList());
+    assertThat(files)
+        .flatMap(file -> readObject(createLayout(spec).getRootDirectory() + file.getObjectName()))
+        .isEqualTo(rows);
+  }
+
+  private ObjectStore createInterceptedStore() {
+    return Reflection.newProxy(
+        ObjectStore.class,
+        (_, method, arguments) -> {
+          if (method.getName().equals("putImmutable")) {
+            uploadInterceptor.accept(
+                (String) arguments[0],
+                () -> putObject((String) arguments[0], (byte[]) arguments[1]));
+          }
+          return null;
+        });
+  }
+
+  private synchronized void putObject(String name, byte[] content) {
+    requireNonNull(store, "the test has ended").putImmutable(name, content);
+  }
+
+  private TaskSpec startTask(String name, Duration flushInterval) {
+    var spec =
+        new TaskSpec(
+            new TaskName(name),
+            IncarnationId.generate(),
+            storageUrl,
+            1,
+            KeyRanges.ALL,
+            flushInterval,
+            null,
+            null);
+    updateRegistry(state -> state.registerTask(spec));
+    return spec;
+  }
+
+  private void updateRegistry(UnaryOperator<RegistryState> update) {
+    registry.updateAndGet(update);
+    agent.reconcileTasks();
+  }
+
+  private Iterator<AgentUpdate> subscribeTo(TaskSpec spec) {
+    return stub.subscribe(
+        SubscribeRequest.newBuilder().setIncarnation(spec.incarnation().value()).build());
+  }
+
+  private static FlushReportMessage awaitOffset(
+      Iterator<AgentUpdate> updates, GroupId group, long offset) {
+    return Iterators.find(
+            updates,
+            update ->
+                update.getReport().getStreamsList().stream()
+                    .anyMatch(
+                        stream ->
+                            stream.getGroup() == group.value() && stream.getOffset() == offset))
+        .getReport();
+  }
+
+  private List<Change> readLog(TaskSpec spec) {
+    return store
+        .listObjects(createLayout(spec).getLogDirectory())
+        .flatMap(object -> readObject(object.name()).stream())
+        .toList();
+  }
+
+  private List<Change> readObject(String name) {
+    return BlockFileReader.download(store, name, Encryption.NONE).readChanges();
+  }
+
+  private static BackupLayout createLayout(TaskSpec spec) {
+    return new BackupLayout(spec.name(), spec.incarnation());
+  }
+}
