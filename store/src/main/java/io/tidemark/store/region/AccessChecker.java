@@ -1,6 +1,7 @@
 package io.tidemark.store.region;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Limits;
@@ -9,7 +10,7 @@ import io.tidemark.api.proto.KvError;
 import io.tidemark.store.error.OperationFailedException;
 import io.tidemark.store.mvcc.GroupTimestamps;
 
-/** Decides whether a group may serve a key. Each check throws {@link OperationFailedException}. */
+/** Decides whether a group may serve a key. A refusal is an {@link OperationFailedException}. */
 public final class AccessChecker {
   private final RegionTable regions;
   private final RestoreFences fences;
@@ -19,6 +20,13 @@ public final class AccessChecker {
     this.regions = regions;
     this.fences = fences;
     this.timestamps = timestamps;
+  }
+
+  /** Rejects a timestamp that cannot be stored in a row key, or that has no successor. */
+  public static void checkTimestamp(String parameter, long timestamp) {
+    if (timestamp <= 0 || timestamp == Long.MAX_VALUE) {
+      throw new InvalidInputException(parameter + " " + timestamp + " is not a valid timestamp");
+    }
   }
 
   /** Returns {@code bytes} as a key that is valid and that the group holds. */

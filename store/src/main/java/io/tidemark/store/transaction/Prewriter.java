@@ -1,7 +1,6 @@
 package io.tidemark.store.transaction;
 
 import com.google.protobuf.ByteString;
-import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.Limits;
 import io.tidemark.api.proto.KvError;
@@ -47,9 +46,7 @@ public final class Prewriter {
     Limits.checkKeySize(request.getPrimaryKey().size());
     Key primaryKey = Key.of(request.getPrimaryKey());
     long startTs = request.getStartTs();
-    if (startTs <= 0 || startTs == Long.MAX_VALUE) {
-      throw new InvalidInputException("start_ts " + startTs + " is not a valid timestamp");
-    }
+    AccessChecker.checkTimestamp("start_ts", startTs);
     long minCommitTs = Math.max(startTs, timestamps.getClosedTs()) + 1;
     long largestMinCommitTs = startTs + 1;
     List<Lock> newLocks = new ArrayList<>(request.getMutationsCount());

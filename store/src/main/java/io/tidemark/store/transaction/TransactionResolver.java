@@ -80,6 +80,7 @@ public final class TransactionResolver {
   }
 
   public TransactionStatus checkTransaction(CheckTransactionRequest request) {
+    AccessChecker.checkTimestamp("current_ts", request.getCurrentTs());
     Key primaryKey = access.parseHeldKey(request.getPrimaryKey());
     long startTs = request.getStartTs();
     Lock primary = locks.findLock(primaryKey, startTs);
@@ -155,6 +156,7 @@ public final class TransactionResolver {
   }
 
   private TransactionStatus recordRollback(Key primaryKey, long startTs) {
+    AccessChecker.checkTimestamp("start_ts", startTs);
     outcomes.recordRollback(primaryKey, startTs);
     locks.listTransactionLocks(startTs).forEach(locks::removeLock);
     return TransactionStatuses.ROLLED_BACK;

@@ -1,0 +1,217 @@
+package io.tidemark.store;
+
+import static io.tidemark.store.TestCommands.createAbortMove;
+import static io.tidemark.store.TestCommands.createBeginMove;
+import static io.tidemark.store.TestCommands.createCommit;
+import static io.tidemark.store.TestCommands.createFinishMove;
+import static io.tidemark.store.TestCommands.createMerge;
+import static io.tidemark.store.TestCommands.createPrewrite;
+import static io.tidemark.store.TestCommands.createRange;
+import static io.tidemark.store.TestCommands.createRelease;
+import static io.tidemark.store.TestCommands.createResolve;
+import static io.tidemark.store.TestCommands.createRetention;
+import static io.tidemark.store.TestCommands.createRollback;
+import static io.tidemark.store.TestCommands.createSplit;
+import static io.tidemark.store.proto.Rejection.Reason.CONFLICT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterators;
+import io.tidemark.api.proto.TransactionStatus;
+import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.OutgoingMove;
+import io.tidemark.store.proto.Rejection;
+import io.tidemark.store.storage.Table;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class MoveTest extends GroupTestBase {
+  private TestGroup source;
+  private TestGroup target;
+
+  @BeforeEach
+  void openGroups() throws IOException {
+    source = openGroup(1, createRange("", "m"), createRange("m", ""));
+    target = openGroup(2);
+    source.commitWrite("a=1", 10);
+    source.commitWrite("b=1", 12);
+    source.commitWrite("x=1", 14);
+  }
+
+  @Test
+  void moveCarriesHistoryRecentWritesLocksAndOutcomes() {
+    source.commitWrite("a=2", 20);
+    OutgoingMove move = beginMove();
+    target.applyCommands(source.readPages(move));
+    source.commitWrite("a=3", 30);
+    source.commitWrite("b", 32);
+    source.commitWrite("x=2", 34);
+    source.applyCommands(
+        createPrewrite(40, "c", "c=1"), createRollback(41, "d"), createRetention(5, 0));
+
+    target.applyCommands(source.readPages(releaseRegion(move)));
+    source.applyCommands(createFinishMove(move));
+
+    assertThat(Stream.of(10, 20, 30).map(readTs -> target.readValue("a", readTs)))
+        .containsExactly("1", "2", "3");
+    assertThat(Stream.of(31, 32).map(readTs -> target.readValue("b", readTs)))
+        .containsExactly("1", null);
+    assertThat(target.applyForStatus(createRollback(29, "a")).getCommitTs()).isEqualTo(30);
+    assertThat(target.applyForStatus(createPrewrite(41, "d", "d=1")).getState())
+        .isEqualTo(TransactionStatus.State.ROLLED_BACK);
+    target.applyCommands(createCommit(40, "c", 42));
+    assertThat(target.readChangelog()).containsExactly("c=1@42");
+    assertThat(source.readValue("a", 50)).isEqualTo("WRONG_GROUP");
+    assertThat(countRows(source, Table.LATEST)).isEqualTo(1);
+    assertThat(source.machine().getStatus().lockCount()).isZero();
+  }
+
+  @Test
+  void moveWithoutPrecopyTakesOnePage() {
+    var command = createBeginMove("a", 2).toBuilder();
+    command.getBeginMoveBuilder().setReleaseTs(50);
+    OutgoingMove move = source.applyCommands(command.build()).getMove();
+
+    assertThat(source.applyCommands(command.build()).getMove()).isEqualTo(move);
+    target.applyCommands(Iterators.getOnlyElement(source.machine().readMoveCommands(move, 1000)));
+    assertThat(target.readValue("b", 50)).isEqualTo("1");
+  }
+
+  @Test
+  void releasedRegionIsImmutableInBothGroupsUntilItIsInstalled() {
+    source.applyCommands(createPrewrite(20, "x", "c=1", "d=1", "x=2"));
+    OutgoingMove move = beginMove();
+    target.applyCommands(source.readPages(move));
+    Command[] lockPages = source.readPages(releaseRegion(move));
+    target.applyCommands(lockPages[0]);
+    Command resolve = createResolve(20, source.applyForStatus(createCommit(20, "x", 21)));
+
+    source.applyCommands(resolve);
+    target.applyCommands(resolve);
+
+    assertThat(source.readChangelog()).endsWith("x=2@21");
+    assertThat(source.machine().listBlockingLocks(100)).isEmpty();
+    assertThat(target.readChangelog()).isEmpty();
+    target.applyCommands(lockPages[1], resolve);
+    assertThat(target.readChangelog()).containsExactly("c=1@21", "d=1@21");
+  }
+
+  @Test
+  void moveInstallsAtMostOnceEvenAfterTheRegionHasLeft() {
+    Command[] pages = source.moveRegion("a", target, 20);
+    target.commitWrite("a=2", 30);
+    target.applyCommands(pages);
+    assertThat(target.readValue("a", 30)).isEqualTo("2");
+
+    target.moveRegion("a", source, 40);
+    target.applyCommands(pages);
+    assertThat(target.machine().getRegions()).isEmpty();
+
+    source.moveRegion("x", target, 50);
+    target.applyCommands(pages);
+    assertThat(target.machine().getRegions()).containsExactly(createRange("m", ""));
+  }
+
+  @Test
+  void regionCanReturnBeforeTheSourceHasFinishedItsMove() {
+    OutgoingMove move = beginMove();
+    target.applyCommands(source.readPages(move));
+    target.applyCommands(source.readPages(releaseRegion(move)));
+    target.commitWrite("b", 60);
+    target.applyCommands(createRetention(70, 0));
+    target.machine().collectGarbage();
+
+    target.moveRegion("a", source, 80);
+    source.applyCommands(createFinishMove(move));
+
+    assertThat(source.readValue("a", 80)).isEqualTo("1");
+    assertThat(source.readValue("b", 80)).isNull();
+  }
+
+  @Test
+  void rowsOfAnAbortedMoveDoNotReappear() {
+    OutgoingMove aborted = beginMove();
+    Command[] abortedPages = source.readPages(aborted);
+    target.applyCommands(abortedPages);
+    source.applyCommands(createAbortMove(aborted));
+    source.assertRejection(createRelease(aborted, 15), CONFLICT);
+    source.commitWrite("b", 20);
+    source.applyCommands(createRetention(30, 0));
+    source.machine().collectGarbage();
+
+    source.moveRegion("a", target, 40);
+    target.applyCommands(abortedPages);
+
+    assertThat(target.readValue("b", 40)).isNull();
+  }
+
+  @Test
+  void pageAfterAGapIsRejected() {
+    target.assertRejection(source.readPages(beginMove())[1], CONFLICT);
+  }
+
+  @Test
+  void deposedLeaderCannotContinueThePrecopyOfItsSuccessor() throws IOException {
+    OutgoingMove move = beginMove();
+    TestGroup deposed = copyReplica(source);
+    source.commitWrite("a=2", 20);
+    target.applyCommands(source.readPages(move)[0]);
+
+    // Its history lacks a=1, which the first page has already skipped in favour of a=2.
+    target.assertRejection(deposed.readPages(move)[1], CONFLICT);
+  }
+
+  @Test
+  void retentionAndGarbageCollectionSpareWhatAMoveStillNeeds() {
+    OutgoingMove move = beginMove();
+    target.applyCommands(source.readPages(move));
+    source.commitWrite("a=2", 20);
+    source.applyCommands(createRollback(21, "c"));
+    OutgoingMove released = releaseRegion(move);
+
+    source.applyCommands(createRetention(100, 0));
+    source.machine().collectGarbage();
+    target.applyCommands(source.readPages(released));
+
+    assertThat(target.readValue("a", 20)).isEqualTo("2");
+    assertThat(target.applyForStatus(createPrewrite(21, "c", "c=1")).getState())
+        .isEqualTo(TransactionStatus.State.ROLLED_BACK);
+  }
+
+  @Test
+  void movingRegionCannotSplitMergeOrMoveElsewhere() {
+    OutgoingMove move = beginMove();
+
+    Stream.of(
+            createSplit("y", "c"),
+            createMerge("m"),
+            createBeginMove("a", 3),
+            createFinishMove(move))
+        .forEach(command -> source.assertRejection(command, CONFLICT));
+    source.assertRejection(createBeginMove("x", 1), Rejection.Reason.INVALID_ARGUMENT);
+    assertThat(source.machine().getRegions()).hasSize(2);
+
+    source.assertRejection(createAbortMove(releaseRegion(move)), CONFLICT);
+  }
+
+  @Test
+  void largeRegionIsErasedAndCanComeBack() {
+    IntStream.range(0, 1000).forEach(index -> source.commitWrite("k" + index + "=1", 20));
+
+    source.moveRegion("a", target, 30);
+    assertThat(countRows(source, Table.LATEST)).isEqualTo(1);
+
+    target.moveRegion("a", source, 40);
+    assertThat(countRows(source, Table.LATEST)).isEqualTo(1003);
+  }
+
+  private OutgoingMove beginMove() {
+    return source.applyCommands(createBeginMove("a", 2)).getMove();
+  }
+
+  private OutgoingMove releaseRegion(OutgoingMove move) {
+    return source.applyCommands(createRelease(move, 50)).getMove();
+  }
+}

@@ -1,0 +1,142 @@
+package io.tidemark.store;
+
+import static io.tidemark.api.proto.KvError.Code.RESTORING;
+import static io.tidemark.store.TestCommands.createBeginMove;
+import static io.tidemark.store.TestCommands.createPrewrite;
+import static io.tidemark.store.TestCommands.createRange;
+import static io.tidemark.store.TestCommands.toBytes;
+import static io.tidemark.store.proto.Rejection.Reason.CONFLICT;
+import static io.tidemark.store.proto.Rejection.Reason.NOT_EMPTY;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.KeyRange;
+import io.tidemark.store.proto.BeginRestore;
+import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.EndRestore;
+import io.tidemark.store.proto.IngestFile;
+import io.tidemark.store.proto.Rejection;
+import io.tidemark.store.storage.Table;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RestoreTest extends GroupTestBase {
+  private static final KeyRange RESTORED = createRange("a", "f");
+
+  private TestGroup group;
+
+  @BeforeEach
+  void openFirstGroup() throws IOException {
+    group = openGroup(1, createRange("", "c"), createRange("c", "m"));
+  }
+
+  @Test
+  void restoredRangesServeOnlyAfterTheRestoreAndFromItsTimestamp() throws IOException {
+    group.applyCommands(
+        createBegin("first", RESTORED), createIngest("first"), createBegin("first", RESTORED));
+    assertThat(group.readValue("b", 100)).isEqualTo("RESTORING");
+    group.assertError(createPrewrite(100, "b", "b=1"), RESTORING);
+    group.assertRejection(createBeginMove("b", 2), CONFLICT);
+    group.assertRejection(createBegin("second", createRange("e", "g")), CONFLICT);
+    group.commitWrite("g=1", 10);
+
+    group.applyCommands(createEnd(EndRestore.newBuilder().setRestoreId("first").setRestoredTs(50)));
+    TestGroup other = openGroup(2);
+    group.moveRegion("b", other, 60);
+
+    assertThat(other.readValue("b", 50)).isEqualTo("restored");
+    assertThat(other.readValue("b", 49)).isEqualTo("TIMESTAMP_TOO_OLD");
+    assertThat(group.readValue("g", 10)).isEqualTo("1");
+    assertThat(group.readChangelog()).containsExactly("g=1@10");
+  }
+
+  @Test
+  void restoreErasesOlderHistoryAndRefusesReadsOfIt() throws IOException {
+    group.commitWrite("b=newer", 70);
+    group.commitWrite("b", 80);
+
+    group.applyCommands(createBegin("id", RESTORED), createIngest("id"));
+    group.applyCommands(createEnd(EndRestore.newBuilder().setRestoreId("id").setRestoredTs(50)));
+
+    assertThat(group.readValue("b", 90)).isEqualTo("restored");
+    assertThat(group.readValue("b", 75)).isEqualTo("TIMESTAMP_TOO_OLD");
+    assertThat(countRows(group, Table.HISTORY)).isZero();
+  }
+
+  @Test
+  void restoreNeedsEmptyHeldRanges() {
+    group.commitWrite("b=", 10);
+    group.applyCommands(createPrewrite(20, "g", "g=1"));
+
+    group.assertRejection(createBegin("id", RESTORED), NOT_EMPTY);
+    group.assertRejection(createBegin("id", createRange("f", "h")), NOT_EMPTY);
+    group.assertRejection(createBegin("id", createRange("h", "n")), Rejection.Reason.WRONG_GROUP);
+    assertThat(group.readValue("b", 10)).isEmpty();
+  }
+
+  @Test
+  void abortErasesTheRangesAndRejectsLateCommands() throws IOException {
+    group.applyCommands(createBegin("id", RESTORED), createIngest("id"));
+
+    group.applyCommands(createEnd(EndRestore.newBuilder().setRestoreId("id")));
+
+    TestGroup replica = copyReplica(group);
+    replica.assertRejection(createIngest("id"), CONFLICT);
+    replica.assertRejection(createBegin("id", RESTORED), CONFLICT);
+    assertThat(replica.readValue("b", 100)).isNull();
+  }
+
+  @Test
+  void reservationBlocksClientsButErasesNothing() throws IOException {
+    group.commitWrite("b=1", 10);
+    var reservation =
+        BeginRestore.newBuilder().setRestoreId("id").addReservedRanges(KeyRange.ALL.toMessage());
+
+    group.applyCommands(
+        Command.newBuilder().setBeginRestore(reservation).build(), createBeginMove("d", 2));
+    assertThat(copyReplica(group).readValue("b", 10)).isEqualTo("RESTORING");
+
+    group.applyCommands(createEnd(EndRestore.newBuilder().setRestoreId("id")));
+    assertThat(group.readValue("b", 10)).isEqualTo("1");
+  }
+
+  @Test
+  void invalidFileIsRejected() throws IOException {
+    group.applyCommands(createBegin("id", RESTORED));
+    var command =
+        IngestFile.newBuilder().setRestoreId("id").setContents(toBytes("not a table".repeat(10)));
+
+    group.assertRejection(
+        Command.newBuilder().setIngestFile(command).build(), Rejection.Reason.INVALID_ARGUMENT);
+    group.applyCommands(createIngest("id"));
+  }
+
+  private static Command createBegin(String restoreId, KeyRange range) {
+    return Command.newBuilder()
+        .setBeginRestore(
+            BeginRestore.newBuilder().setRestoreId(restoreId).addRanges(range.toMessage()))
+        .build();
+  }
+
+  private Command createIngest(String restoreId) throws IOException {
+    Path file = Files.createTempFile(directory, "ingest", ".sst");
+    byte[] record = "-brestored".getBytes(UTF_8);
+    try (var writer = new IngestFileWriter(file)) {
+      writer.addVersion(record, 1, 1, record, 2, 8, 40);
+      writer.finishFile();
+    }
+    var command =
+        IngestFile.newBuilder()
+            .setRestoreId(restoreId)
+            .setContents(ByteString.copyFrom(Files.readAllBytes(file)));
+    return Command.newBuilder().setIngestFile(command).build();
+  }
+
+  private static Command createEnd(EndRestore.Builder command) {
+    return Command.newBuilder().setEndRestore(command).build();
+  }
+}
