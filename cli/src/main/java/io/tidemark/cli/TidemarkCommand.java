@@ -2,6 +2,7 @@ package io.tidemark.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.tidemark.cli.cluster.ClusterCommand;
 import io.tidemark.cli.kv.KvCommand;
 import io.tidemark.cli.server.ServerCommand;
 import io.tidemark.cli.workload.WorkloadCommand;
@@ -26,6 +27,7 @@ import picocli.CommandLine.ScopeType;
     footerHeading = "%nExamples:%n",
     footer = {"  tidemark demo", "  tidemark cluster up --directory ./cluster --nodes 3"},
     subcommands = {
+      ClusterCommand.class,
       ServerCommand.class,
       KvCommand.class,
       WorkloadCommand.class,

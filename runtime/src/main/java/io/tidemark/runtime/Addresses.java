@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TidemarkException;
 import java.io.IOException;
@@ -14,7 +15,9 @@ import java.util.regex.Pattern;
 public final class Addresses {
   public static final String LOOPBACK_HOST = "127.0.0.1";
 
-  private static final Pattern HOST = Pattern.compile("[A-Za-z0-9._:-]+");
+  public static final int MAX_PORT = 65_535;
+
+  private static final Pattern HOST_NAME = Pattern.compile("[A-Za-z0-9._-]+");
 
   private Addresses() {}
 
@@ -22,10 +25,18 @@ public final class Addresses {
   public static HostAndPort parseAddress(String address) {
     try {
       HostAndPort parsed = HostAndPort.fromString(address);
-      checkArgument(parsed.hasPort() && HOST.matcher(parsed.getHost()).matches());
+      checkArgument(parsed.hasPort());
+      checkHost(parsed.getHost());
       return parsed;
     } catch (IllegalArgumentException e) {
       throw new InvalidInputException("address must be HOST:PORT: '%s'".formatted(address), e);
+    }
+  }
+
+  /** Throws {@link InvalidInputException} unless {@code host} is a host name or an IP address. */
+  public static void checkHost(String host) {
+    if (!HOST_NAME.matcher(host).matches() && !InetAddresses.isInetAddress(host)) {
+      throw new InvalidInputException("expected a host name or an IP address: '" + host + "'");
     }
   }
 

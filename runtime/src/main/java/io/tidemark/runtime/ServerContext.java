@@ -56,10 +56,12 @@ public final class ServerContext implements AutoCloseable {
         formatAddress(parseAddress(settings.listenAddress()).getHost(), rpcServer.getPort()));
   }
 
-  /** Returns the bound address of the HTTP endpoint. */
+  /** Returns the address of the HTTP endpoint, with the advertised host if it binds all. */
   public String getHttpAddress() {
-    return formatAddress(
-        parseAddress(settings.httpListenAddress()).getHost(), httpEndpoint.getPort());
+    String listenAddress = settings.httpListenAddress();
+    boolean wildcard = Addresses.resolveAddress(listenAddress).getAddress().isAnyLocalAddress();
+    String host = parseAddress(wildcard ? getAdvertisedAddress() : listenAddress).getHost();
+    return formatAddress(host, httpEndpoint.getPort());
   }
 
   public RpcServer getRpcServer() {

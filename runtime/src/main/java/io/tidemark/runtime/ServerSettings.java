@@ -44,7 +44,8 @@ public record ServerSettings(
     return new ServerSettings(name, config, dataDirectory, address, null, address, false);
   }
 
-  private static void checkLoopback(String option, String address) {
+  /** Refuses to serve {@code address} without authentication unless it is a loopback address. */
+  public static void checkLoopback(String option, String address) {
     if (!Addresses.isLoopback(address)) {
       throw new InvalidInputException(
           ("%s %s is not a loopback address and the cluster configuration has no [tls] section;"

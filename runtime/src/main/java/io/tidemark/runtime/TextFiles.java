@@ -3,18 +3,24 @@ package io.tidemark.runtime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.TidemarkException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
 import org.apache.commons.io.input.BOMInputStream;
 
-/** Reads text that users supply: strict UTF-8, with or without a byte order mark. */
+/** Reads and writes text in strict UTF-8. Input may start with a byte order mark. */
 public final class TextFiles {
   private TextFiles() {}
 
@@ -38,6 +44,45 @@ public final class TextFiles {
             default -> e.getMessage();
           };
       throw new InvalidInputException("cannot read %s: %s".formatted(file, reason), e);
+    }
+  }
+
+  /**
+   * Parses each line of {@code file} that is not blank or a {@code #} comment, without surrounding
+   * whitespace. An {@link InvalidInputException} of {@code parser} is given the line number.
+   */
+  public static <T> List<T> parseLines(Path file, Function<String, T> parser) {
+    List<T> values = new ArrayList<>();
+    List<String> lines = readText(file).lines().map(String::strip).toList();
+    for (int index = 0; index < lines.size(); index++) {
+      String line = lines.get(index);
+      try {
+        if (!line.isEmpty() && !line.startsWith("#")) {
+          values.add(parser.apply(line));
+        }
+      } catch (InvalidInputException e) {
+        throw new InvalidInputException(
+            "%s, line %d: %s".formatted(file, index + 1, e.getMessage()), e);
+      }
+    }
+    return values;
+  }
+
+  /**
+   * Replaces {@code file} atomically with one that only its owner can read, and creates its
+   * directory if necessary. The content is synced before it becomes visible.
+   */
+  public static void writeText(Path file, String text) {
+    try {
+      Path directory = Files.createDirectories(file.toAbsolutePath().getParent());
+      Path temporaryFile = Files.createTempFile(directory, null, null);
+      Files.write(temporaryFile, text.getBytes(UTF_8));
+      try (FileChannel channel = FileChannel.open(temporaryFile)) {
+        channel.force(true);
+      }
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw new TidemarkException("cannot write %s: %s".formatted(file, e), e);
     }
   }
 }

@@ -14,12 +14,13 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
 
 /** Configures the AWS SDK. */
-final class S3Clients {
+public final class S3Clients {
   private static final int MAX_CONNECTIONS = 256;
 
   private S3Clients() {}
 
-  static S3Client createClient(@Nullable S3Settings settings) {
+  /** Returns a client for {@code settings}, or for the process's AWS configuration if null. */
+  public static S3Client createClient(@Nullable S3Settings settings) {
     S3ClientBuilder builder =
         S3Client.builder()
             .httpClientBuilder(

@@ -6,5 +6,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "server",
     description = "Run one server process in the foreground.",
-    subcommands = {})
+    subcommands = {
+      MetadataServerCommand.class,
+    })
 public final class ServerCommand {}

@@ -1,0 +1,262 @@
+package io.tidemark.launcher;
+
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.archive.storage.S3Settings;
+import io.tidemark.launcher.ClusterStatus.ProcessStatus;
+import io.tidemark.launcher.plan.ClusterOptions;
+import io.tidemark.launcher.plan.ClusterPlan;
+import io.tidemark.launcher.plan.ClusterPlanner;
+import io.tidemark.launcher.plan.Machine;
+import io.tidemark.launcher.plan.ProcessRole;
+import io.tidemark.launcher.plan.ProcessSpec;
+import io.tidemark.launcher.process.ClusterDirectory;
+import io.tidemark.launcher.process.Minio;
+import io.tidemark.launcher.process.PortReservation;
+import io.tidemark.launcher.process.Ports;
+import io.tidemark.launcher.process.ProcessControl;
+import io.tidemark.runtime.Addresses;
+import io.tidemark.runtime.ShutdownSignal;
+import io.tidemark.runtime.config.ClusterConfig;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * The processes that this machine runs for one cluster, named {@code ROLE-NUMBER} from 1.
+ *
+ * <p>All state is in the cluster directory, so a later command can {@link #open} it again.
+ * Processes are killed when this JVM exits unless {@link #detachProcesses} is called. Operations on
+ * different processes may run concurrently.
+ */
+public final class LocalCluster implements AutoCloseable {
+  public static final Duration DEFAULT_START_TIMEOUT = Duration.ofMinutes(5);
+
+  /** Reserved beyond the plan for {@link #changePort}. */
+  private static final int SPARE_PORT_COUNT = 30;
+
+  /** Short, because a process cannot hand off its work when its peers stop too. */
+  private static final Duration CLUSTER_STOP_TIMEOUT = Duration.ofSeconds(3);
+
+  private final ClusterDirectory directory;
+  private final ProcessControl control;
+  private final PortReservation portReservation;
+  private final ChildProcesses children = new ChildProcesses();
+  private volatile ClusterPlan plan;
+
+  private LocalCluster(ClusterDirectory directory, PortReservation portReservation) {
+    this.directory = directory;
+    this.control = new ProcessControl(directory);
+    this.portReservation = portReservation;
+    this.plan = directory.readPlan();
+  }
+
+  /** Writes a new cluster directory without starting a process. Invalid options write nothing. */
+  public static LocalCluster create(Path path, ClusterOptions options) {
+    var portReservation = new PortReservation();
+    try {
+      int portCount = ClusterPlanner.countPorts(options) + SPARE_PORT_COUNT;
+      int basePort = options.getBasePort().orElseGet(() -> portReservation.reservePorts(portCount));
+      var planner = new ClusterPlanner(options, basePort, Machine.detectLocalMachine());
+      ClusterPlan plan = planner.createPlan(System.getenv());
+      for (ProcessSpec process : plan.processes()) {
+        Ports.checkFree(process);
+        if (process.role() == ProcessRole.OBJECT_STORE) {
+          Minio.checkInstalled();
+        }
+      }
+      var directory = new ClusterDirectory(path);
+      directory.writeCluster(planner.createConfig(), plan, options.getSplitKeys());
+      return new LocalCluster(directory, portReservation);
+    } catch (RuntimeException e) {
+      portReservation.close();
+      throw e;
+    }
+  }
+
+  /** Opens an existing cluster directory, whether or not its processes are running. */
+  public static LocalCluster open(Path path) {
+    return new LocalCluster(new ClusterDirectory(path), new PortReservation());
+  }
+
+  public static boolean exists(Path path) {
+    return new ClusterDirectory(path).holdsCluster();
+  }
+
+  public void startCluster() {
+    startCluster(DEFAULT_START_TIMEOUT);
+  }
+
+  /** Starts every process that is not running, and returns when the cluster serves. */
+  public void startCluster(Duration stepTimeout) {
+    new Startup(directory, plan, children, stepTimeout).startCluster();
+  }
+
+  /** Stops every process, paused ones too, before those that it depends on. Keeps the data. */
+  public void stopCluster() {
+    for (ProcessRole role : List.of(ProcessRole.values()).reversed()) {
+      control.stopProcesses(listProcesses(role), CLUSTER_STOP_TIMEOUT);
+    }
+  }
+
+  /** Kills every process at once and waits for their exit. Keeps the data. */
+  public void killCluster() {
+    control.killProcesses(plan.processes());
+  }
+
+  /** Lets the processes started so far outlive this JVM. */
+  public void detachProcesses() {
+    children.detachAll();
+  }
+
+  /**
+   * Starts a stopped process on whatever its data directory holds, and returns when it has bound
+   * its ports. It may need other processes to become healthy; see {@link #waitUntilHealthy}.
+   */
+  public void startProcess(String name) {
+    new Startup(directory, plan, children, DEFAULT_START_TIMEOUT).startProcess(getProcess(name));
+  }
+
+  public void waitUntilHealthy(String name) {
+    new Startup(directory, plan, children, DEFAULT_START_TIMEOUT)
+        .waitUntilHealthy(getProcess(name));
+  }
+
+  /** Sends SIGTERM if the process is running, and waits for its exit. */
+  public void stopProcess(String name) {
+    control.stopProcesses(List.of(getProcess(name)), ShutdownSignal.SHUTDOWN_TIMEOUT);
+  }
+
+  /** Sends SIGKILL if the process is running, and waits for its exit. */
+  public void killProcess(String name) {
+    control.killProcesses(List.of(getProcess(name)));
+  }
+
+  public void pauseProcess(String name) {
+    control.sendSignal(getProcess(name), "STOP");
+  }
+
+  public void resumeProcess(String name) {
+    control.sendSignal(getProcess(name), "CONT");
+  }
+
+  /** Changes how a process is started, from its next start on. */
+  public synchronized void updateProcess(String name, UnaryOperator<ProcessSpec> update) {
+    ClusterPlan updated = plan.withProcess(update.apply(getProcess(name)));
+    directory.writePlan(updated);
+    plan = updated;
+  }
+
+  /**
+   * Gives a process an RPC port that the cluster has not used, from its next start on. The
+   * configuration file is unchanged, so peers must learn the address from the member registry.
+   */
+  public synchronized void changePort(String name) {
+    int highestPort =
+        plan.processes().stream()
+            .mapToInt(process -> Math.max(process.port(), process.httpPort()))
+            .max()
+            .orElseThrow();
+    int newPort =
+        IntStream.rangeClosed(highestPort + 1, Addresses.MAX_PORT)
+            .filter(port -> Ports.isFree(getProcess(name).getListenHost(), port))
+            .findFirst()
+            .orElseThrow();
+    updateProcess(name, process -> process.withPort(newPort));
+  }
+
+  /** Returns the number of nodes that the cluster was created with, on all machines. */
+  public int getNodeCount() {
+    return plan.nodeCount();
+  }
+
+  public ProcessSpec getProcess(String name) {
+    return plan.getProcess(name);
+  }
+
+  public List<ProcessSpec> listProcesses() {
+    return plan.processes();
+  }
+
+  public List<ProcessSpec> listProcesses(ProcessRole role) {
+    return plan.processes().stream().filter(process -> process.role() == role).toList();
+  }
+
+  /**
+   * Returns the operating-system process, with its PID and CPU time, if it is running or paused.
+   */
+  public Optional<ProcessHandle> findHandle(String name) {
+    return control.findHandle(getProcess(name));
+  }
+
+  public Path getDataDirectory(String name) {
+    return directory.getDataDirectory(plan, getProcess(name));
+  }
+
+  public Path getLogFile(String name) {
+    return directory.getLogFile(getProcess(name));
+  }
+
+  public Path getConfigFile() {
+    return directory.getConfigFile();
+  }
+
+  public Path getEnvironmentFile() {
+    return directory.getEnvironmentFile();
+  }
+
+  public ClusterConfig loadConfig() {
+    return ClusterConfig.load(getConfigFile());
+  }
+
+  /**
+   * Returns the cluster's MinIO bucket or, if it has none, a {@code file://} URL in its directory.
+   */
+  public String getStorageUrl() {
+    return directory.getStorageUrl(plan);
+  }
+
+  /** Returns the variables of the processes: the AWS settings, and any that the options added. */
+  public Map<String, String> getEnvironment() {
+    return plan.environment();
+  }
+
+  /** Opens {@link #getStorageUrl} with the cluster's credentials. The caller closes it. */
+  public ObjectStore openStorage() {
+    return ObjectStores.open(
+        getStorageUrl(),
+        plan.hasObjectStore() ? S3Settings.fromEnvironment(getEnvironment()) : null);
+  }
+
+  public ClusterStatus getStatus() {
+    return new ClusterStatus(
+        getConfigFile(),
+        getStorageUrl(),
+        getEnvironment(),
+        plan.processes().stream().map(process -> getProcessStatus(process.name())).toList());
+  }
+
+  public ProcessStatus getProcessStatus(String name) {
+    ProcessSpec process = getProcess(name);
+    return new ProcessStatus(
+        name,
+        process.role(),
+        findHandle(name).map(ProcessHandle::pid).orElse(null),
+        getDataDirectory(name),
+        process.getAddress(),
+        process.getHttpAddress(),
+        getLogFile(name));
+  }
+
+  /** Kills every process and releases the ports. Keeps the data. */
+  @Override
+  public void close() {
+    try (portReservation) {
+      killCluster();
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package io.tidemark.launcher;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.collect.Lists;
+import io.tidemark.api.Key;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.InitializeClusterRequest;
+import io.tidemark.api.proto.NodeAdminGrpc;
+import io.tidemark.launcher.plan.ClusterPlan;
+import io.tidemark.launcher.plan.ProcessRole;
+import io.tidemark.launcher.plan.ProcessSpec;
+import io.tidemark.launcher.process.ClusterDirectory;
+import io.tidemark.launcher.process.Minio;
+import io.tidemark.launcher.process.Polling;
+import io.tidemark.launcher.process.ProcessControl;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.runtime.Durations;
+import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.rpc.ChannelPool;
+import io.tidemark.runtime.rpc.RpcErrors;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.commons.io.input.ReversedLinesFileReader;
+
+/**
+ * One attempt to start processes and wait until they serve. Each step may take {@code stepTimeout}.
+ * The attempt fails early if a process that it started exits. Not thread-safe.
+ */
+final class Startup {
+  private static final int LOG_TAIL_LINES = 10;
+  private static final Duration INITIALIZE_ATTEMPT_TIMEOUT = Duration.ofSeconds(60);
+
+  private final ClusterDirectory directory;
+  private final ClusterPlan plan;
+  private final ClusterConfig config;
+  private final ChildProcesses children;
+  private final Duration stepTimeout;
+  private final ProcessControl control;
+  private final HealthProbe probe = new HealthProbe();
+  private final Map<ProcessSpec, Process> startedProcesses = new LinkedHashMap<>();
+
+  Startup(
+      ClusterDirectory directory, ClusterPlan plan, ChildProcesses children, Duration stepTimeout) {
+    this.directory = directory;
+    this.plan = plan;
+    this.config = ClusterConfig.load(directory.getConfigFile());
+    this.children = children;
+    this.stepTimeout = stepTimeout;
+    this.control = new ProcessControl(directory);
+  }
+
+  /** Starts every process of this machine that is not running, and waits for the whole cluster. */
+  void startCluster() {
+    List<ProcessSpec> dependencies =
+        plan.processes().stream()
+            .filter(process -> process.role().compareTo(ProcessRole.METADATA) <= 0)
+            .toList();
+    startStoppedProcesses(dependencies);
+    if (plan.hasObjectStore()) {
+      waitFor("the object store", () -> Minio.createBucket(plan));
+    }
+    dependencies.forEach(this::waitUntilHealthy);
+    // Connecting also waits for metadata servers that run on other machines.
+    try (MetadataClient metadata =
+        MetadataClient.connect(
+            config.metadataAddresses(),
+            config.clusterId(),
+            MetadataClient.DEFAULT_SESSION_TIMEOUT,
+            stepTimeout)) {
+      startStoppedProcesses(plan.processes());
+      initializeCluster(metadata.openDocument("initialized", Boolean.class, false));
+    }
+    plan.processes().forEach(this::waitUntilHealthy);
+  }
+
+  /** Starts {@code process} and waits until it has bound its ports. */
+  void startProcess(ProcessSpec process) {
+    startBatch(List.of(process));
+  }
+
+  void waitUntilHealthy(ProcessSpec process) {
+    waitFor(process.name() + " to become healthy", () -> probe.checkHealthy(process));
+  }
+
+  /** Starts in batches, because hundreds of starting JVMs would starve those already running. */
+  private void startStoppedProcesses(List<ProcessSpec> processes) {
+    int batchSize = Math.max(8, Runtime.getRuntime().availableProcessors());
+    List<ProcessSpec> stopped =
+        processes.stream().filter(process -> control.findHandle(process).isEmpty()).toList();
+    Lists.partition(stopped, batchSize).forEach(this::startBatch);
+  }
+
+  private void startBatch(List<ProcessSpec> processes) {
+    for (ProcessSpec process : processes) {
+      startedProcesses.put(process, children.startChild(() -> control.startProcess(plan, process)));
+    }
+    for (ProcessSpec process : processes) {
+      waitFor(process.name() + " to listen", () -> probe.checkListening(process));
+    }
+  }
+
+  /** The machine of the first node initializes the cluster and tells the others through a flag. */
+  private void initializeCluster(Document<Boolean> initializedFlag) {
+    if (plan.processes().stream()
+        .noneMatch(process -> process.name().equals(ClusterPlan.FIRST_NODE))) {
+      waitFor(
+          "the replication groups",
+          () -> {
+            if (!initializedFlag.readValue()) {
+              throw new UnavailableException(
+                  "'cluster up' has not completed on the host of " + ClusterPlan.FIRST_NODE);
+            }
+          });
+      return;
+    }
+    InitializeClusterRequest request =
+        InitializeClusterRequest.newBuilder()
+            .setNodeCount(plan.nodeCount())
+            .addAllSplitKeys(Lists.transform(directory.readSplitKeys(), Key::toByteString))
+            .build();
+    try (var channels = new ChannelPool(config)) {
+      var stub =
+          NodeAdminGrpc.newBlockingStub(
+              channels.getChannel(plan.getProcess(ClusterPlan.FIRST_NODE).getAddress()));
+      long attemptMillis = Math.min(INITIALIZE_ATTEMPT_TIMEOUT.toMillis(), stepTimeout.toMillis());
+      waitFor(
+          "the replication groups",
+          () -> {
+            RpcErrors.call(
+                () ->
+                    stub.withDeadlineAfter(attemptMillis, MILLISECONDS).initializeCluster(request));
+            initializedFlag.updateValue(_ -> true);
+          });
+    }
+  }
+
+  /** Repeats {@code step} until it completes without {@link UnavailableException}. */
+  private void waitFor(String description, Runnable step) {
+    var lastError = new AtomicReference<String>();
+    boolean completed =
+        Polling.waitUntil(
+            stepTimeout,
+            () -> {
+              startedProcesses.forEach(this::checkAlive);
+              try {
+                step.run();
+                return true;
+              } catch (UnavailableException e) {
+                lastError.set(e.getMessage());
+                return false;
+              }
+            });
+    if (!completed) {
+      throw new UnavailableException(
+          "timed out after %s waiting for %s: %s; see the logs under %s"
+              .formatted(
+                  Durations.formatDuration(stepTimeout),
+                  description,
+                  lastError.get(),
+                  directory.getRoot()));
+    }
+  }
+
+  private void checkAlive(ProcessSpec process, Process started) {
+    if (!started.isAlive()) {
+      Path logFile = directory.getLogFile(process);
+      throw new TidemarkException(
+          "%s exited with status %d; %s ends with:%n%s"
+              .formatted(process.name(), started.exitValue(), logFile, readTail(logFile)));
+    }
+  }
+
+  private static String readTail(Path logFile) {
+    try (var reader = ReversedLinesFileReader.builder().setPath(logFile).setCharset(UTF_8).get()) {
+      return reader.toString(LOG_TAIL_LINES).strip();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package io.tidemark.launcher.plan;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The resources of a machine, and the settings under which several JVMs can share them. By default
+ * each JVM would size its heap, compiler and collector threads as if it were alone.
+ */
+public record Machine(int coreCount, long memoryMebibytes) {
+  private static final int MIN_HEAP_MEBIBYTES = 256;
+  private static final int MAX_HEAP_MEBIBYTES = 4096;
+
+  /** A lower count would select the JDK's single-processor thread pools. */
+  private static final int MIN_PROCESSOR_COUNT = 2;
+
+  private static final int MAX_PROCESSOR_COUNT = 8;
+  private static final int MAX_SLOWDOWN_FACTOR = 5;
+
+  public static Machine detectLocalMachine() {
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    return new Machine(system.getAvailableProcessors(), system.getTotalMemorySize() >> 20);
+  }
+
+  /** Returns the JVM options of {@code role} when the machine runs {@code nodeCount} nodes. */
+  List<String> selectJvmOptions(ProcessRole role, int nodeCount) {
+    // Nodes divide the machine among themselves. A control process can use a quarter of it.
+    int shareCount = role == ProcessRole.NODE ? nodeCount : 4;
+    boolean lightweight = role == ProcessRole.METADATA || shareCount > coreCount;
+    // The other two thirds of a share are for RocksDB, network buffers and the page cache.
+    int heapMebibytes =
+        Math.clamp(memoryMebibytes / shareCount / 3, MIN_HEAP_MEBIBYTES, MAX_HEAP_MEBIBYTES);
+    // Twice the fair share, because load is skewed.
+    int processorCount =
+        lightweight
+            ? MIN_PROCESSOR_COUNT
+            : Math.clamp(2 * coreCount / shareCount, MIN_PROCESSOR_COUNT, MAX_PROCESSOR_COUNT);
+
+    List<String> options = new ArrayList<>();
+    options.add("-Xmx" + heapMebibytes + "m");
+    options.add("-XX:ActiveProcessorCount=" + processorCount);
+    if (lightweight) {
+      // With less than a core per process, the optimizing compiler starves Raft heartbeats.
+      options.addAll(List.of("-Xms64m", "-Xss512k", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+    } else {
+      options.addAll(List.of("-Xms" + MIN_HEAP_MEBIBYTES + "m", "-XX:+UseG1GC"));
+    }
+    return options;
+  }
+
+  /** Returns longer timeouts and larger Raft entries if more than two nodes share each core. */
+  Map<String, String> selectConfigOverrides(int nodeCount) {
+    int factor = Math.min(Math.ceilDiv(nodeCount, 2 * coreCount), MAX_SLOWDOWN_FACTOR);
+    return factor > 1
+        ? Map.of("store.election_timeout", factor + "s", "store.batch_interval", 20 * factor + "ms")
+        : Map.of();
+  }
+}

@@ -1,0 +1,93 @@
+package io.tidemark.launcher.process;
+
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.archive.storage.S3Clients;
+import io.tidemark.archive.storage.S3Settings;
+import io.tidemark.launcher.plan.ClusterPlan;
+import io.tidemark.launcher.plan.ProcessSpec;
+import io.tidemark.runtime.Addresses;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.BucketAlreadyOwnedByYouException;
+
+/** The object store of a launched cluster. */
+public final class Minio {
+  private static final Logger logger = LoggerFactory.getLogger(Minio.class);
+  private static final String PROGRAM = "minio";
+  private static final String BUCKET = "tidemark";
+
+  static final String STORAGE_URL = "s3://" + BUCKET + "/backup";
+
+  private Minio() {}
+
+  public static boolean isInstalled() {
+    return Programs.isInstalled(PROGRAM);
+  }
+
+  public static void checkInstalled() {
+    if (!isInstalled()) {
+      throw new TidemarkException(
+          "minio is not on PATH; install it (conda-forge package minio-server) or pass --no-object-store");
+    }
+  }
+
+  /** Creates the bucket if it is absent, or throws {@link UnavailableException}. */
+  public static void createBucket(ClusterPlan plan) {
+    try (S3Client client = S3Clients.createClient(S3Settings.fromEnvironment(plan.environment()))) {
+      client.createBucket(request -> request.bucket(BUCKET));
+    } catch (BucketAlreadyOwnedByYouException _) {
+      // An earlier start or another machine created it.
+    } catch (SdkException e) {
+      throw new UnavailableException(
+          "cannot create bucket %s: %s".formatted(BUCKET, e.getMessage()), e);
+    }
+  }
+
+  /** Appends the command of {@code process}, whose arguments are the addresses of all servers. */
+  static void configureProcess(
+      ProcessBuilder builder, ClusterDirectory directory, ClusterPlan plan, ProcessSpec process)
+      throws IOException {
+    checkInstalled();
+    Path dataDirectory = Files.createDirectories(directory.getDataDirectory(plan, process));
+    enableDirectorySync(dataDirectory);
+
+    S3Settings settings = S3Settings.fromEnvironment(plan.environment());
+    Map<String, String> environment = builder.environment();
+    environment.put("MINIO_ROOT_USER", settings.accessKeyId());
+    environment.put("MINIO_ROOT_PASSWORD", settings.secretAccessKey());
+    environment.put("MINIO_UPDATE", "off");
+    environment.put("MINIO_BROWSER", "off");
+
+    List<String> command = builder.command();
+    command.addAll(List.of(PROGRAM, "server", "--quiet"));
+    command.add("--certs-dir=" + directory.getRunDirectory(process).resolve("certs"));
+    command.add("--address=" + Addresses.formatAddress(process.getListenHost(), process.port()));
+    if (process.arguments().size() == 1) {
+      command.add(dataDirectory.toString());
+    } else {
+      // Otherwise distributed MinIO refuses a directory on the root file system.
+      environment.put("MINIO_CI_CD", "on");
+      process.arguments().forEach(address -> command.add("http://" + address + dataDirectory));
+    }
+  }
+
+  /**
+   * MinIO does not sync directories, so a power loss can undo an acknowledged PUT. The attribute
+   * {@code D} makes the file system do so, and new subdirectories inherit it.
+   */
+  private static void enableDirectorySync(Path dataDirectory) {
+    if (!Programs.isInstalled("chattr")
+        || !Programs.runProgram("chattr", "+D", dataDirectory.toString())) {
+      logger.warn(
+          "chattr +D failed on {}: MinIO can lose its last writes in a power loss", dataDirectory);
+    }
+  }
+}

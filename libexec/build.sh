@@ -1,0 +1,37 @@
+# shellcheck shell=bash
+# Functions that build a source checkout. The scripts in bin/ source this file after they set
+# root_directory and call select_jdk.
+
+readonly build_library_directory=$root_directory/cli/target/lib
+
+run_maven() {
+  (cd "$root_directory" &&
+    MAVEN_OPTS="--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${MAVEN_OPTS:-}" \
+      ./mvnw --batch-mode --no-transfer-progress "$@" </dev/null)
+}
+
+# A tree without .git is taken to be a copy of a built checkout, whose file times mean nothing.
+is_build_current() {
+  local jar newest_jar=$build_library_directory/tidemark-cli.jar
+  [[ -f $newest_jar ]] || return 1
+  [[ -e $root_directory/.git ]] || return 0
+  for jar in "$build_library_directory"/tidemark-*.jar; do
+    [[ $jar -nt $newest_jar ]] && newest_jar=$jar
+  done
+  [[ -z $(find "$root_directory"/{pom.xml,*/pom.xml,*/src/main} -newer "$newest_jar" -print -quit) ]]
+}
+
+# Builds the JAR files unless they are current. Concurrent callers wait for one build.
+build_program() {
+  {
+    flock 9
+    is_build_current && return
+    echo "Building Tidemark..." >&2
+    # Deleting, unlike overwriting, leaves intact the files that running processes have open.
+    rm -rf "$build_library_directory"
+    if ! run_maven --quiet --threads 4 --projects cli --also-make -Dmaven.test.skip package >&2; then
+      rm -rf "$build_library_directory"
+      exit 1
+    fi
+  } 9<"$root_directory/mvnw"
+}

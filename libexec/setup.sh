@@ -1,0 +1,43 @@
+# shellcheck shell=bash
+# Functions that find or install what Tidemark needs. The scripts in bin/ source this file after
+# they set root_directory. Progress goes to stderr, because stdout belongs to the command.
+
+readonly required_java_version=25
+readonly tools_directory=${XDG_CACHE_HOME:-${HOME:-$root_directory}/.cache}/tidemark
+
+# Installs the conda-forge package $1 into the directory $2. Fails if no installer is on PATH.
+install_conda_package() {
+  local installer
+  installer=$(command -v micromamba || command -v mamba || command -v conda) || return 1
+  echo "Installing $1 from conda-forge into $2..." >&2
+  "$installer" create --yes --quiet --prefix "$2" --override-channels --channel conda-forge "$1" \
+    </dev/null >&2
+}
+
+is_supported_java_home() {
+  [[ -x $1/bin/java && -r $1/release && $(<"$1/release") =~ JAVA_VERSION=\"([0-9]+) ]] &&
+    ((BASH_REMATCH[1] >= required_java_version))
+}
+
+# Exports JAVA_HOME: the caller's if it is new enough, else an installed JDK, else conda-forge's.
+select_jdk() {
+  local candidate java_on_path conda_java_home=$tools_directory/jdk/lib/jvm
+  java_on_path=$(readlink -f "$(command -v java)") || true
+  for candidate in "${JAVA_HOME:-}" "${java_on_path%/bin/java}" /usr/lib/jvm/* "$conda_java_home"; do
+    if is_supported_java_home "$candidate"; then
+      export JAVA_HOME=$candidate
+      return
+    fi
+  done
+  if ! install_conda_package "openjdk=$required_java_version" "$tools_directory/jdk"; then
+    echo "error: found no JDK $required_java_version or newer; install one and set JAVA_HOME" >&2
+    exit 1
+  fi
+  export JAVA_HOME=$conda_java_home
+}
+
+# Puts MinIO on PATH, and installs it if necessary. Fails if it cannot be installed.
+select_minio() {
+  export PATH=$PATH:$tools_directory/minio/bin
+  command -v minio >/dev/null || install_conda_package minio-server "$tools_directory/minio"
+}

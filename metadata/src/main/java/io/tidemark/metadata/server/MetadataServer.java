@@ -1,0 +1,112 @@
+package io.tidemark.metadata.server;
+
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.runtime.Addresses;
+import io.tidemark.runtime.ServerSettings;
+import io.tidemark.runtime.TextFiles;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Properties;
+import org.apache.zookeeper.server.DatadirCleanupManager;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig.ConfigException;
+import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+
+/**
+ * A ZooKeeper server with the settings that Tidemark's elections need. ZooKeeper keeps some
+ * settings in system properties, so a JVM can run only one.
+ */
+public final class MetadataServer extends QuorumPeerMain {
+  private final QuorumPeerConfig config = new QuorumPeerConfig();
+
+  public MetadataServer(ServerSettings settings, Ensemble ensemble) throws IOException {
+    if (!settings.insecure() && settings.config().tls() == null) {
+      ServerSettings.checkLoopback("--peer", ensemble.getLocalQuorumAddress());
+    }
+    recordServerId(settings.dataDirectory(), ensemble.localId());
+    try {
+      config.parseProperties(createProperties(settings, ensemble));
+    } catch (ConfigException e) {
+      throw new InvalidInputException("invalid metadata server options: " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Permits the next start on {@code dataDirectory} to vote with an empty database. Without this,
+   * an empty server only joins a leader that the others elect: it may have lost writes that it
+   * acknowledged. ZooKeeper deletes the marker file when it starts.
+   */
+  public static void bootstrapDirectory(Path dataDirectory) {
+    TextFiles.writeText(dataDirectory.resolve("initialize"), "");
+  }
+
+  /** Serves until {@link #close} is called. */
+  public void runServer() throws IOException, AdminServerException {
+    var cleanup =
+        new DatadirCleanupManager(
+            config.getDataDir(),
+            config.getDataLogDir(),
+            config.getSnapRetainCount(),
+            config.getPurgeInterval());
+    cleanup.start();
+    try {
+      runFromConfig(config);
+    } finally {
+      cleanup.shutdown();
+    }
+  }
+
+  /** Returns whether this server leads a quorum or has caught up with its leader. */
+  public boolean isInQuorum() {
+    ZooKeeperServer server = quorumPeer == null ? null : quorumPeer.getActiveServer();
+    return server != null && server.isRunning();
+  }
+
+  private static void recordServerId(Path dataDirectory, int serverId) {
+    Path idFile = dataDirectory.resolve("myid");
+    if (Files.notExists(idFile)) {
+      TextFiles.writeText(idFile, serverId + "\n");
+    }
+    String recordedId = TextFiles.readText(idFile).strip();
+    if (!recordedId.equals(Integer.toString(serverId))) {
+      throw new InvalidInputException(
+          "%s belongs to metadata server %s, not to --id %d"
+              .formatted(dataDirectory, recordedId, serverId));
+    }
+  }
+
+  private static Properties createProperties(ServerSettings settings, Ensemble ensemble) {
+    InetSocketAddress clientAddress = Addresses.resolveAddress(settings.listenAddress());
+    var properties = new Properties();
+    properties.setProperty("dataDir", settings.dataDirectory().toString());
+    properties.setProperty("clientPortAddress", clientAddress.getHostString());
+    properties.setProperty("clientPort", Integer.toString(clientAddress.getPort()));
+    properties.setProperty(
+        "quorumListenOnAllIPs", Boolean.toString(clientAddress.getAddress().isAnyLocalAddress()));
+    ensemble.peersById().forEach((id, peer) -> properties.setProperty("server." + id, peer));
+
+    // A short tick permits 3 s sessions, and detects a dead ZooKeeper leader within one of them.
+    properties.setProperty("tickTime", "200");
+    properties.setProperty("initLimit", "25");
+    properties.setProperty("syncLimit", "5");
+    properties.setProperty("minSessionTimeout", "1000");
+    properties.setProperty("maxSessionTimeout", "30000");
+    // By default, election messages back off to one a minute while there is no quorum.
+    properties.setProperty("fastleader.maxNotificationInterval", "1000");
+
+    // All processes of a cluster can connect from one address at the same time.
+    properties.setProperty("maxClientCnxns", "0");
+    properties.setProperty("maxCnxns", "0");
+    properties.setProperty("clientPortListenBacklog", "1024");
+
+    properties.setProperty("db.autocreate", "false"); // See bootstrapDirectory.
+    properties.setProperty("standaloneEnabled", "false"); // One server is an ensemble too.
+    properties.setProperty("admin.enableServer", "false");
+    properties.setProperty("autopurge.purgeInterval", "1");
+    return properties;
+  }
+}
