@@ -21,5 +21,10 @@
       <artifactId>tidemark-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-metadata</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -3,6 +3,10 @@ package io.tidemark.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.cli.cluster.ClusterCommand;
+import io.tidemark.cli.backup.BackupCommand;
+import io.tidemark.cli.backup.ExportCommand;
+import io.tidemark.cli.backup.RestoreCommand;
+import io.tidemark.cli.keyset.KeysetCommand;
 import io.tidemark.cli.kv.KvCommand;
 import io.tidemark.cli.server.ServerCommand;
 import io.tidemark.cli.workload.WorkloadCommand;
@@ -29,6 +33,10 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       ClusterCommand.class,
       ServerCommand.class,
+      RestoreCommand.class,
+      ExportCommand.class,
+      BackupCommand.class,
+      KeysetCommand.class,
       KvCommand.class,
       WorkloadCommand.class,
     })

@@ -1,6 +1,8 @@
 package io.tidemark.client.admin;
 
+import io.grpc.Channel;
 import io.grpc.Deadline;
+import io.grpc.stub.AbstractStub;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.AdminRedirect;
@@ -30,27 +32,41 @@ record LeaderCaller(RouteCache routes, ChannelPool channels) {
       GroupId group,
       Deadline deadline,
       Function<NodeAdminGrpc.NodeAdminBlockingStub, GroupAdminResponse> rpc) {
-    return callLeader(group, deadline, rpc, GroupAdminResponse::getRedirect).response();
+    return changeGroup(group, deadline, NodeAdminGrpc::newBlockingStub, rpc);
+  }
+
+  /**
+   * As {@link #changeGroup(GroupId, Deadline, Function)}, for the service of {@code createStub}.
+   */
+  <S extends AbstractStub<S>> GroupAdminResponse changeGroup(
+      GroupId group,
+      Deadline deadline,
+      Function<Channel, S> createStub,
+      Function<S, GroupAdminResponse> rpc) {
+    return callLeader(group, deadline, createStub, rpc, GroupAdminResponse::getRedirect).response();
   }
 
   Reply<DescribeGroupResponse> describeGroup(DescribeGroupRequest request, Deadline deadline) {
     return callLeader(
         new GroupId(request.getGroup()),
         deadline,
+        NodeAdminGrpc::newBlockingStub,
         stub -> stub.describeGroup(request),
         DescribeGroupResponse::getRedirect);
   }
 
-  private <T> Reply<T> callLeader(
+  private <S extends AbstractStub<S>, T> Reply<T> callLeader(
       GroupId group,
       Deadline deadline,
-      Function<NodeAdminGrpc.NodeAdminBlockingStub, T> rpc,
+      Function<Channel, S> createStub,
+      Function<S, T> rpc,
       Function<T, AdminRedirect> getRedirect) {
     var backoff = new Backoff(deadline);
     while (true) {
       NodeAddress node = routes.findLeader(group, deadline);
-      var stub =
-          NodeAdminGrpc.newBlockingStub(channels.getChannel(node.getAddress()))
+      S stub =
+          createStub
+              .apply(channels.getChannel(node.getAddress()))
               .withDeadline(deadline.minimum(Deadlines.createDeadline(ATTEMPT_TIMEOUT)));
       Optional<String> leaderHint = Optional.empty();
       String failure = "not the leader";

@@ -6,6 +6,7 @@ import io.grpc.Deadline;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Route;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.GetRouteChangesRequest;
 import io.tidemark.api.proto.GetRouteChangesResponse;

@@ -3,6 +3,7 @@ package io.tidemark.client.routing;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Route;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;

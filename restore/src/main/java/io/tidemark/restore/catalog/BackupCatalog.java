@@ -8,6 +8,7 @@ import io.tidemark.api.TaskName;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointCodec;
+import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.storage.ObjectStore;
@@ -16,6 +17,7 @@ import io.tidemark.archive.storage.StoredObject;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -59,6 +61,16 @@ public final class BackupCatalog {
    */
   public BackupLayout selectIncarnation(
       TaskName task, Optional<IncarnationId> incarnation, OptionalLong timestamp) {
+    return selectMatching(task, incarnation, summary -> summary.canRestore(timestamp));
+  }
+
+  /** As {@link #selectIncarnation}, for a request that only an unremoved incarnation can serve. */
+  public BackupLayout selectActiveIncarnation(TaskName task, Optional<IncarnationId> incarnation) {
+    return selectMatching(task, incarnation, summary -> summary.state() != CheckpointState.REMOVED);
+  }
+
+  private BackupLayout selectMatching(
+      TaskName task, Optional<IncarnationId> incarnation, Predicate<BackupSummary> canServe) {
     List<BackupLayout> all = listIncarnations(task);
     if (all.isEmpty()) {
       throw new InvalidInputException("storage has no backup of task '%s'".formatted(task));
@@ -72,7 +84,7 @@ public final class BackupCatalog {
                 layout ->
                     incarnation
                         .map(layout.incarnation()::equals)
-                        .orElseGet(() -> couldServe(layout, timestamp)))
+                        .orElseGet(() -> couldServe(layout, canServe)))
             .toList();
     if (candidates.size() == 1) {
       return candidates.getFirst();
@@ -86,9 +98,9 @@ public final class BackupCatalog {
   }
 
   /** A damaged incarnation is a candidate, so that damage never selects another one silently. */
-  private boolean couldServe(BackupLayout layout, OptionalLong timestamp) {
+  private boolean couldServe(BackupLayout layout, Predicate<BackupSummary> canServe) {
     BackupSummary summary = summarizeBackup(layout);
-    return summary.damage() != null || summary.canRestore(timestamp);
+    return summary.damage() != null || canServe.test(summary);
   }
 
   private String formatIncarnations(List<BackupLayout> layouts) {

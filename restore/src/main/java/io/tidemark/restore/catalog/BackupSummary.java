@@ -4,6 +4,7 @@ import com.google.common.collect.Range;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.runtime.JsonTimestamp;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,10 @@ public record BackupSummary(
     return earliestTs != null
         && checkpointTs != null
         && Range.closed(earliestTs, checkpointTs).contains(timestamp.orElse(checkpointTs));
+  }
+
+  public String describeState() {
+    return state == null ? "damaged" : state.name().toLowerCase(Locale.ROOT);
   }
 
   public String describeWindow() {

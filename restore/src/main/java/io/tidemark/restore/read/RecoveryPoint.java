@@ -10,6 +10,7 @@ import io.tidemark.archive.proto.Window;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.BackupCatalog;
+import io.tidemark.restore.catalog.BackupLocation;
 import io.tidemark.restore.proof.UnprovenTimeException;
 import io.tidemark.restore.sort.SortResources;
 import java.util.ArrayList;
@@ -24,10 +25,11 @@ public record RecoveryPoint(Backup backup, long timestamp, KeyRanges ranges) {
   /** Resolves {@code target}. Finding the latest provable time reads the backup's data. */
   public static RecoveryPoint resolveTarget(
       ObjectStore store,
-      BackupLayout layout,
-      Encryption encryption,
+      BackupLocation location,
       RecoveryTarget target,
       KeyRanges requestedRanges) {
+    BackupLayout layout = location.layout();
+    Encryption encryption = Encryption.load(location.keysetFile());
     if (target instanceof RecoveryTarget.LatestProvable(long limitTs)) {
       return findLatestProvable(listViews(store, layout, encryption), limitTs, requestedRanges);
     }

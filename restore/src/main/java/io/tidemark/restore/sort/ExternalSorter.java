@@ -162,7 +162,7 @@ public final class ExternalSorter implements AutoCloseable {
 
   /** Partitions the key space into ranges of about {@code targetBytes}, to read in parallel. */
   public List<KeyRange> splitKeySpace(long targetBytes) {
-    return KeySample.splitKeySpace(listSamples(), targetBytes);
+    return new KeyDistribution(listSamples()).splitRange(KeyRange.ALL, targetBytes);
   }
 
   @CanIgnoreReturnValue

@@ -1,12 +1,14 @@
-package io.tidemark.client.routing;
+package io.tidemark.api;
 
-import io.tidemark.api.GroupId;
-import io.tidemark.api.KeyRange;
 import io.tidemark.api.proto.RangeRoute;
 
 /** States that {@code group} holds {@code range}, which need not be a whole region. */
 public record Route(KeyRange range, GroupId group) {
-  static Route fromMessage(RangeRoute message) {
+  public static Route fromMessage(RangeRoute message) {
     return new Route(KeyRange.fromMessage(message.getRange()), new GroupId(message.getGroup()));
+  }
+
+  public RangeRoute toMessage() {
+    return RangeRoute.newBuilder().setRange(range.toMessage()).setGroup(group.value()).build();
   }
 }

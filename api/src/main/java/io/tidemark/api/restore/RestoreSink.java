@@ -1,0 +1,24 @@
+package io.tidemark.api.restore;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.api.UnavailableException;
+import java.util.function.Consumer;
+
+/** Loads restored records into the store, from any of its nodes. Thread-safe. */
+public interface RestoreSink {
+  /** Receives the only version of each live key, in ascending key order. */
+  interface VersionWriter {
+    /**
+     * Adds the key at {@code keyOffset} of {@code data}, with the value that directly follows it.
+     */
+    void addVersion(byte[] data, int keyOffset, int keyLength, int valueLength, long commitTs);
+  }
+
+  /**
+   * Durably replicates the one or more versions that {@code producer} writes. Their keys must be in
+   * ranges that the restore has fenced in {@code group}. Ingesting a version again is harmless.
+   *
+   * @throws UnavailableException if the outcome is unknown
+   */
+  void ingestVersions(String restoreId, GroupId group, Consumer<VersionWriter> producer);
+}

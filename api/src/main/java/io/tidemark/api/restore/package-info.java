@@ -1,0 +1,5 @@
+/** What a store exposes to a restore. */
+@NullMarked
+package io.tidemark.api.restore;
+
+import org.jspecify.annotations.NullMarked;

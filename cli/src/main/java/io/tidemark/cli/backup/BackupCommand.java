@@ -1,0 +1,16 @@
+package io.tidemark.cli.backup;
+
+import picocli.CommandLine.Command;
+
+/** The {@code backup} command group. */
+@Command(
+    name = "backup",
+    description = "Inspect and maintain backups. These commands need only the storage.",
+    subcommands = {
+      BackupListCommand.class,
+      BackupDescribeCommand.class,
+      BackupVerifyCommand.class,
+      BackupCheckCommand.class,
+      BackupChangesCommand.class,
+    })
+public final class BackupCommand {}

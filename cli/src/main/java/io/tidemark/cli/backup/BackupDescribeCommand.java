@@ -1,0 +1,62 @@
+package io.tidemark.cli.backup;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.google.common.collect.Maps;
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.TaskDescriptor;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.cli.BaseCommand;
+import io.tidemark.cli.Table;
+import io.tidemark.restore.catalog.BackupCatalog;
+import io.tidemark.restore.catalog.BackupSummary;
+import io.tidemark.runtime.JsonTimestamp;
+import java.util.Map;
+import java.util.OptionalLong;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code backup describe}. */
+@Command(
+    name = "describe",
+    description = "Show the restorable window of a backup, and its size by kind of object.",
+    footer = "  tidemark backup describe --storage s3://backups/prod --task payments")
+final class BackupDescribeCommand extends BaseCommand {
+  private record Description(
+      @JsonUnwrapped BackupSummary summary,
+      @JsonTimestamp long startTs,
+      boolean encrypted,
+      Map<String, BackupCatalog.Usage> directories) {}
+
+  @Mixin private BackupOptions backupOptions;
+
+  @Override
+  protected void execute() {
+    try (ObjectStore store = backupOptions.openStore()) {
+      var catalog = new BackupCatalog(store);
+      BackupLayout layout = backupOptions.selectLocation(store, OptionalLong.empty()).layout();
+      BackupSummary summary = catalog.summarizeBackup(layout);
+      if (summary.damage() != null) {
+        throw new DamagedBackupException(summary.damage());
+      }
+      TaskDescriptor task = catalog.readCheckpoint(layout).task();
+      Map<String, BackupCatalog.Usage> directories =
+          Maps.toMap(
+              store.listDirectories(layout.getRootDirectory()),
+              name -> catalog.measureUsage(layout.getRootDirectory() + name + "/"));
+      var table = new Table("Task:", summary.task());
+      table.addRow("Incarnation:", summary.incarnation());
+      table.addRow("State:", summary.describeState());
+      table.addRow("Encrypted:", task.encrypted() ? "yes" : "no");
+      table.addRow("Restorable:", summary.describeWindow());
+      directories.forEach(
+          (name, usage) ->
+              table.addRow(
+                  name + "/",
+                  "%,d objects, %,d bytes".formatted(usage.objectCount(), usage.storedBytes())));
+      printResult(
+          new Description(summary, task.startTs(), task.encrypted(), directories),
+          table.toString());
+    }
+  }
+}

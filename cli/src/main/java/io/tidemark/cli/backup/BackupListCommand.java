@@ -1,0 +1,64 @@
+package io.tidemark.cli.backup;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.TaskName;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.cli.BaseCommand;
+import io.tidemark.cli.Table;
+import io.tidemark.restore.catalog.BackupCatalog;
+import io.tidemark.restore.catalog.BackupSummary;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code backup list}. */
+@Command(
+    name = "list",
+    description = "List the incarnations in storage with their sizes and restorable windows.",
+    footer = "  tidemark backup list --storage s3://backups/prod")
+final class BackupListCommand extends BaseCommand {
+  private record Listing(
+      @JsonUnwrapped BackupSummary summary, @JsonUnwrapped BackupCatalog.Usage usage) {}
+
+  @Mixin private StorageOption storage;
+
+  @Option(names = "--task", paramLabel = "NAME", description = "List only this task.")
+  private @Nullable TaskName task;
+
+  @Option(names = "--incarnation", paramLabel = "ID", description = "List only this incarnation.")
+  private @Nullable IncarnationId incarnation;
+
+  @Override
+  protected void execute() {
+    try (ObjectStore store = storage.openStore()) {
+      var catalog = new BackupCatalog(store);
+      List<Listing> listings =
+          (task == null ? catalog.listIncarnations() : catalog.listIncarnations(task))
+              .stream()
+                  .filter(layout -> incarnation == null || incarnation.equals(layout.incarnation()))
+                  .map(
+                      layout ->
+                          new Listing(
+                              catalog.summarizeBackup(layout),
+                              catalog.measureUsage(layout.getRootDirectory())))
+                  .toList();
+      var table = new Table("TASK", "INCARNATION", "STATE", "OBJECTS", "BYTES", "RESTORABLE");
+      for (Listing listing : listings) {
+        BackupSummary summary = listing.summary();
+        table.addRow(
+            summary.task(),
+            summary.incarnation(),
+            summary.describeState(),
+            listing.usage().objectCount(),
+            listing.usage().storedBytes(),
+            summary.describeWindow());
+      }
+      printResult(
+          listings,
+          listings.isEmpty() ? "No backups in " + storage.getStorageUrl() : table.toString());
+    }
+  }
+}

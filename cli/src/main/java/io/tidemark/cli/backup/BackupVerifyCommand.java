@@ -1,0 +1,75 @@
+package io.tidemark.cli.backup;
+
+import io.tidemark.api.Timestamps;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.cli.BaseCommand;
+import io.tidemark.cli.option.TimestampConverter;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.read.BackupReader;
+import io.tidemark.restore.scan.ScanTotals;
+import io.tidemark.restore.sort.SortResources;
+import io.tidemark.runtime.JsonTimestamp;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code backup verify}. */
+@Command(
+    name = "verify",
+    description =
+        "Read a backup and check its checksums, continuity and coverage. Exit status 3 means damage.",
+    footer = {
+      "  tidemark backup verify --storage s3://backups/prod --task payments",
+      "  tidemark backup verify --storage s3://backups/prod --task payments --from -1d"
+    })
+final class BackupVerifyCommand extends BaseCommand {
+  private record Result(
+      @JsonTimestamp long fromTs,
+      @JsonTimestamp long toTs,
+      long objectCount,
+      long recordCount,
+      long logicalBytes) {}
+
+  @Mixin private BackupOptions backupOptions;
+
+  @Option(
+      names = "--from",
+      paramLabel = "TS",
+      converter = TimestampConverter.class,
+      description =
+          "The first time to verify: " + TimestampConverter.FORMATS + ". Default: the earliest.")
+  private Optional<Long> requestedFromTs = Optional.empty();
+
+  @Option(
+      names = "--to",
+      paramLabel = "TS",
+      converter = TimestampConverter.class,
+      description = "The last time to verify. Default: the checkpoint.")
+  private Optional<Long> requestedToTs = Optional.empty();
+
+  @Override
+  protected void execute() {
+    try (ObjectStore store = backupOptions.openStore()) {
+      Backup backup =
+          backupOptions.openBackup(
+              store,
+              requestedToTs.or(() -> requestedFromTs).stream()
+                  .mapToLong(Long::longValue)
+                  .findFirst());
+      long fromTs = requestedFromTs.orElse(backup.getEarliestTs());
+      long toTs = requestedToTs.orElse(backup.getCheckpointTs());
+      ScanTotals totals =
+          new BackupReader(backup, SortResources.forProcess()).verifyInterval(fromTs, toTs);
+      printResult(
+          new Result(
+              fromTs, toTs, totals.objectCount(), totals.recordCount(), totals.logicalBytes()),
+          "Every time from %s to %s is restorable: verified %,d records in %,d objects."
+              .formatted(
+                  Timestamps.format(fromTs),
+                  Timestamps.format(toTs),
+                  totals.recordCount(),
+                  totals.objectCount()));
+    }
+  }
+}

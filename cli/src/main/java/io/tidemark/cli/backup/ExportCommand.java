@@ -1,0 +1,62 @@
+package io.tidemark.cli.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Timestamps;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.cli.BaseCommand;
+import io.tidemark.cli.option.Encoding;
+import io.tidemark.cli.option.RangeOptions;
+import io.tidemark.restore.read.BackupReader;
+import io.tidemark.restore.read.RecoveryPoint;
+import io.tidemark.restore.read.RecoveryTarget;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code export}. */
+@Command(
+    name = "export",
+    description = "Print the state of a backup at a time as JSON Lines, in key order.",
+    footer = {
+      "  tidemark export --storage s3://backups/prod --task payments --to latest > state.jsonl",
+      "  tidemark export --storage file:///mnt/copy --task payments --to -1h --prefix account/"
+    })
+public final class ExportCommand extends BaseCommand {
+  private record Pair(String key, String value) {}
+
+  @Mixin private BackupOptions backupOptions;
+
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "TS",
+      converter = RecoveryTargetConverter.class,
+      description = RecoveryTargetConverter.DESCRIPTION)
+  private RecoveryTarget target;
+
+  @Mixin private RangeOptions rangeOptions;
+  @Mixin private TemporaryDirectoryOption temporaryDirectory;
+
+  @Override
+  protected void execute() {
+    KeyRanges ranges = rangeOptions.getRanges();
+    Encoding encoding = rangeOptions.getEncoding();
+    try (ObjectStore store = backupOptions.openStore()) {
+      var point =
+          RecoveryPoint.resolveTarget(
+              store, backupOptions.selectLocation(store, target.findTimestamp()), target, ranges);
+      printProgress("Exporting the state at " + Timestamps.format(point.timestamp()));
+      new BackupReader(point.backup(), temporaryDirectory.getResources())
+          .exportState(
+              point.timestamp(),
+              point.ranges(),
+              change ->
+                  printJsonLine(
+                      new Pair(
+                          encoding.formatKey(change.key()),
+                          encoding.formatBytes(requireNonNull(change.value()).toByteArray()))));
+    }
+  }
+}

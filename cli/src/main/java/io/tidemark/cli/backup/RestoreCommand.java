@@ -1,0 +1,145 @@
+package io.tidemark.cli.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Stopwatch;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Timestamps;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.cli.BaseCommand;
+import io.tidemark.cli.option.RangeOptions;
+import io.tidemark.restore.driver.RestoreDriver;
+import io.tidemark.restore.driver.RestoreRequest;
+import io.tidemark.restore.driver.RestoreResult;
+import io.tidemark.restore.read.RecoveryTarget;
+import io.tidemark.restore.scan.ScanTotals;
+import io.tidemark.runtime.JsonTimestamp;
+import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.testkit.restore.RestoreClient;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code restore}. */
+@Command(
+    name = "restore",
+    description = {
+      "Restore the state of a backup at a time into a cluster whose ranges are empty.",
+      "The target's nodes read the storage with their own AWS configuration, and the keyset at the same path. Run the same command again to resume."
+    },
+    footer = {
+      "  tidemark restore --storage s3://backups/prod --task payments --to latest --cluster new.toml",
+      "  tidemark restore --storage s3://backups/prod --task payments --cluster new.toml \\",
+      "      --to 2027-01-08T02:00:00Z --prefix account/ --dry-run",
+      "  tidemark restore --storage s3://backups/prod --task payments --cluster new.toml --abort"
+    })
+public final class RestoreCommand extends BaseCommand {
+  private record Result(
+      @JsonTimestamp long restoredTs,
+      String checksum,
+      long keyCount,
+      long recordCount,
+      long logicalBytes,
+      long objectCount,
+      double elapsedSeconds,
+      boolean dryRun) {}
+
+  private record AbortResult(int abortedCount) {}
+
+  @Mixin private BackupOptions backupOptions;
+
+  @Option(
+      names = "--cluster",
+      required = true,
+      paramLabel = "FILE",
+      description = "The target cluster's configuration. Never taken from the environment.")
+  private Path targetConfig;
+
+  @Option(
+      names = "--to",
+      paramLabel = "TS",
+      converter = RecoveryTargetConverter.class,
+      description = RecoveryTargetConverter.DESCRIPTION)
+  private @Nullable RecoveryTarget target;
+
+  @Mixin private RangeOptions rangeOptions;
+
+  @Option(
+      names = "--dry-run",
+      description =
+          "Check the target, read and prove the backup and print the checksum, but change nothing.")
+  private boolean dryRun;
+
+  @Option(
+      names = "--abort",
+      description = "Erase the task's unfinished restore and release its ranges.")
+  private boolean abort;
+
+  @Override
+  protected void execute() {
+    if (abort && dryRun) {
+      throw createUsageError("--abort and --dry-run are mutually exclusive");
+    }
+    if (!abort && target == null) {
+      throw createUsageError("Missing required option: '--to=TS'");
+    }
+    KeyRanges ranges = rangeOptions.getRanges();
+    try (var client = new RestoreClient(ClusterConfig.load(targetConfig))) {
+      if (abort) {
+        int count =
+            client
+                .getDriver()
+                .abortRestores(backupOptions.getTask(), backupOptions.getIncarnation(), ranges);
+        printResult(
+            new AbortResult(count),
+            count == 0
+                ? "There is no unfinished restore to abort."
+                : "Aborted the restore and erased its data.");
+      } else {
+        restoreBackup(client.getDriver(), requireNonNull(target), ranges);
+      }
+    }
+  }
+
+  private void restoreBackup(
+      RestoreDriver driver, RecoveryTarget recoveryTarget, KeyRanges ranges) {
+    var stopwatch = Stopwatch.createStarted();
+    RestoreResult restored;
+    try (ObjectStore store = backupOptions.openStore();
+        var progress = new RestoreProgressBar(this::printProgress)) {
+      var request =
+          new RestoreRequest(
+              backupOptions.selectLocation(store, recoveryTarget.findTimestamp()),
+              recoveryTarget,
+              ranges);
+      restored =
+          dryRun
+              ? driver.runDryRun(store, request, progress)
+              : driver.runRestore(store, request, progress);
+      progress.completeStage();
+    }
+    ScanTotals totals = restored.totals();
+    var result =
+        new Result(
+            restored.restoredTs(),
+            restored.checksum().toString(),
+            restored.checksum().keyCount(),
+            totals.recordCount(),
+            totals.logicalBytes(),
+            totals.objectCount(),
+            stopwatch.elapsed().toMillis() / 1e3,
+            dryRun);
+    printResult(
+        result,
+        "%s %,d keys at %s from %,d records in %.1f s.%nChecksum: %s"
+            .formatted(
+                dryRun ? "Would restore" : "Restored",
+                result.keyCount(),
+                Timestamps.format(result.restoredTs()),
+                result.recordCount(),
+                result.elapsedSeconds(),
+                result.checksum()));
+  }
+}

@@ -1,0 +1,26 @@
+package io.tidemark.cli.keyset;
+
+import io.tidemark.archive.encryption.Keysets;
+import io.tidemark.cli.BaseCommand;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code keyset create}. */
+@Command(
+    name = "create",
+    description = "Write a new Tink keyset with one AES-256-GCM key.",
+    footer = "  tidemark keyset create /etc/tidemark/payments.keyset.json")
+final class KeysetCreateCommand extends BaseCommand {
+  @Parameters(paramLabel = "FILE", description = "The file to create. It must not exist.")
+  private Path keysetFile;
+
+  @Override
+  protected void execute() {
+    var result = KeysetCommand.Result.of(keysetFile, Keysets.createKeyset(keysetFile));
+    printResult(
+        result,
+        "Created %s. Keep a copy outside the cluster: nothing is restorable without it."
+            .formatted(result.keysetFile()));
+  }
+}

@@ -1,0 +1,5 @@
+/** The {@code keyset} commands. */
+@NullMarked
+package io.tidemark.cli.keyset;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,156 @@
+package io.tidemark.client.admin;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import io.grpc.Deadline;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Route;
+import io.tidemark.api.proto.BeginRestoreRequest;
+import io.tidemark.api.proto.EndRestoreRequest;
+import io.tidemark.api.proto.GroupAdminResponse;
+import io.tidemark.api.proto.GroupRestoreGrpc;
+import io.tidemark.api.proto.IngestFileRequest;
+import io.tidemark.api.restore.RestoreTarget;
+import io.tidemark.client.KeyValue;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.routing.Backoff;
+import io.tidemark.client.routing.Deadlines;
+import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.rpc.ChannelPool;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * A Tidemark cluster as the target of a restore. Calls retry until {@code
+ * client.operation_timeout}.
+ */
+public final class ClusterRestoreTarget implements RestoreTarget {
+  private static final int ROUTE_PAGE_SIZE = 20_000;
+
+  private final TidemarkClient client;
+  private final LeaderCaller caller;
+  private final Duration timeout;
+
+  public ClusterRestoreTarget(TidemarkClient client, ClusterConfig config, ChannelPool channels) {
+    this.client = client;
+    this.caller = new LeaderCaller(client.getRouteCache(), channels);
+    this.timeout = config.client().operationTimeout();
+  }
+
+  @Override
+  public long fetchTimestamp() {
+    return client.fetchTimestamp();
+  }
+
+  @Override
+  public Optional<Key> findFirstKey(KeyRanges ranges) {
+    return client.openSnapshot().scan(ranges).findFirst().map(KeyValue::key);
+  }
+
+  @Override
+  public String findLeader(GroupId group) {
+    return client.getRouteCache().findLeader(group, createDeadline()).getName();
+  }
+
+  @Override
+  public List<Route> locateRanges(KeyRanges ranges) {
+    List<Route> routes = new ArrayList<>();
+    ranges.forEach(range -> locateRange(range, routes));
+    return routes;
+  }
+
+  private void locateRange(KeyRange range, List<Route> routes) {
+    Deadline deadline = createDeadline();
+    var backoff = new Backoff(deadline);
+    for (Key nextKey = range.startKey(); nextKey.compareTo(range.endKey()) < 0; ) {
+      var remainder = new KeyRange(nextKey, range.endKey());
+      for (Route route : client.getRouteCache().fetchRoutes(remainder, ROUTE_PAGE_SIZE, deadline)) {
+        if (route.range().contains(nextKey)) {
+          routes.add(new Route(route.range().intersect(remainder).orElseThrow(), route.group()));
+          nextKey = route.range().endKey();
+        }
+      }
+      if (nextKey.equals(remainder.startKey())) {
+        backoff.awaitRetry("no group has reported key '" + nextKey + "'");
+      }
+    }
+  }
+
+  @Override
+  public void assignRange(KeyRange range, GroupId group) {
+    ClusterAdmin admin = client.getAdmin();
+    Stream.of(range.startKey(), range.endKey())
+        .filter(bound -> bound.size() > 0)
+        .forEach(admin::splitRegion);
+    admin.listRegions(KeyRanges.of(range)).stream()
+        .filter(region -> range.encloses(region.range()))
+        .forEach(region -> admin.moveRegion(region.range().startKey(), group));
+  }
+
+  @Override
+  public void reserveRanges(String restoreId, GroupId group, KeyRanges ranges) {
+    beginRestore(
+        restoreId,
+        group,
+        BeginRestoreRequest.newBuilder().addAllReservedRanges(ranges.toMessages()));
+  }
+
+  @Override
+  public boolean fenceRanges(String restoreId, GroupId group, KeyRanges ranges) {
+    return !beginRestore(
+            restoreId,
+            group,
+            BeginRestoreRequest.newBuilder().addAllFencedRanges(ranges.toMessages()))
+        .hasRedirect();
+  }
+
+  @CanIgnoreReturnValue
+  private GroupAdminResponse beginRestore(
+      String restoreId, GroupId group, BeginRestoreRequest.Builder request) {
+    request.setGroup(group.value()).setRestoreId(restoreId);
+    return changeGroup(group, stub -> stub.beginRestore(request.build()));
+  }
+
+  /** Sends an SST file to the leader of {@code group}, and returns once it has been ingested. */
+  public void ingestFile(String restoreId, GroupId group, ByteString contents) {
+    var request =
+        IngestFileRequest.newBuilder()
+            .setGroup(group.value())
+            .setRestoreId(restoreId)
+            .setContents(contents)
+            .build();
+    changeGroup(group, stub -> stub.ingestFile(request));
+  }
+
+  @Override
+  public void commitRestore(String restoreId, GroupId group, long restoredTs) {
+    endRestore(restoreId, group, EndRestoreRequest.newBuilder().setRestoredTs(restoredTs));
+  }
+
+  @Override
+  public void abortRestore(String restoreId, GroupId group) {
+    endRestore(restoreId, group, EndRestoreRequest.newBuilder());
+  }
+
+  private void endRestore(String restoreId, GroupId group, EndRestoreRequest.Builder request) {
+    request.setGroup(group.value()).setRestoreId(restoreId);
+    changeGroup(group, stub -> stub.endRestore(request.build()));
+  }
+
+  @CanIgnoreReturnValue
+  private GroupAdminResponse changeGroup(
+      GroupId group, Function<GroupRestoreGrpc.GroupRestoreBlockingStub, GroupAdminResponse> rpc) {
+    return caller.changeGroup(group, createDeadline(), GroupRestoreGrpc::newBlockingStub, rpc);
+  }
+
+  private Deadline createDeadline() {
+    return Deadlines.createDeadline(timeout);
+  }
+}

@@ -1,0 +1,55 @@
+package io.tidemark.restore.driver;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.restore.sort.ThreadPool;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Runs blocking calls on virtual threads. */
+final class ConcurrentCalls {
+  private ConcurrentCalls() {}
+
+  /**
+   * Applies {@code call} to every input, at most {@code concurrency} at a time, and returns the
+   * results in completion order. The first failure interrupts the other calls, and is thrown when
+   * they have ended.
+   */
+  @CanIgnoreReturnValue
+  static <T, R> List<R> mapAll(Collection<T> inputs, int concurrency, Function<T, R> call) {
+    try (ExecutorService executor =
+        Executors.newFixedThreadPool(concurrency, Thread.ofVirtual().factory())) {
+      var completions = new ExecutorCompletionService<R>(executor);
+      inputs.forEach(input -> completions.submit(() -> call.apply(input)));
+      try {
+        List<R> results = new ArrayList<>();
+        while (results.size() < inputs.size()) {
+          results.add(ThreadPool.awaitResult(completions.take()));
+        }
+        return results;
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new TidemarkException("interrupted while waiting for the target cluster", e);
+      } finally {
+        executor.shutdownNow();
+      }
+    }
+  }
+
+  /** As {@link #mapAll}, for calls without a result. */
+  static <T> void runAll(Collection<T> inputs, int concurrency, Consumer<T> call) {
+    mapAll(
+        inputs,
+        concurrency,
+        input -> {
+          call.accept(input);
+          return input;
+        });
+  }
+}

@@ -1,0 +1,81 @@
+package io.tidemark.restore.driver;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Stopwatch;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.StateChecksum;
+import io.tidemark.metadata.task.RestoreReservation;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.BackupLocation;
+import io.tidemark.restore.driver.RestoreListener.Stage;
+import io.tidemark.restore.read.RecoveryPoint;
+import java.time.Duration;
+import java.util.Optional;
+
+/** Takes a reserved restore from its recorded state to the decision to commit. Not thread-safe. */
+final class RestoreAttempt {
+  private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
+
+  /** Progress with larger range bounds is not recorded, which only costs time after a failure. */
+  private static final long MAX_SAVED_BOUND_BYTES = 100_000;
+
+  private final TargetCluster cluster;
+  private final RestoreRegistry registry;
+  private final RestoreReservation restore;
+  private final Stopwatch sinceSave = Stopwatch.createUnstarted();
+  private RestoreState state;
+
+  RestoreAttempt(TargetCluster cluster, RestoreRegistry registry, RestoreReservation restore) {
+    this.cluster = cluster;
+    this.registry = registry;
+    this.restore = restore;
+    this.state = registry.readState(restore.id());
+  }
+
+  /** Loads the ranges that are not loaded yet, and returns the committing state. */
+  RestoreState loadRemainingRanges(
+      Backup backup, BackupLocation location, RestoreListener listener) {
+    state.checkNotAborting();
+    KeyRanges ranges = restore.ranges().subtract(state.loadedRanges());
+    if (!ranges.isEmpty()) {
+      cluster.reserveRanges(restore);
+      try (var pipeline = new RestorePipeline(cluster, location, listener)) {
+        RestorePipeline.SortedInput input =
+            pipeline.sortRecords(new RecoveryPoint(backup, restore.restoredTs(), ranges));
+        listener.onProgress(Stage.BALANCING, 0);
+        if (state.phase() == RestoreState.Phase.READING) {
+          cluster.balanceRanges(ranges, input.distribution());
+        }
+        registry.updateState(restore.id(), stored -> stored.beginLoading(input.totals()));
+        state = state.beginLoading(input.totals());
+        pipeline.loadRecords(
+            cluster.fenceRanges(restore.id(), ranges),
+            input.distribution(),
+            Optional.of(restore.id()),
+            this::addLoaded);
+      }
+    }
+    checkState(
+        state.loadedRanges().equals(restore.ranges()),
+        "loaded %s; expected %s",
+        state.loadedRanges(),
+        restore.ranges());
+    return registry.updateState(
+        restore.id(), stored -> stored.beginCommit(state.loadedRanges(), state.loadedChecksum()));
+  }
+
+  private void addLoaded(KeyRanges ranges, StateChecksum checksum) {
+    state = state.addLoaded(ranges, checksum);
+    if (!sinceSave.isRunning() || sinceSave.elapsed().compareTo(SAVE_INTERVAL) >= 0) {
+      sinceSave.reset().start();
+      long boundBytes =
+          state.loadedRanges().ranges().stream()
+              .mapToLong(range -> range.startKey().size() + range.endKey().size())
+              .sum();
+      if (boundBytes <= MAX_SAVED_BOUND_BYTES) {
+        registry.updateState(restore.id(), stored -> stored.saveProgress(state));
+      }
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package io.tidemark.restore.driver;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.failsafe.Failsafe;
+import dev.failsafe.RetryPolicy;
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.StateChecksum;
+import io.tidemark.api.TaskName;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.restore.RestoreTarget;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.task.RestoreReservation;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.driver.RestoreListener.Stage;
+import io.tidemark.restore.read.RecoveryPoint;
+import io.tidemark.restore.read.RecoveryTarget;
+import io.tidemark.runtime.rpc.ChannelPool;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Restores backups into one cluster.
+ *
+ * <p>A restore reserves its ranges, which pins its time and stops them from serving; has the nodes
+ * read, prove and sort the backup; balances and fences the empty ranges; loads them; and commits.
+ * Its progress is in the cluster's metadata, so any later call with the same request resumes it.
+ */
+public final class RestoreDriver {
+  private static final Logger logger = LoggerFactory.getLogger(RestoreDriver.class);
+  private static final RetryPolicy<Object> RETRY_POLICY =
+      RetryPolicy.builder()
+          .handle(UnavailableException.class)
+          .withBackoff(Duration.ofMillis(500), Duration.ofSeconds(10))
+          .withMaxAttempts(10)
+          .onRetry(
+              event ->
+                  logger.warn(
+                      "Resuming the restore after a failure: {}",
+                      event.getLastException().getMessage()))
+          .build();
+
+  private final TargetCluster cluster;
+  private final RestoreRegistry registry;
+
+  /** Creates a driver. The caller keeps ownership of all three arguments. */
+  public RestoreDriver(RestoreTarget target, MetadataClient metadata, ChannelPool channels) {
+    cluster = new TargetCluster(target, metadata, channels);
+    registry = new RestoreRegistry(metadata);
+  }
+
+  /**
+   * Runs or resumes a restore.
+   *
+   * @param store the storage of the request's location
+   * @throws DamagedBackupException if the backup does not prove the requested time
+   * @throws InvalidInputException if the request or the target is unsuitable
+   * @throws UnavailableException if failures persisted; the restore can then be resumed or aborted
+   */
+  @CanIgnoreReturnValue
+  public RestoreResult runRestore(
+      ObjectStore store, RestoreRequest request, RestoreListener listener) {
+    Optional<RestoreReservation> resumed = findResumable(request);
+    RecoveryTarget target =
+        resumed.map(restore -> pinTarget(request.target(), restore)).orElse(request.target());
+    var point = RecoveryPoint.resolveTarget(store, request.location(), target, request.ranges());
+    RestoreReservation restore = resumed.orElseGet(() -> planRestore(point));
+    if (resumed.isEmpty()) {
+      registry.addRestore(restore, RestoreState.createInitial(request));
+    }
+    RestoreState state;
+    try {
+      state =
+          retryRead(
+              point,
+              backup ->
+                  new RestoreAttempt(cluster, registry, restore)
+                      .loadRemainingRanges(backup, request.location(), listener));
+    } catch (UnavailableException e) {
+      throw new UnavailableException(
+          e.getMessage() + "; run the restore again to resume it, or with --abort to clear it", e);
+    } catch (TidemarkException e) {
+      abortIfNothingLoaded(restore.id(), e);
+      throw e;
+    }
+    listener.onProgress(Stage.COMMITTING, 0);
+    Failsafe.with(RETRY_POLICY)
+        .run(
+            () -> {
+              cluster.commitRestore(restore);
+              registry.finishRestore(restore.id(), cluster.target().fetchTimestamp());
+            });
+    return new RestoreResult(restore.restoredTs(), state.loadedChecksum(), state.totals());
+  }
+
+  /** Checks, reads and merges exactly as a new restore would, but changes nothing in the target. */
+  public RestoreResult runDryRun(
+      ObjectStore store, RestoreRequest request, RestoreListener listener) {
+    var point =
+        RecoveryPoint.resolveTarget(store, request.location(), request.target(), request.ranges());
+    KeyRanges ranges = planRestore(point).ranges();
+    return retryRead(
+        point,
+        backup -> {
+          try (var pipeline = new RestorePipeline(cluster, request.location(), listener)) {
+            RestorePipeline.SortedInput input =
+                pipeline.sortRecords(new RecoveryPoint(backup, point.timestamp(), ranges));
+            List<StateChecksum> checksums = new ArrayList<>();
+            pipeline.loadRecords(
+                cluster.target().locateRanges(ranges),
+                input.distribution(),
+                Optional.empty(),
+                (_, checksum) -> checksums.add(checksum));
+            return new RestoreResult(
+                point.timestamp(),
+                checksums.stream().reduce(StateChecksum.EMPTY, StateChecksum::plus),
+                input.totals());
+          }
+        });
+  }
+
+  /**
+   * Erases the unfinished restores of {@code task} that overlap {@code ranges}, and returns their
+   * number. It does not access the backup's storage.
+   */
+  @CanIgnoreReturnValue
+  public int abortRestores(TaskName task, Optional<IncarnationId> incarnation, KeyRanges ranges) {
+    List<RestoreReservation> restores =
+        registry.listActiveRestores().stream()
+            .filter(restore -> restore.ranges().overlaps(ranges))
+            .filter(restore -> incarnation.map(restore.source()::equals).orElse(true))
+            .filter(restore -> registry.readState(restore.id()).scope().task().equals(task))
+            .toList();
+    restores.forEach(restore -> abortRestore(restore.id()));
+    return restores.size();
+  }
+
+  private void abortRestore(String restoreId) {
+    registry.updateState(restoreId, RestoreState::beginAbort);
+    cluster.abortRestore(restoreId);
+    registry.finishRestore(restoreId, cluster.target().fetchTimestamp());
+  }
+
+  /** Leaves the target as it was after a permanent failure, unless that would discard progress. */
+  private void abortIfNothingLoaded(String restoreId, TidemarkException cause) {
+    try {
+      if (registry.readState(restoreId).loadedRanges().isEmpty()) {
+        abortRestore(restoreId);
+      }
+    } catch (TidemarkException e) {
+      cause.addSuppressed(e);
+    }
+  }
+
+  private static <T> T retryRead(RecoveryPoint point, Function<Backup, T> read) {
+    return Failsafe.with(RETRY_POLICY).get(() -> point.backup().readWithCurrentWindow(read));
+  }
+
+  private RestoreReservation planRestore(RecoveryPoint point) {
+    var restore =
+        new RestoreReservation(
+            UUID.randomUUID().toString(),
+            point.ranges(),
+            point.backup().layout().incarnation(),
+            point.timestamp());
+    registry.checkReservable(restore);
+    cluster.checkRestorable(restore);
+    return restore;
+  }
+
+  private Optional<RestoreReservation> findResumable(RestoreRequest request) {
+    return registry.listActiveRestores().stream()
+        .filter(restore -> restore.source().equals(request.location().layout().incarnation()))
+        .filter(
+            restore ->
+                request.target().findTimestamp().orElse(restore.restoredTs())
+                    == restore.restoredTs())
+        .filter(
+            restore ->
+                request.ranges().equals(KeyRanges.ALL)
+                    ? registry.readState(restore.id()).scope().isWholeTask()
+                    : restore.ranges().equals(request.ranges()))
+        .findFirst();
+  }
+
+  private static RecoveryTarget pinTarget(RecoveryTarget requested, RestoreReservation restore) {
+    logger.warn("Resuming an unfinished restore to {}", Timestamps.format(restore.restoredTs()));
+    return requested instanceof RecoveryTarget.LatestProvable
+        ? new RecoveryTarget.LatestProvable(restore.restoredTs())
+        : new RecoveryTarget.At(restore.restoredTs());
+  }
+}

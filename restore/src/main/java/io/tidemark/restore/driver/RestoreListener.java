@@ -1,0 +1,19 @@
+package io.tidemark.restore.driver;
+
+/** Receives the progress of a restore. Calls do not overlap. A retry repeats earlier stages. */
+public interface RestoreListener {
+  RestoreListener NONE = (_, _) -> {};
+
+  /** The stages of a restore, in order. */
+  enum Stage {
+    READING_SNAPSHOT,
+    READING_LOG,
+    SORTING,
+    BALANCING,
+    LOADING,
+    COMMITTING
+  }
+
+  /** Reports that {@code fraction}, from 0 to 1, of {@code stage} is complete. */
+  void onProgress(Stage stage, double fraction);
+}

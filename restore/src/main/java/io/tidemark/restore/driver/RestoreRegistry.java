@@ -1,0 +1,89 @@
+package io.tidemark.restore.driver;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.task.RestoreReservation;
+import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.metadata.zookeeper.Document;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/**
+ * The restores of a target cluster, in its metadata. A restore has a reservation in the task
+ * registry, which pins its time and excludes tasks, and a {@link RestoreState} in a document that
+ * no server watches. The state is created first and deleted last. Thread-safe.
+ */
+final class RestoreRegistry {
+  record States(Map<String, RestoreState> restores) {
+    States withChange(Consumer<Map<String, RestoreState>> change) {
+      Map<String, RestoreState> changed = new TreeMap<>(restores);
+      change.accept(changed);
+      return new States(changed);
+    }
+
+    RestoreState getState(String restoreId) {
+      RestoreState state = restores.get(restoreId);
+      if (state == null) {
+        throw new TidemarkException(
+            "another command has completed or aborted restore " + restoreId);
+      }
+      return state;
+    }
+  }
+
+  private final TaskRegistry tasks;
+  private final Document<States> states;
+
+  RestoreRegistry(MetadataClient metadata) {
+    tasks = metadata.getTaskRegistry();
+    states = metadata.openDocument("restores", States.class, new States(Map.of()));
+  }
+
+  List<RestoreReservation> listActiveRestores() {
+    return tasks.readState().restores().stream().filter(RestoreReservation::isActive).toList();
+  }
+
+  /** Throws {@link InvalidInputException} if a task or another restore excludes {@code restore}. */
+  void checkReservable(RestoreReservation restore) {
+    var _ = tasks.readState().reserveRestore(restore);
+  }
+
+  void addRestore(RestoreReservation restore, RestoreState initialState) {
+    states.updateValue(
+        value -> value.withChange(map -> map.putIfAbsent(restore.id(), initialState)));
+    try {
+      tasks.reserveRestore(restore);
+    } catch (InvalidInputException e) {
+      deleteState(restore.id());
+      throw e;
+    }
+  }
+
+  RestoreState readState(String restoreId) {
+    return states.readValue().getState(restoreId);
+  }
+
+  @CanIgnoreReturnValue
+  RestoreState updateState(String restoreId, UnaryOperator<RestoreState> transition) {
+    return states
+        .updateValue(
+            value ->
+                value.withChange(
+                    map -> map.put(restoreId, transition.apply(value.getState(restoreId)))))
+        .getState(restoreId);
+  }
+
+  void finishRestore(String restoreId, long endTs) {
+    tasks.finishRestore(restoreId, endTs);
+    deleteState(restoreId);
+  }
+
+  private void deleteState(String restoreId) {
+    states.updateValue(value -> value.withChange(map -> map.remove(restoreId)));
+  }
+}

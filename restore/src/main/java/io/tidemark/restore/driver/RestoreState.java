@@ -1,0 +1,90 @@
+package io.tidemark.restore.driver;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.StateChecksum;
+import io.tidemark.api.TaskName;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.restore.scan.ScanTotals;
+
+/**
+ * The durable progress of one restore, and its pure, idempotent transitions.
+ *
+ * <p>The phases are READING, LOADING, COMMITTING, or ABORTING after either of the first two. The
+ * choice between the last two is final, so no group serves data that another has erased.
+ *
+ * @param loadedRanges ranges that are completely ingested
+ * @param loadedChecksum the checksum of exactly {@code loadedRanges}
+ * @param totals the versions that the first complete scan selected
+ */
+record RestoreState(
+    Scope scope,
+    Phase phase,
+    KeyRanges loadedRanges,
+    StateChecksum loadedChecksum,
+    ScanTotals totals) {
+  /** What identifies the restore to a later command that cannot or need not read the backup. */
+  record Scope(TaskName task, boolean isWholeTask) {}
+
+  enum Phase {
+    /** Nothing is fenced or ingested, so regions can still move. */
+    READING,
+    LOADING,
+    COMMITTING,
+    ABORTING
+  }
+
+  static RestoreState createInitial(RestoreRequest request) {
+    var scope =
+        new Scope(request.location().layout().task(), request.ranges().equals(KeyRanges.ALL));
+    return new RestoreState(
+        scope, Phase.READING, KeyRanges.of(), StateChecksum.EMPTY, ScanTotals.EMPTY);
+  }
+
+  RestoreState beginLoading(ScanTotals scanTotals) {
+    checkNotAborting();
+    return phase == Phase.READING
+        ? new RestoreState(scope, Phase.LOADING, loadedRanges, loadedChecksum, scanTotals)
+        : this;
+  }
+
+  /** Adds {@code ranges}, which are disjoint from the loaded ones. Not idempotent. */
+  RestoreState addLoaded(KeyRanges ranges, StateChecksum checksum) {
+    checkArgument(!loadedRanges.overlaps(ranges), "ranges %s are already loaded", ranges);
+    return new RestoreState(
+        scope,
+        phase,
+        new KeyRanges(ImmutableList.copyOf(Iterables.concat(loadedRanges, ranges))),
+        loadedChecksum.plus(checksum),
+        totals);
+  }
+
+  /** Takes over the loaded ranges of {@code progress}, unless the loading has ended. */
+  RestoreState saveProgress(RestoreState progress) {
+    checkNotAborting();
+    return phase == Phase.LOADING ? progress : this;
+  }
+
+  RestoreState beginCommit(KeyRanges ranges, StateChecksum checksum) {
+    checkNotAborting();
+    return new RestoreState(scope, Phase.COMMITTING, ranges, checksum, totals);
+  }
+
+  RestoreState beginAbort() {
+    if (phase == Phase.COMMITTING) {
+      throw new TidemarkException(
+          "the restore has loaded all data and may already serve it; run it again without --abort to finish");
+    }
+    return new RestoreState(scope, Phase.ABORTING, KeyRanges.of(), StateChecksum.EMPTY, totals);
+  }
+
+  void checkNotAborting() {
+    if (phase == Phase.ABORTING) {
+      throw new TidemarkException(
+          "the restore is being aborted; run it with --abort to finish that");
+    }
+  }
+}

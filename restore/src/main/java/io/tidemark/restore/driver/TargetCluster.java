@@ -1,0 +1,139 @@
+package io.tidemark.restore.driver;
+
+import dev.failsafe.Failsafe;
+import dev.failsafe.RetryPolicy;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Route;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.NodeAddress;
+import io.tidemark.api.restore.RestoreTarget;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.task.RestoreReservation;
+import io.tidemark.metadata.topology.GroupAssignment;
+import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.restore.catalog.BackupLocation;
+import io.tidemark.restore.sort.KeyDistribution;
+import io.tidemark.runtime.rpc.ChannelPool;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** The steps of a restore that involve all groups or nodes of the target. Each is idempotent. */
+record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool channels) {
+  private static final int CONCURRENT_CALLS = 64;
+  private static final Duration MAX_CLOCK_WAIT = Duration.ofSeconds(30);
+
+  /** Repeats a step that returned false. Routes and clocks catch up within the duration. */
+  private static final RetryPolicy<Boolean> POLL_POLICY =
+      RetryPolicy.<Boolean>builder()
+          .handleIf((result, _) -> Boolean.FALSE.equals(result))
+          .withDelay(Duration.ofMillis(50))
+          .withMaxAttempts(-1)
+          .withMaxDuration(MAX_CLOCK_WAIT)
+          .build();
+
+  WorkerPool openWorkers(BackupLocation location) {
+    Set<String> liveNames = metadata.getMembership().readLiveNames();
+    List<NodeAddress> nodes =
+        metadata.getMembership().readMembers(MemberRole.NODE).stream()
+            .filter(member -> liveNames.contains(member.name()))
+            .map(
+                member ->
+                    NodeAddress.newBuilder()
+                        .setName(member.name())
+                        .setAddress(member.address())
+                        .build())
+            .toList();
+    return WorkerPool.open(nodes, channels, location);
+  }
+
+  /** Refuses a new restore early. The fence repeats the emptiness check atomically. */
+  void checkRestorable(RestoreReservation restore) {
+    Optional<Key> key = target.findFirstKey(restore.ranges());
+    if (key.isPresent()) {
+      throw new InvalidInputException(
+          "the target is not empty: ranges %s contain key '%s'"
+              .formatted(restore.ranges(), key.get()));
+    }
+    long targetTs = target.fetchTimestamp();
+    if (Timestamps.plus(targetTs, MAX_CLOCK_WAIT) < restore.restoredTs()) {
+      throw new InvalidInputException(
+          "the target's clock, at %s, is behind the restored time %s"
+              .formatted(Timestamps.format(targetTs), Timestamps.format(restore.restoredTs())));
+    }
+  }
+
+  void reserveRanges(RestoreReservation restore) {
+    forEachGroup(group -> target.reserveRanges(restore.id(), group, restore.ranges()));
+  }
+
+  void balanceRanges(KeyRanges ranges, KeyDistribution distribution) {
+    List<Route> moves =
+        BalancePlanner.planMoves(listGroups(), target.locateRanges(ranges), distribution);
+    ConcurrentCalls.runAll(
+        moves, CONCURRENT_CALLS, move -> target.assignRange(move.range(), move.group()));
+  }
+
+  /** Fences {@code ranges}, and returns where they stay until the restore ends. */
+  List<Route> fenceRanges(String restoreId, KeyRanges ranges) {
+    List<Route> routes = new ArrayList<>();
+    pollUntil(
+        "the regions of the restored ranges keep moving",
+        () -> {
+          routes.clear();
+          routes.addAll(target.locateRanges(ranges));
+          Map<GroupId, List<KeyRange>> rangesByGroup =
+              routes.stream()
+                  .collect(
+                      Collectors.groupingBy(
+                          Route::group, Collectors.mapping(Route::range, Collectors.toList())));
+          return !ConcurrentCalls.mapAll(
+                  rangesByGroup.entrySet(),
+                  CONCURRENT_CALLS,
+                  entry ->
+                      target.fenceRanges(
+                          restoreId, entry.getKey(), new KeyRanges(entry.getValue())))
+              .contains(false);
+        });
+    return routes;
+  }
+
+  void commitRestore(RestoreReservation restore) {
+    // Otherwise a new write could get a lower timestamp than the restored version that it replaces.
+    pollUntil(
+        "the target's clock is behind the restored time",
+        () -> target.fetchTimestamp() > restore.restoredTs());
+    forEachGroup(group -> target.commitRestore(restore.id(), group, restore.restoredTs()));
+  }
+
+  void abortRestore(String restoreId) {
+    forEachGroup(group -> target.abortRestore(restoreId, group));
+  }
+
+  private static void pollUntil(String failure, BooleanSupplier condition) {
+    if (!Failsafe.with(POLL_POLICY).get(condition::getAsBoolean)) {
+      throw new UnavailableException(failure);
+    }
+  }
+
+  private void forEachGroup(Consumer<GroupId> call) {
+    ConcurrentCalls.runAll(listGroups(), CONCURRENT_CALLS, call);
+  }
+
+  private List<GroupId> listGroups() {
+    return metadata.getGroupTable().readValue().groups().stream()
+        .map(GroupAssignment::group)
+        .toList();
+  }
+}

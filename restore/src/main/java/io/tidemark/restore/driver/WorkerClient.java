@@ -1,0 +1,97 @@
+package io.tidemark.restore.driver;
+
+import io.grpc.Channel;
+import io.grpc.Context;
+import io.grpc.stub.StreamObserver;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.NodeAddress;
+import io.tidemark.restore.proto.OpenSessionRequest;
+import io.tidemark.restore.proto.OpenSessionResponse;
+import io.tidemark.restore.proto.RestoreWorkerGrpc;
+import io.tidemark.runtime.rpc.ChannelPool;
+import io.tidemark.runtime.rpc.RpcErrors;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** One session on one node. Failures name the node. Thread-safe. */
+final class WorkerClient implements AutoCloseable {
+  private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Bounds a stalled disk. Keepalives detect a dead or paused node much sooner. */
+  private static final Duration CALL_TIMEOUT = Duration.ofHours(1);
+
+  private final NodeAddress node;
+  private final Channel channel;
+  private final Context.CancellableContext sessionContext = Context.ROOT.withCancellation();
+  private final int concurrency;
+
+  /** Opens the session. */
+  WorkerClient(NodeAddress node, ChannelPool channels, OpenSessionRequest request) {
+    this.node = node;
+    this.channel = channels.getChannel(node.getAddress());
+    var response =
+        new CompletableFuture<OpenSessionResponse>()
+            .orTimeout(OPEN_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    sessionContext.run(
+        () ->
+            RestoreWorkerGrpc.newStub(channel)
+                .openSession(request, new FirstResponseObserver<>(response)));
+    try {
+      this.concurrency = response.join().getConcurrency();
+    } catch (RuntimeException e) {
+      sessionContext.close();
+      throw translateFailure(node, e);
+    }
+  }
+
+  private record FirstResponseObserver<T>(CompletableFuture<T> response)
+      implements StreamObserver<T> {
+    @Override
+    public void onNext(T value) {
+      response.complete(value);
+    }
+
+    @Override
+    public void onError(Throwable failure) {
+      response.completeExceptionally(failure);
+    }
+
+    @Override
+    public void onCompleted() {
+      response.cancel(false);
+    }
+  }
+
+  NodeAddress getNode() {
+    return node;
+  }
+
+  int getConcurrency() {
+    return concurrency;
+  }
+
+  <T> T callWorker(Function<RestoreWorkerGrpc.RestoreWorkerBlockingStub, T> rpc) {
+    try {
+      return rpc.apply(RestoreWorkerGrpc.newBlockingStub(channel).withDeadlineAfter(CALL_TIMEOUT));
+    } catch (RuntimeException e) {
+      throw translateFailure(node, e);
+    }
+  }
+
+  private static TidemarkException translateFailure(NodeAddress node, RuntimeException cause) {
+    TidemarkException failure = RpcErrors.fromThrowable(cause);
+    String message = "node %s: %s".formatted(node.getName(), failure.getMessage());
+    return failure instanceof UnavailableException
+        ? new UnavailableException(message, cause)
+        : new TidemarkException(message, cause);
+  }
+
+  /** Ends the session, which frees its temporary files and fails its running calls. */
+  @Override
+  public void close() {
+    sessionContext.close();
+  }
+}

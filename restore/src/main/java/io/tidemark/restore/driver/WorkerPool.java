@@ -1,0 +1,192 @@
+package io.tidemark.restore.driver;
+
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.Key;
+import io.tidemark.api.StateChecksum;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.NodeAddress;
+import io.tidemark.restore.catalog.BackupLocation;
+import io.tidemark.restore.proto.FinishSortRequest;
+import io.tidemark.restore.proto.LoadSliceRequest;
+import io.tidemark.restore.proto.LoadSliceResponse;
+import io.tidemark.restore.proto.OpenSessionRequest;
+import io.tidemark.restore.proto.ScanFilesRequest;
+import io.tidemark.restore.proto.ScanRequest;
+import io.tidemark.restore.proto.ScanResponse;
+import io.tidemark.restore.scan.FileScanner;
+import io.tidemark.restore.sort.KeyDistribution;
+import io.tidemark.restore.sort.KeySample;
+import io.tidemark.runtime.rpc.ChannelPool;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One session on every reachable node. Each worker holds records that no other has, so the loss of
+ * any of them fails the attempt. Thread-safe.
+ */
+final class WorkerPool implements FileScanner, AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(WorkerPool.class);
+  private static final int SAMPLES_PER_WORKER = 2048;
+  private static final int MAX_TOTAL_SAMPLES = 100_000;
+
+  private final String sessionId;
+  private final List<WorkerClient> workers;
+
+  /** Holds each worker once for every further call that it can take. */
+  private final BlockingQueue<WorkerClient> idleWorkers = new LinkedBlockingQueue<>();
+
+  private WorkerPool(String sessionId, List<WorkerClient> workers) {
+    this.sessionId = sessionId;
+    this.workers = workers;
+    // Interleaved, so that a few calls already spread over all workers.
+    for (int round = 0; idleWorkers.size() < countCallSlots(); round++) {
+      for (WorkerClient worker : workers) {
+        if (round < worker.getConcurrency()) {
+          idleWorkers.add(worker);
+        }
+      }
+    }
+  }
+
+  /** Opens sessions. It leaves out unreachable nodes, and fails if a node refuses the backup. */
+  static WorkerPool open(List<NodeAddress> nodes, ChannelPool channels, BackupLocation location) {
+    OpenSessionRequest request = createRequest(location);
+    Queue<WorkerClient> workers = new ConcurrentLinkedQueue<>();
+    try {
+      ConcurrentCalls.runAll(
+          nodes,
+          Math.max(1, nodes.size()),
+          node -> {
+            try {
+              workers.add(new WorkerClient(node, channels, request));
+            } catch (UnavailableException e) {
+              logger.warn("Restoring without {}", e.getMessage());
+            }
+          });
+    } catch (RuntimeException e) {
+      workers.forEach(WorkerClient::close);
+      throw e;
+    }
+    if (workers.isEmpty()) {
+      throw new UnavailableException(
+          "none of the target's %d live nodes can run the restore".formatted(nodes.size()));
+    }
+    return new WorkerPool(request.getSessionId(), List.copyOf(workers));
+  }
+
+  private static OpenSessionRequest createRequest(BackupLocation location) {
+    var request =
+        OpenSessionRequest.newBuilder()
+            .setSessionId(UUID.randomUUID().toString())
+            .setStorageUrl(location.storageUrl())
+            .setTask(location.layout().task().value())
+            .setIncarnation(location.layout().incarnation().value());
+    if (location.keysetFile() != null) {
+      request.setKeysetFile(location.keysetFile().toString());
+    }
+    return request.build();
+  }
+
+  /** Returns the number of calls that all workers together run at once. */
+  int countCallSlots() {
+    return workers.stream().mapToInt(WorkerClient::getConcurrency).sum();
+  }
+
+  @Override
+  public int getConcurrency() {
+    // Results are consumed in order, so finished calls also wait behind a slow one.
+    return 2 * countCallSlots();
+  }
+
+  @Override
+  public ScanResponse scanFiles(ScanRequest scan) {
+    // The wait is bounded: an interrupt cancels the other calls too, and they return their workers.
+    WorkerClient worker = Uninterruptibles.takeUninterruptibly(idleWorkers);
+    try {
+      return worker.callWorker(
+          stub ->
+              stub.scanFiles(
+                  ScanFilesRequest.newBuilder().setSessionId(sessionId).setScan(scan).build()));
+    } finally {
+      idleWorkers.add(worker);
+    }
+  }
+
+  KeyDistribution finishSort() {
+    FinishSortRequest request =
+        FinishSortRequest.newBuilder()
+            .setSessionId(sessionId)
+            .setMaxSampleCount(Math.min(SAMPLES_PER_WORKER, MAX_TOTAL_SAMPLES / workers.size()))
+            .build();
+    return new KeyDistribution(
+        ConcurrentCalls.mapAll(
+                workers,
+                workers.size(),
+                worker -> worker.callWorker(stub -> stub.finishSort(request)))
+            .stream()
+            .flatMap(response -> response.getSamplesList().stream())
+            .map(sample -> new KeySample(Key.of(sample.getKey()), sample.getSizeBytes()))
+            .toList());
+  }
+
+  /**
+   * Loads every slice, on the node that {@code findLeader} names for it if that is a worker.
+   *
+   * @param restoreId empty to compute the checksums without ingesting
+   * @param consumer receives each loaded slice and its checksum, from any thread
+   */
+  void loadSlices(
+      List<Slice> slices,
+      Function<GroupId, String> findLeader,
+      Optional<String> restoreId,
+      BiConsumer<Slice, StateChecksum> consumer) {
+    Map<String, WorkerClient> workersByName =
+        Maps.uniqueIndex(workers, worker -> worker.getNode().getName());
+    Map<WorkerClient, List<Slice>> slicesByWorker = new HashMap<>();
+    for (int index = 0; index < slices.size(); index++) {
+      Slice slice = slices.get(index);
+      WorkerClient worker =
+          workersByName.getOrDefault(
+              findLeader.apply(slice.mainGroup()), workers.get(index % workers.size()));
+      slicesByWorker.computeIfAbsent(worker, _ -> new ArrayList<>()).add(slice);
+    }
+    ConcurrentCalls.runAll(
+        slicesByWorker.entrySet(),
+        workers.size(),
+        assignment -> {
+          WorkerClient worker = assignment.getKey();
+          ConcurrentCalls.runAll(
+              assignment.getValue(),
+              worker.getConcurrency(),
+              slice -> consumer.accept(slice, loadSlice(worker, slice, restoreId)));
+        });
+  }
+
+  private StateChecksum loadSlice(WorkerClient worker, Slice slice, Optional<String> restoreId) {
+    var request = LoadSliceRequest.newBuilder().setSessionId(sessionId);
+    workers.forEach(peer -> request.addWorkers(peer.getNode()));
+    slice.routes().forEach(route -> request.addRoutes(route.toMessage()));
+    restoreId.ifPresent(request::setRestoreId);
+    LoadSliceResponse response = worker.callWorker(stub -> stub.loadSlice(request.build()));
+    return new StateChecksum(response.getKeyCount(), response.getHashSum());
+  }
+
+  @Override
+  public void close() {
+    workers.forEach(WorkerClient::close);
+  }
+}

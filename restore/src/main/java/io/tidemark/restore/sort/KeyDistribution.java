@@ -1,0 +1,58 @@
+package io.tidemark.restore.sort;
+
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** How the bytes of a restore are spread over the key space, from the samples of all workers. */
+public final class KeyDistribution {
+  private final NavigableMap<Key, Long> bytesByKey = new TreeMap<>();
+  private final long totalBytes;
+
+  public KeyDistribution(List<KeySample> samples) {
+    samples.forEach(sample -> bytesByKey.merge(sample.key(), sample.sizeBytes(), Long::sum));
+    totalBytes = KeySample.sumBytes(samples);
+  }
+
+  public long getTotalBytes() {
+    return totalBytes;
+  }
+
+  public long estimateBytes(KeyRange range) {
+    return getSamples(range).values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /**
+   * Returns the prefix of {@code range}, with at least one sample, closest to {@code targetBytes}.
+   */
+  public KeyRange takePrefix(KeyRange range, long targetBytes) {
+    long prefixBytes = 0;
+    for (Map.Entry<Key, Long> sample : getSamples(range).entrySet()) {
+      if (prefixBytes > 0 && prefixBytes + sample.getValue() / 2 > targetBytes) {
+        return new KeyRange(range.startKey(), sample.getKey());
+      }
+      prefixBytes += sample.getValue();
+    }
+    return range;
+  }
+
+  /** Partitions {@code range} into ranges of about {@code targetBytes} each. */
+  public List<KeyRange> splitRange(KeyRange range, long targetBytes) {
+    List<KeyRange> slices = new ArrayList<>();
+    for (Key startKey = range.startKey();
+        startKey.compareTo(range.endKey()) < 0;
+        startKey = slices.getLast().endKey()) {
+      slices.add(takePrefix(new KeyRange(startKey, range.endKey()), targetBytes));
+    }
+    return slices;
+  }
+
+  private SortedMap<Key, Long> getSamples(KeyRange range) {
+    return bytesByKey.subMap(range.startKey(), range.endKey());
+  }
+}

@@ -1,0 +1,10 @@
+package io.tidemark.restore.worker;
+
+import io.tidemark.restore.proto.ReadPageRequest;
+import java.util.Iterator;
+
+/** The sorted records of one worker, local or remote. */
+interface PageSource {
+  /** Reads, on demand, the blocks of the whole range of {@code firstRequest}. */
+  Iterator<byte[]> readBlocks(ReadPageRequest firstRequest);
+}

@@ -1,0 +1,52 @@
+package io.tidemark.restore.worker;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.protobuf.ByteString;
+import io.grpc.Channel;
+import io.tidemark.restore.proto.ReadPageRequest;
+import io.tidemark.restore.proto.ReadPageResponse;
+import io.tidemark.restore.proto.RestoreWorkerGrpc;
+import io.tidemark.restore.sort.ThreadPool;
+import io.tidemark.runtime.rpc.RpcErrors;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a key range from another worker, one page ahead of the consumer. Not thread-safe. */
+final class RemoteBlocks extends AbstractIterator<byte[]> {
+  private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(1);
+
+  private final Channel channel;
+  private final ReadPageRequest.Builder request;
+  private Iterator<ByteString> blocks = Collections.emptyIterator();
+  private @Nullable Future<ReadPageResponse> nextPage;
+
+  RemoteBlocks(Channel channel, ReadPageRequest firstRequest) {
+    this.channel = channel;
+    this.request = firstRequest.toBuilder();
+    this.nextPage = requestPage(firstRequest.getRange().getStartKey());
+  }
+
+  private Future<ReadPageResponse> requestPage(ByteString startKey) {
+    request.getRangeBuilder().setStartKey(startKey);
+    return RestoreWorkerGrpc.newFutureStub(channel)
+        .withDeadlineAfter(PAGE_TIMEOUT)
+        .readPage(request.build());
+  }
+
+  @Override
+  protected byte @Nullable [] computeNext() {
+    while (!blocks.hasNext()) {
+      Future<ReadPageResponse> pendingPage = nextPage;
+      if (pendingPage == null) {
+        return endOfData();
+      }
+      ReadPageResponse page = RpcErrors.call(() -> ThreadPool.awaitResult(pendingPage));
+      nextPage = page.hasNextStartKey() ? requestPage(page.getNextStartKey()) : null;
+      blocks = page.getBlocksList().iterator();
+    }
+    return blocks.next().toByteArray();
+  }
+}

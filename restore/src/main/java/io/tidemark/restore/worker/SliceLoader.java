@@ -1,0 +1,110 @@
+package io.tidemark.restore.worker;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Route;
+import io.tidemark.api.restore.RestoreSink;
+import io.tidemark.archive.format.RecordBuffer;
+import io.tidemark.archive.format.Records;
+import io.tidemark.restore.proto.LoadSliceRequest;
+import io.tidemark.restore.proto.LoadSliceResponse;
+import io.tidemark.restore.proto.ReadPageRequest;
+import io.tidemark.restore.sort.RecordCursor;
+import io.tidemark.restore.sort.VersionPolicy;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Merges one key range from every worker, and ingests its live keys by group. Not thread-safe. */
+final class SliceLoader {
+  static final int MAX_PAGE_BYTES = 1 << 20;
+
+  private static final int MIN_PAGE_BYTES = 32 << 10;
+
+  /** Becomes one Raft entry, which must replicate well within an election timeout. */
+  private static final int MAX_BATCH_BYTES = 4 << 20;
+
+  private final LoadSliceRequest request;
+  private final RestoreSink sink;
+  private final List<Route> routes;
+  private final int pageBytes;
+  private final long maxBufferedBytes;
+  private final Map<GroupId, RecordBuffer> batches = new HashMap<>();
+  private long bufferedBytes;
+
+  /** Uses a quarter of {@code memoryBytes} for pages, and half for batches and their growth. */
+  SliceLoader(LoadSliceRequest request, RestoreSink sink, long memoryBytes) {
+    this.request = request;
+    this.sink = sink;
+    this.routes = request.getRoutesList().stream().map(Route::fromMessage).toList();
+    this.pageBytes =
+        Math.clamp(memoryBytes / 8 / request.getWorkersCount(), MIN_PAGE_BYTES, MAX_PAGE_BYTES);
+    this.maxBufferedBytes = memoryBytes / 4;
+  }
+
+  LoadSliceResponse loadRecords(List<PageSource> sources) {
+    var span =
+        new KeyRange(routes.getFirst().range().startKey(), routes.getLast().range().endKey());
+    ReadPageRequest firstPage =
+        ReadPageRequest.newBuilder()
+            .setSessionId(request.getSessionId())
+            .setRange(span.toMessage())
+            .setMaxBytes(pageBytes)
+            .build();
+    var cursor =
+        new RecordCursor(
+            sources.stream().map(source -> source.readBlocks(firstPage)).toList(),
+            VersionPolicy.NEWEST);
+    long keyCount = 0;
+    long hashSum = 0;
+    int routeIndex = 0;
+    while (cursor.advanceLiveRecord()) {
+      byte[] block = cursor.getBlock();
+      int offset = cursor.getOffset();
+      keyCount++;
+      hashSum += Records.hashPair(block, offset);
+      while (Records.compareKey(block, offset, routes.get(routeIndex).range().endKey()) >= 0) {
+        routeIndex++;
+      }
+      if (request.hasRestoreId()) {
+        bufferRecord(routes.get(routeIndex).group(), block, offset);
+      }
+    }
+    batches.forEach(this::ingestBatch);
+    return LoadSliceResponse.newBuilder().setKeyCount(keyCount).setHashSum(hashSum).build();
+  }
+
+  private void bufferRecord(GroupId group, byte[] block, int offset) {
+    RecordBuffer batch = batches.computeIfAbsent(group, _ -> new RecordBuffer(0));
+    int size = Records.getSize(block, offset);
+    if (batch.getSize() + size > MAX_BATCH_BYTES) {
+      ingestBatch(group, batch);
+    }
+    batch.addRecord(block, offset);
+    bufferedBytes += size;
+    if (bufferedBytes >= maxBufferedBytes) {
+      batches.forEach(this::ingestBatch);
+      batches.clear();
+    }
+  }
+
+  private void ingestBatch(GroupId group, RecordBuffer batch) {
+    if (!batch.isEmpty()) {
+      sink.ingestVersions(request.getRestoreId(), group, writer -> writeVersions(batch, writer));
+      bufferedBytes -= batch.getSize();
+      batch.clear();
+    }
+  }
+
+  private static void writeVersions(RecordBuffer batch, RestoreSink.VersionWriter writer) {
+    byte[] data = batch.getData();
+    for (int offset = 0; offset < batch.getSize(); offset += Records.getSize(data, offset)) {
+      writer.addVersion(
+          data,
+          Records.getKeyOffset(offset),
+          Records.getKeyLength(data, offset),
+          Records.getValueLength(data, offset),
+          Records.getCommitTs(data, offset));
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package io.tidemark.restore.worker;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.TaskName;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.restore.RestoreSink;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.format.Records;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.restore.proto.FinishSortResponse;
+import io.tidemark.restore.proto.LoadSliceRequest;
+import io.tidemark.restore.proto.LoadSliceResponse;
+import io.tidemark.restore.proto.OpenSessionRequest;
+import io.tidemark.restore.proto.ReadPageRequest;
+import io.tidemark.restore.proto.ReadPageResponse;
+import io.tidemark.restore.proto.ScanRequest;
+import io.tidemark.restore.proto.ScanResponse;
+import io.tidemark.restore.scan.LocalFileScanner;
+import io.tidemark.restore.sort.ExternalSorter;
+import io.tidemark.restore.sort.KeySample;
+import io.tidemark.restore.sort.SortResources;
+import io.tidemark.restore.sort.ThreadPool;
+import io.tidemark.restore.sort.VersionPolicy;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** The records that one node has downloaded for one attempt of a restore. Thread-safe. */
+final class WorkerSession implements AutoCloseable {
+  /** While one load waits for replication, another uses the core. */
+  private static final int LOADS_PER_THREAD = 2;
+
+  private final SortResources resources;
+  private final ObjectStore store;
+  private final ExternalSorter sorter;
+  private final LocalFileScanner scanner;
+  private final ThreadPool loadPool;
+
+  private WorkerSession(
+      SortResources resources,
+      ObjectStore store,
+      IncarnationId incarnation,
+      Encryption encryption) {
+    this.resources = resources;
+    this.store = store;
+    this.sorter = new ExternalSorter(resources, VersionPolicy.NEWEST);
+    this.scanner =
+        new LocalFileScanner(
+            store, incarnation, encryption, resources.threadCount(), sorter::addSequence);
+    this.loadPool = new ThreadPool("restore-load", getConcurrency());
+  }
+
+  /** Opens a session, after checking that this node sees the same backup as the command. */
+  static WorkerSession open(OpenSessionRequest request, SortResources resources) {
+    var layout =
+        new BackupLayout(
+            new TaskName(request.getTask()), new IncarnationId(request.getIncarnation()));
+    Encryption encryption =
+        Encryption.load(request.hasKeysetFile() ? Path.of(request.getKeysetFile()) : null);
+    ObjectStore store = ObjectStores.open(request.getStorageUrl());
+    try {
+      // Otherwise a node with another endpoint would report every object as missing.
+      if (store.getObject(layout.getCheckpointName()).isEmpty()) {
+        throw new TidemarkException(
+            "finds no %s in %s; every node of the target needs the AWS configuration or the directory of the backup"
+                .formatted(layout.getCheckpointName(), request.getStorageUrl()));
+      }
+      return new WorkerSession(resources, store, layout.incarnation(), encryption);
+    } catch (RuntimeException e) {
+      store.close();
+      throw e;
+    }
+  }
+
+  int getConcurrency() {
+    return LOADS_PER_THREAD * resources.threadCount();
+  }
+
+  ScanResponse scanFiles(ScanRequest request) {
+    return scanner.scanFiles(request);
+  }
+
+  FinishSortResponse finishSort(int maxSampleCount) {
+    return loadPool.runTask(
+        () -> {
+          sorter.finishInput();
+          sorter.consolidateRuns();
+          List<KeySample> samples = sorter.listSamples();
+          var response = FinishSortResponse.newBuilder();
+          // A random key of each stratum: fixed quantiles would be nearly the same on every worker.
+          for (List<KeySample> stratum :
+              Lists.partition(samples, samples.size() / Math.max(1, maxSampleCount) + 1)) {
+            response
+                .addSamplesBuilder()
+                .setKey(
+                    stratum
+                        .get(ThreadLocalRandom.current().nextInt(stratum.size()))
+                        .key()
+                        .toByteString())
+                .setSizeBytes(KeySample.sumBytes(stratum));
+          }
+          return response.build();
+        });
+  }
+
+  LoadSliceResponse loadSlice(
+      LoadSliceRequest request, List<PageSource> sources, RestoreSink sink) {
+    return loadPool.runTask(
+        () ->
+            new SliceLoader(request, sink, resources.memoryBytes() / getConcurrency())
+                .loadRecords(sources));
+  }
+
+  Iterator<byte[]> readBlocks(KeyRange range) {
+    return sorter.readBlocks(range);
+  }
+
+  ReadPageResponse readPage(ReadPageRequest request) {
+    var page = ReadPageResponse.newBuilder();
+    long remainingBytes = Math.clamp(request.getMaxBytes(), 1, SliceLoader.MAX_PAGE_BYTES);
+    for (Iterator<byte[]> blocks = readBlocks(KeyRange.fromMessage(request.getRange()));
+        blocks.hasNext(); ) {
+      byte[] block = blocks.next();
+      if (remainingBytes <= 0 && block.length > 0) {
+        // Keys are unique, so the first key of this block identifies where the next page starts.
+        return page.setNextStartKey(ByteString.copyFrom(Records.copyKey(block, 0))).build();
+      }
+      page.addBlocks(UnsafeByteOperations.unsafeWrap(block));
+      remainingBytes -= block.length;
+    }
+    return page.build();
+  }
+
+  @Override
+  public void close() {
+    loadPool.close();
+    scanner.close();
+    sorter.close();
+    store.close();
+  }
+}
