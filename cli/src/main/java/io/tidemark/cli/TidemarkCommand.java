@@ -2,10 +2,10 @@ package io.tidemark.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.tidemark.cli.cluster.ClusterCommand;
 import io.tidemark.cli.backup.BackupCommand;
 import io.tidemark.cli.backup.ExportCommand;
 import io.tidemark.cli.backup.RestoreCommand;
+import io.tidemark.cli.cluster.ClusterCommand;
 import io.tidemark.cli.keyset.KeysetCommand;
 import io.tidemark.cli.kv.KvCommand;
 import io.tidemark.cli.server.ServerCommand;

@@ -1,0 +1,96 @@
+package io.tidemark.archive.storage;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.services.s3.S3Client;
+
+/** Runs the contract against a MinIO process, which {@code bin/test} puts on the path. */
+class S3ObjectStoreTest extends ObjectStoreContract {
+  @TempDir private static Path directory;
+  private static Process server;
+  private static S3Settings settings;
+
+  @BeforeAll
+  static void startServer() throws IOException {
+    String address;
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = "127.0.0.1:" + socket.getLocalPort();
+    }
+    settings =
+        new S3Settings(
+            URI.create("http://" + address), "us-east-1", "tester", UUID.randomUUID().toString());
+    var command =
+        new ProcessBuilder(
+            "minio", "server", "--quiet", "--address", address, directory.toString());
+    command
+        .environment()
+        .putAll(
+            Map.of(
+                "MINIO_ROOT_USER",
+                settings.accessKeyId(),
+                "MINIO_ROOT_PASSWORD",
+                settings.secretAccessKey(),
+                "MINIO_UPDATE",
+                "off",
+                "MINIO_BROWSER",
+                "off"));
+    try {
+      server =
+          command.redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.DISCARD).start();
+    } catch (IOException e) {
+      Assumptions.abort("minio is not installed: " + e.getMessage());
+    }
+    try (S3Client client = S3Clients.createClient(settings)) {
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .ignoreExceptions()
+          .untilAsserted(() -> client.createBucket(request -> request.bucket("backups")));
+    }
+  }
+
+  @AfterAll
+  static void stopServer() throws InterruptedException {
+    if (server != null) {
+      server.destroyForcibly().waitFor();
+    }
+  }
+
+  @Override
+  ObjectStore openStore() {
+    return ObjectStores.open("s3://backups/" + UUID.randomUUID(), settings);
+  }
+
+  @Test
+  void refusalIsNeverReportedAsMissingObject() {
+    var wrongSecret =
+        new S3Settings(
+            settings.endpoint(), settings.region(), settings.accessKeyId(), "wrong-secret");
+    for (ObjectStore store :
+        List.of(
+            ObjectStores.open("s3://no-such-bucket", settings),
+            ObjectStores.open("s3://backups", wrongSecret))) {
+      try (store) {
+        assertThatThrownBy(() -> store.getObject("a")).isInstanceOf(StorageAccessException.class);
+        assertThatThrownBy(() -> store.listDirectories(""))
+            .isInstanceOf(StorageAccessException.class);
+        assertThatThrownBy(() -> store.createObject("a", new byte[1]))
+            .isInstanceOf(StorageAccessException.class);
+      }
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package io.tidemark.archive.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.InvalidInputException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StorageUrlTest {
+  @Test
+  void normalizesPrefixesAndDirectories() {
+    assertThat(StorageUrl.parse("s3://backups")).isEqualTo(new StorageUrl.S3("backups", ""));
+    assertThat(StorageUrl.parse("s3://backups/a//b/"))
+        .isEqualTo(new StorageUrl.S3("backups", "a/b/"));
+    assertThat(StorageUrl.parse("file:///mnt/a b/"))
+        .isEqualTo(new StorageUrl.Directory(Path.of("/mnt/a b")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "/mnt",
+        "file://relative",
+        "gs://backups",
+        "s3://",
+        "s3://backups/../a",
+        "s3://id:hunter2@backups",
+        "s3://backups?key=hunter2"
+      })
+  void refusesMalformedUrlWithoutEchoingSecrets(String url) {
+    assertThatThrownBy(() -> StorageUrl.parse(url))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageNotContaining("hunter2");
+  }
+}

@@ -1,0 +1,242 @@
+package io.tidemark.restore.read;
+
+import static io.tidemark.restore.TestBackup.LAYOUT;
+import static io.tidemark.restore.TestBackup.START_TS;
+import static io.tidemark.restore.TestBackup.createPut;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.Change;
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.StateChecksum;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.restore.TestBackup;
+import io.tidemark.restore.catalog.BackupLocation;
+import io.tidemark.restore.proof.UnprovenTimeException;
+import io.tidemark.restore.sort.SortResources;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BackupReaderTest {
+  private static final KeyRange LOW = KeyRange.ofUtf8("", "m");
+  private static final KeyRange HIGH = KeyRange.ofUtf8("m", "");
+
+  @TempDir private Path directory;
+  private TestBackup backup;
+  private TestBackup.Group low;
+  private TestBackup.Group high;
+
+  @BeforeEach
+  void createBackup() {
+    backup = new TestBackup(directory, Encryption.NONE);
+    backup.writeSnapshot(createPut("a", START_TS - 1, "old"), createPut("z", START_TS, "old"));
+    low = backup.addGroup(1, LOW);
+    high = backup.addGroup(2, HIGH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void matchesModelAtRandomTimesUnderMovesAndLeaderChanges(long seed) {
+    var random = new Random(seed);
+    TestBackup.Group[] holders = {low, high};
+    for (int step = 0; step < 600; step++) {
+      int index = random.nextInt(2);
+      TestBackup.Group holder = holders[index];
+      String key = "bn".charAt(index) + Integer.toString(random.nextInt(30));
+      switch (random.nextInt(20)) {
+        case 0 -> holder.changeLeader(random.nextInt(10));
+        case 1 -> {
+          holders[index] = holder.equals(low) ? high : low;
+          holder.moveRegion(List.of(LOW, HIGH).get(index), holders[index]);
+        }
+        case 2, 3 -> holder.flushSegment();
+        case 4, 5, 6 -> holder.commitWrite(key, null);
+        default -> holder.commitWrite(key, "v".repeat(random.nextInt(4)));
+      }
+    }
+    long checkpointTs = flushAndPublish();
+
+    LongStream.concat(
+            LongStream.of(START_TS, checkpointTs), random.longs(20, START_TS, checkpointTs))
+        .forEach(
+            timestamp ->
+                assertThat(exportState(timestamp, KeyRanges.ALL))
+                    .isEqualTo(backup.getExpectedState(timestamp)));
+    assertThat(exportChanges(START_TS, checkpointTs))
+        .isEqualTo(backup.getHistory().stream().skip(2).toList());
+    createReader().verifyInterval(START_TS, checkpointTs);
+  }
+
+  @Test
+  void includesWriteAtExactlyTheRequestedTime() {
+    long commitTs = low.commitWrite("a", "");
+    flushAndPublish();
+
+    assertThat(exportState(commitTs, KeyRanges.of(LOW)))
+        .containsExactly(createPut("a", commitTs, ""));
+    assertThat(exportState(commitTs - 1, KeyRanges.of(LOW)))
+        .containsExactly(createPut("a", START_TS - 1, "old"));
+    assertThat(exportChanges(commitTs - 1, commitTs)).containsExactly(createPut("a", commitTs, ""));
+    assertThat(exportChanges(commitTs, commitTs + 1)).isEmpty();
+    assertThat(createReader().computeChecksum(commitTs, KeyRanges.of(LOW)))
+        .isEqualTo(StateChecksum.of(new byte[] {'a'}, new byte[0]));
+  }
+
+  @Test
+  void ignoresLogRecordFromBeforeTheSnapshot() {
+    low.addUntruncatedRecord(createPut("deleted-in-another-group", START_TS - 5, "stale"));
+    long checkpointTs = flushAndPublish();
+
+    assertThat(exportState(checkpointTs, KeyRanges.ALL))
+        .isEqualTo(backup.getExpectedState(START_TS));
+  }
+
+  @Test
+  void refusesTimeOutsideTheWindowEvenIfTheLogProvesIt() {
+    long checkpointTs = flushAndPublish();
+
+    for (long timestamp : List.of(START_TS - 1, checkpointTs + 1)) {
+      assertThatThrownBy(() -> exportState(timestamp, KeyRanges.ALL))
+          .isInstanceOf(InvalidInputException.class)
+          .hasMessageContaining("outside the restorable window");
+    }
+  }
+
+  @Test
+  void doesNotTrustPrematureCheckpoint() {
+    flushAndPublish();
+    long unflushedTs = high.commitWrite("n", "unflushed");
+    low.flushSegment();
+    backup.publishCheckpoint(unflushedTs);
+
+    assertThatThrownBy(() -> exportState(unflushedTs, KeyRanges.ALL))
+        .isInstanceOf(UnprovenTimeException.class)
+        .hasMessageContaining("range 'm..'");
+    assertThat(exportState(unflushedTs, KeyRanges.of(LOW))).hasSize(1);
+  }
+
+  @Test
+  void namesTheHoleAndServesTheLatestProvableTime() {
+    long provableTs = flushAndPublish();
+    long lostTs = high.commitWrite("n", "lost");
+    deleteObject(high.flushSegment());
+    high.changeLeader(0);
+    String nextSegment = high.flushSegment();
+    long checkpointTs = flushAndPublish();
+
+    var location = new BackupLocation("file://" + directory, LAYOUT, null);
+    long provenTs =
+        RecoveryPoint.resolveTarget(
+                backup.getStore(), location, new RecoveryTarget.LatestProvable(), KeyRanges.ALL)
+            .timestamp();
+
+    assertThat(provenTs).isBetween(provableTs, lostTs - 1);
+    assertThat(exportState(provenTs, KeyRanges.ALL)).isEqualTo(backup.getExpectedState(provenTs));
+    assertThatThrownBy(() -> exportState(checkpointTs, KeyRanges.ALL))
+        .isInstanceOf(UnprovenTimeException.class)
+        .hasMessageContainingAll(
+            "range 'm..'",
+            "offsets [0, 1) of group 2",
+            nextSegment,
+            "latest provable time is " + provenTs);
+  }
+
+  @Test
+  void requiresThePredecessorsSegmentAfterMove() {
+    low.commitWrite("b", "before the move");
+    low.moveRegion(LOW, high);
+    long checkpointTs = backup.issueTimestamp();
+    high.flushSegment();
+    backup.publishCheckpoint(checkpointTs);
+    assertThatThrownBy(() -> exportState(checkpointTs, KeyRanges.ALL))
+        .isInstanceOf(UnprovenTimeException.class)
+        .hasMessageContaining("range '..m'");
+
+    low.flushSegment();
+
+    assertThat(exportState(checkpointTs, KeyRanges.ALL))
+        .isEqualTo(backup.getExpectedState(checkpointTs));
+  }
+
+  @Test
+  void overlappingUploadReplacesDamagedSegmentButVerifyReportsIt() throws IOException {
+    low.commitWrite("b", "twice");
+    String damaged = low.flushSegment();
+    Files.writeString(backup.getPath(damaged), "garbage");
+    low.changeLeader(1);
+    long checkpointTs = flushAndPublish();
+
+    assertThat(exportState(checkpointTs, KeyRanges.ALL))
+        .isEqualTo(backup.getExpectedState(checkpointTs));
+    assertThatThrownBy(() -> createReader().verifyInterval(START_TS, checkpointTs))
+        .isInstanceOf(DamagedBackupException.class)
+        .hasMessageContaining(damaged);
+  }
+
+  @Test
+  void doesNotTrustManifestWhoseFilesLeaveGap() {
+    deleteObject(LAYOUT.getManifestName(START_TS));
+    backup.writeSnapshot(KeyRanges.ALL, List.of(LOW));
+    flushAndPublish();
+
+    assertThatThrownBy(() -> exportState(START_TS, KeyRanges.ALL))
+        .isInstanceOf(DamagedBackupException.class)
+        .hasMessageContaining("range 'm..'");
+  }
+
+  @Test
+  void refusesRangeThatTheTaskDidNotBackUp() {
+    deleteObject(LAYOUT.getManifestName(START_TS));
+    backup.writeSnapshot(KeyRanges.of(LOW), List.of(LOW));
+    high.commitWrite("n", "outside");
+    long checkpointTs = flushAndPublish();
+
+    assertThat(exportState(checkpointTs, KeyRanges.ALL)).isEmpty();
+    assertThatThrownBy(() -> exportState(checkpointTs, KeyRanges.of(KeyRange.ofUtf8("a", "p"))))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("does not include [m..p]");
+  }
+
+  @CanIgnoreReturnValue
+  private long flushAndPublish() {
+    long checkpointTs = backup.issueTimestamp();
+    low.flushSegment();
+    high.flushSegment();
+    backup.publishCheckpoint(checkpointTs);
+    return checkpointTs;
+  }
+
+  private void deleteObject(String name) {
+    backup.getStore().deleteObjects(List.of(name));
+  }
+
+  private BackupReader createReader() {
+    return new BackupReader(backup.openBackup(), new SortResources(directory, 16 << 10, 2));
+  }
+
+  private List<Change> exportState(long timestamp, KeyRanges ranges) {
+    List<Change> state = new ArrayList<>();
+    createReader().exportState(timestamp, ranges, state::add);
+    return state;
+  }
+
+  private List<Change> exportChanges(long afterTs, long untilTs) {
+    List<Change> changes = new ArrayList<>();
+    createReader().exportChanges(afterTs, untilTs, KeyRanges.ALL, changes::add);
+    return changes;
+  }
+}
