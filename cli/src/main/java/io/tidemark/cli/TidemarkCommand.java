@@ -10,6 +10,7 @@ import io.tidemark.cli.keyset.KeysetCommand;
 import io.tidemark.cli.kv.KvCommand;
 import io.tidemark.cli.server.ServerCommand;
 import io.tidemark.cli.workload.WorkloadCommand;
+import io.tidemark.cli.task.TaskCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
@@ -39,6 +40,7 @@ import picocli.CommandLine.ScopeType;
       KeysetCommand.class,
       KvCommand.class,
       WorkloadCommand.class,
+      TaskCommand.class,
     })
 final class TidemarkCommand {
   @Option(

@@ -91,7 +91,21 @@ public final class Advancer {
 
   /** Returns up to {@code limit} ranges that hold the minimum. Scans the map. */
   public List<Blocker> findBlockers(int limit) {
-    return new BlockerFinder(map, gatedSpans, latestReports).findBlockers(limit);
+    OptionalLong minimumTs = findMinimumTs();
+    return findBlockers(limit, minimumTs.isPresent() ? minimumTs.getAsLong() + 1 : Long.MIN_VALUE);
+  }
+
+  /**
+   * Returns up to {@code limit} ranges that are unknown or below {@code targetTs}. Scans the map.
+   */
+  public List<Blocker> findBlockers(int limit, long targetTs) {
+    return new BlockerFinder(map, gatedSpans, latestReports, deferredReports.values(), targetTs)
+        .findBlockers(limit);
+  }
+
+  /** See {@link CoverageMap#summarizeSpans}. */
+  public List<Span> summarizeSpans(int maxSliceCount) {
+    return map.summarizeSpans(maxSliceCount);
   }
 
   /** Returns the merged report with the highest closed timestamp of each group. */

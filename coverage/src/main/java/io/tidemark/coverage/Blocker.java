@@ -25,6 +25,10 @@ public record Blocker(
     /** A transaction's lock holds the region's watermark. */
     LOCK,
     /** The range was reported, but a group that held it earlier has not flushed its writes. */
-    PREDECESSOR
+    PREDECESSOR,
+    /**
+     * The range was reported with a retention timestamp above the floor, so history may be gone.
+     */
+    RETENTION
   }
 }

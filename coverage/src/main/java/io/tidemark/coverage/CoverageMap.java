@@ -7,6 +7,8 @@ import com.google.common.collect.Streams;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.coverage.SpanValue.Absent;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -58,17 +60,41 @@ public final class CoverageMap {
   }
 
   private Stream<Span> streamSpans(KeyRange range, Predicate<SpanValue> filter) {
-    return Streams.stream(keyIndex.iterateSpans(range, filter))
-        .map(entry -> new Span(entry.getKey(), getTimestamp(entry.getValue())));
+    return Streams.stream(keyIndex.iterateSpans(range, filter)).map(CoverageMap::createSpan);
+  }
+
+  /** Streams the spans within {@code range} that are unknown or below {@code timestamp}. */
+  Stream<Span> streamSpansBelow(KeyRange range, long timestamp) {
+    if (findMinimumTs().stream().anyMatch(minimumTs -> minimumTs >= timestamp)) {
+      return Stream.empty();
+    }
+    return streamSpans(range, value -> isBelow(value, timestamp));
   }
 
   /**
-   * Streams the unknown spans within {@code range} or, if the map has none, those at its minimum.
+   * Divides the map into at most {@code maxSliceCount} slices of equally many spans. A slice is
+   * unknown if any of its spans is, and otherwise has their lowest timestamp. Scans the map.
    */
-  Stream<Span> streamLowestSpans(KeyRange range) {
-    OptionalLong minimumTs = findMinimumTs();
-    return streamSpans(
-        range, value -> value != Absent.UNTRACKED && getTimestamp(value).equals(minimumTs));
+  public List<Span> summarizeSpans(int maxSliceCount) {
+    return keyIndex
+        .reduceSpans(
+            maxSliceCount,
+            (lowest, value) ->
+                lowest instanceof TimestampCell cell && isBelow(value, cell.timestamp)
+                    ? value
+                    : lowest)
+        .stream()
+        .map(CoverageMap::createSpan)
+        .toList();
+  }
+
+  private static boolean isBelow(SpanValue value, long timestamp) {
+    return value == Absent.UNKNOWN
+        || (value instanceof TimestampCell cell && cell.timestamp < timestamp);
+  }
+
+  private static Span createSpan(Map.Entry<KeyRange, SpanValue> entry) {
+    return new Span(entry.getKey(), getTimestamp(entry.getValue()));
   }
 
   SharedTimestamp createSharedTimestamp(long timestamp) {

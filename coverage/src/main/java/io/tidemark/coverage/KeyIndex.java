@@ -6,11 +6,14 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.AbstractIterator;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +83,39 @@ final class KeyIndex {
         return endOfData();
       }
     };
+  }
+
+  /**
+   * Reduces the tracked spans to at most {@code maxSliceCount} slices, allocating only per slice.
+   */
+  List<Map.Entry<KeyRange, SpanValue>> reduceSpans(
+      int maxSliceCount, BinaryOperator<SpanValue> reducer) {
+    int sliceSize =
+        Math.ceilDiv(leaves.values().stream().mapToInt(leaf -> leaf.size).sum(), maxSliceCount);
+    List<Map.Entry<KeyRange, SpanValue>> slices = new ArrayList<>();
+    Key startKey = Key.MINIMUM;
+    Key endKey = Key.MAXIMUM;
+    SpanValue reduced = null;
+    int spanCount = 0;
+    for (Leaf leaf = findLeaf(Key.MINIMUM); leaf != null; leaf = leaf.next) {
+      for (int index = 0; index < leaf.size; index++) {
+        SpanValue value = leaf.values[index];
+        if (value == SpanValue.Absent.UNTRACKED) {
+          continue;
+        }
+        startKey = reduced == null ? leaf.startKeys[index] : startKey;
+        endKey = leaf.getEndKey(index);
+        reduced = reduced == null ? value : reducer.apply(reduced, value);
+        if (++spanCount % sliceSize == 0) {
+          slices.add(Map.entry(new KeyRange(startKey, endKey), reduced));
+          reduced = null;
+        }
+      }
+    }
+    if (reduced != null) {
+      slices.add(Map.entry(new KeyRange(startKey, endKey), reduced));
+    }
+    return slices;
   }
 
   private Leaf findLeaf(Key key) {

@@ -8,5 +8,6 @@ import picocli.CommandLine.Command;
     description = "Run one server process in the foreground.",
     subcommands = {
       MetadataServerCommand.class,
+      CoordinatorServerCommand.class,
     })
 public final class ServerCommand {}

@@ -2,6 +2,7 @@ package io.tidemark.metadata.task;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.IncarnationId;
+import io.tidemark.api.InvalidInputException;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import java.util.Map;
@@ -43,6 +44,30 @@ public final class TaskRegistry {
   @CanIgnoreReturnValue
   public RegistryState setIntent(IncarnationId incarnation, TaskIntent intent) {
     return document.updateValue(state -> state.setIntent(incarnation, intent));
+  }
+
+  /**
+   * Records an intent unless it would undo a later command, as a delayed pause or resume could.
+   *
+   * @param observedIntentVersion the task's intent version when the command was issued
+   */
+  public RegistryState setIntent(
+      IncarnationId incarnation, TaskIntent intent, long observedIntentVersion) {
+    return document.updateValue(
+        state -> {
+          RegistryState next = state.setIntent(incarnation, intent);
+          boolean isSuperseded =
+              state
+                  .findTask(incarnation)
+                  .filter(task -> task.intentVersion() != observedIntentVersion)
+                  .isPresent();
+          if (isSuperseded && intent != TaskIntent.REMOVE && !next.equals(state)) {
+            throw new InvalidInputException(
+                "a later command has changed incarnation %s since intent version %d"
+                    .formatted(incarnation, observedIntentVersion));
+          }
+          return next;
+        });
   }
 
   @CanIgnoreReturnValue

@@ -1,0 +1,123 @@
+package io.tidemark.archive.checkpoint;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.WriteResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and conditionally writes one incarnation's checkpoint. It remembers the last version that
+ * it saw, so an uncontended transition costs one request. Not thread-safe.
+ */
+public final class CheckpointStore {
+  private static final int MAX_WRITE_ATTEMPTS = 3;
+
+  private record Version(Checkpoint checkpoint, String etag) {}
+
+  private final ObjectStore store;
+  private final String objectName;
+  private @Nullable Version lastVersion;
+
+  public CheckpointStore(ObjectStore store, BackupLayout layout) {
+    this.store = store;
+    this.objectName = layout.getCheckpointName();
+  }
+
+  /** Reads the checkpoint from storage, or returns empty if the object does not exist. */
+  public Optional<Checkpoint> findCheckpoint() {
+    return findVersion().map(Version::checkpoint);
+  }
+
+  /** Reads the checkpoint from storage, or throws {@link DamagedBackupException}. */
+  public Checkpoint readCheckpoint() {
+    return readVersion().checkpoint();
+  }
+
+  /**
+   * Creates the initial checkpoint unless the object exists, and returns what storage holds.
+   *
+   * @throws UnavailableException if the outcome is unknown
+   */
+  @CanIgnoreReturnValue
+  public Checkpoint createCheckpoint(TaskDescriptor task) {
+    Checkpoint initial = Checkpoint.createInitial(task);
+    return switch (store.createObject(objectName, CheckpointCodec.encodeCheckpoint(initial))) {
+      case WriteResult.Accepted _ -> initial;
+      case WriteResult.Rejected _ -> readCheckpoint();
+      case WriteResult.Unknown(Exception cause) ->
+          throw new UnavailableException(
+              "cannot create %s: %s".formatted(objectName, cause.getMessage()), cause);
+    };
+  }
+
+  /**
+   * Applies {@code transition}. After a write that was not acknowledged, it reads the object back
+   * and decides again: the write may have landed, or a successor may have claimed the object.
+   */
+  public TransitionResult applyTransition(Transition transition) {
+    try {
+      return decideAndWrite(transition);
+    } catch (UnavailableException e) {
+      return new TransitionResult.Unknown(e);
+    }
+  }
+
+  private TransitionResult decideAndWrite(Transition transition) {
+    List<Exception> failures = new ArrayList<>();
+    while (true) {
+      Version current = lastVersion != null ? lastVersion : readVersion();
+      switch (CheckpointTransitions.decideTransition(current.checkpoint(), transition)) {
+        case Decision.AlreadyApplied _ -> {
+          return new TransitionResult.Applied(current.checkpoint());
+        }
+        case Decision.Reject(RejectionReason reason) -> {
+          return new TransitionResult.Rejected(reason, current.checkpoint());
+        }
+        case Decision.Write _ when failures.size() == MAX_WRITE_ATTEMPTS -> {
+          return new TransitionResult.Unknown(failures.getLast());
+        }
+        case Decision.Write(Checkpoint next) ->
+            writeVersion(next, current.etag()).ifPresent(failures::add);
+      }
+    }
+  }
+
+  /** Returns the failure, unless storage acknowledged the write. */
+  private Optional<Exception> writeVersion(Checkpoint next, String expectedEtag) {
+    lastVersion = null;
+    return switch (store.replaceObject(
+        objectName, CheckpointCodec.encodeCheckpoint(next), expectedEtag)) {
+      case WriteResult.Accepted(String etag) -> {
+        lastVersion = new Version(next, etag);
+        yield Optional.empty();
+      }
+      case WriteResult.Rejected _ ->
+          Optional.of(new UnavailableException(objectName + " was modified concurrently"));
+      case WriteResult.Unknown(Exception cause) -> Optional.of(cause);
+    };
+  }
+
+  private Version readVersion() {
+    return findVersion()
+        .orElseThrow(() -> new DamagedBackupException("checkpoint " + objectName + " is missing"));
+  }
+
+  private Optional<Version> findVersion() {
+    Optional<Version> version =
+        store
+            .getObject(objectName)
+            .map(
+                object ->
+                    new Version(
+                        CheckpointCodec.decodeCheckpoint(objectName, object.content()),
+                        object.etag()));
+    lastVersion = version.orElse(null);
+    return version;
+  }
+}

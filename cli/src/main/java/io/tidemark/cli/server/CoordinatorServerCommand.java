@@ -1,0 +1,26 @@
+package io.tidemark.cli.server;
+
+import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.coordinator.Coordinator;
+import io.tidemark.runtime.ServerContext;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "coordinator",
+    description = "Run a coordinator. One of them is elected, and publishes the checkpoints.",
+    footer =
+        "  tidemark server coordinator --name coordinator-1 --cluster cluster.toml \\%n      --data-directory ./coordinator-1 --listen 127.0.0.1:7300")
+final class CoordinatorServerCommand extends RoleCommand {
+  @Override
+  protected AutoCloseable startRole(ServerContext context) {
+    TidemarkClient storeClient =
+        TidemarkClient.connect(context.getConfig(), context.getChannelPool());
+    Coordinator coordinator =
+        Coordinator.start(context, storeClient::fetchTimestamp, ObjectStores::open);
+    return () -> {
+      coordinator.close();
+      storeClient.close();
+    };
+  }
+}

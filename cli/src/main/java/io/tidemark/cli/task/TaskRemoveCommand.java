@@ -1,0 +1,31 @@
+package io.tidemark.cli.task;
+
+import io.tidemark.api.TaskName;
+import io.tidemark.api.proto.ChangeTaskResponse;
+import io.tidemark.archive.checkpoint.CheckpointState;
+import io.tidemark.coordinator.client.TaskAdminClient;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "remove",
+    description =
+        "End a task and free its name. Its backup stays restorable up to the last checkpoint.",
+    footer = {"  tidemark task wait payments --until now && tidemark task remove payments"})
+final class TaskRemoveCommand extends TaskChangeCommand {
+  @Option(
+      names = "--force",
+      description =
+          "Do not wait for the checkpoint object to record the removal. Use it only if the storage is permanently gone.")
+  private boolean force;
+
+  TaskRemoveCommand() {
+    super(CheckpointState.REMOVED);
+  }
+
+  @Override
+  ChangeTaskResponse changeTask(TaskAdminClient client, TaskName name, Duration timeout) {
+    return force ? client.forceRemoveTask(name, timeout) : client.removeTask(name, timeout);
+  }
+}

@@ -1,0 +1,85 @@
+package io.tidemark.cli.task;
+
+import io.tidemark.api.TaskName;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.proto.TaskReference;
+import io.tidemark.cli.option.RangeOptions;
+import io.tidemark.cli.option.TimestampConverter;
+import io.tidemark.coordinator.client.TaskAdminClient;
+import io.tidemark.coordinator.client.TaskOptions;
+import io.tidemark.runtime.JsonTimestamp;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "start",
+    description =
+        "Register a backup task. It takes a base snapshot, and streams every later write.",
+    footer = {
+      "  tidemark task start payments --storage s3://backups/prod --retention 35d",
+      "  tidemark task start accounts --storage file:///mnt/backups --prefix a/"
+    })
+final class TaskStartCommand extends NamedTaskCommand {
+  private record Result(String name, String incarnation, @JsonTimestamp long startTs) {}
+
+  @Option(
+      names = "--storage",
+      required = true,
+      paramLabel = "URL",
+      description =
+          "s3://BUCKET/PREFIX, or file:///DIRECTORY on a file system that all servers share.")
+  private String storageUrl;
+
+  @Option(
+      names = "--start-ts",
+      paramLabel = "TS",
+      converter = TimestampConverter.class,
+      description =
+          "The earliest restorable time, within the store's history window: "
+              + TimestampConverter.FORMATS
+              + ". Default: now.")
+  private @Nullable Long startTs;
+
+  @Mixin private RangeOptions rangeOptions;
+
+  @Option(
+      names = "--flush-interval",
+      paramLabel = "DURATION",
+      description = "How often each node uploads a segment. Default: 2s.")
+  private @Nullable Duration flushInterval;
+
+  @Option(
+      names = "--retention",
+      paramLabel = "DURATION",
+      description = "The length of the restorable window, such as 35d. Default: keep everything.")
+  private @Nullable Duration retention;
+
+  @Option(
+      names = "--encryption-keyset",
+      paramLabel = "FILE",
+      description = "Encrypt with this Tink keyset, which every server must have at the same path.")
+  private @Nullable Path keysetFile;
+
+  @Mixin private RetryTimeoutOption timeoutOption;
+
+  @Override
+  void executeOnTask(TaskAdminClient client, TaskName name) {
+    TaskOptions options = TaskOptions.of(name, storageUrl).withRanges(rangeOptions.getRanges());
+    options = startTs == null ? options : options.withStartTs(startTs);
+    options = flushInterval == null ? options : options.withFlushInterval(flushInterval);
+    options = retention == null ? options : options.withRetention(retention);
+    options = keysetFile == null ? options : options.withEncryptionKeyset(keysetFile);
+    TaskReference task = client.startTask(options, timeoutOption.getTimeout());
+    printResult(
+        new Result(task.getName(), task.getIncarnation(), task.getStartTs()),
+        "Started task %s, incarnation %s, at %s."
+            .formatted(name, task.getIncarnation(), Timestamps.format(task.getStartTs())));
+    printProgress(
+        "Nothing is restorable until the base snapshot completes. To wait for it: tidemark task wait %s --until now"
+            .formatted(name));
+  }
+}

@@ -1,0 +1,56 @@
+package io.tidemark.cli.task;
+
+import io.tidemark.api.TaskName;
+import io.tidemark.api.Timestamps;
+import io.tidemark.cli.option.TimestampConverter;
+import io.tidemark.coordinator.client.TaskAdminClient;
+import io.tidemark.runtime.JsonTimestamp;
+import java.time.Duration;
+import java.util.OptionalLong;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "wait",
+    description = "Request an immediate flush, and wait until a time is restorable.",
+    footer = {
+      "  tidemark task wait payments --until now",
+      "  tidemark task wait payments --until 2027-01-08T02:00:00Z --timeout 30s"
+    })
+final class TaskWaitCommand extends NamedTaskCommand {
+  private record Result(String name, @JsonTimestamp long checkpointTs) {}
+
+  @Option(
+      names = "--until",
+      required = true,
+      paramLabel = "TS|now",
+      converter = UntilConverter.class,
+      description = "The cluster's current time, or " + TimestampConverter.FORMATS + ".")
+  private OptionalLong untilTs;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      defaultValue = "10m",
+      description = "How long to wait. Default: 10m.")
+  private Duration timeout;
+
+  @Override
+  void executeOnTask(TaskAdminClient client, TaskName name) {
+    long checkpointTs = client.waitForCheckpoint(name, untilTs, timeout);
+    printResult(
+        new Result(name.value(), checkpointTs),
+        "Task %s is restorable up to %s.".formatted(name, Timestamps.format(checkpointTs)));
+  }
+
+  /** Converts {@code now} to empty, because only the cluster knows its current time. */
+  static final class UntilConverter implements ITypeConverter<OptionalLong> {
+    @Override
+    public OptionalLong convert(String text) {
+      return text.equals("now")
+          ? OptionalLong.empty()
+          : OptionalLong.of(new TimestampConverter().convert(text));
+    }
+  }
+}

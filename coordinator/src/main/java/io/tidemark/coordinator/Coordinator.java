@@ -1,0 +1,92 @@
+package io.tidemark.coordinator;
+
+import io.tidemark.api.proto.TaskQueryGrpc;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.coordinator.admin.TaskAdminService;
+import io.tidemark.coordinator.admin.TaskQueryService;
+import io.tidemark.coordinator.context.CoordinatorContext;
+import io.tidemark.coordinator.context.StorageCache;
+import io.tidemark.coordinator.owner.OwnerService;
+import io.tidemark.coordinator.status.StatusReader;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.election.Candidate;
+import io.tidemark.metadata.topology.Member;
+import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.metadata.topology.Membership;
+import io.tidemark.runtime.ServerContext;
+import io.tidemark.runtime.rpc.Role;
+import io.tidemark.runtime.rpc.RpcServer;
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/**
+ * The coordinator role: serves task commands and status, and owns all tasks while it is elected.
+ */
+public final class Coordinator implements AutoCloseable {
+  private static final Duration STATUS_READ_TIMEOUT = Duration.ofMillis(1500);
+
+  private final CoordinatorContext context;
+  private final Membership.Registration registration;
+  private final Candidate candidate;
+
+  /** Adds the role's services to {@code server}, and joins the election. */
+  private Coordinator(ServerContext server, CoordinatorContext context) {
+    this.context = context;
+    MetadataClient metadata = context.metadata();
+    var ownerService = new OwnerService(context);
+    var statusReader =
+        new StatusReader(metadata, context.channels(), context.storages(), STATUS_READ_TIMEOUT);
+    RpcServer rpcServer = server.getRpcServer();
+    rpcServer.addService(ownerService, Role.READER);
+    rpcServer.addService(new TaskAdminService(context), Role.ADMIN);
+    rpcServer.addService(
+        new TaskQueryService(context, statusReader),
+        Role.READER,
+        Map.of(TaskQueryGrpc.getPollCheckpointMethod(), Role.CLIENT));
+    registration =
+        metadata
+            .getMembership()
+            .registerMember(
+                new Member(
+                    server.getName(),
+                    MemberRole.COORDINATOR,
+                    server.getAdvertisedAddress(),
+                    Map.of()));
+    candidate =
+        metadata.getElection(MemberRole.COORDINATOR).joinElection(server.getName(), ownerService);
+  }
+
+  /**
+   * Starts a coordinator.
+   *
+   * @param timestampSource fetches a new timestamp from the store that is backed up
+   * @param storeFactory opens a storage URL
+   */
+  public static Coordinator start(
+      ServerContext server,
+      LongSupplier timestampSource,
+      Function<String, ObjectStore> storeFactory) {
+    MetadataClient metadata =
+        MetadataClient.connectServer(server.getConfig(), MetadataClient.ELECTION_SESSION_TIMEOUT);
+    return new Coordinator(
+        server,
+        new CoordinatorContext(
+            server.getName(),
+            server.getConfig(),
+            metadata,
+            server.getChannelPool(),
+            new StorageCache(storeFactory),
+            timestampSource));
+  }
+
+  /** Leaves the election first, so that a successor takes over without waiting for a timeout. */
+  @Override
+  public void close() {
+    candidate.close();
+    registration.close();
+    context.metadata().close();
+    context.storages().close();
+  }
+}

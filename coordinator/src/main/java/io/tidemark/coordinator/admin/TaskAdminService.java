@@ -1,0 +1,93 @@
+package io.tidemark.coordinator.admin;
+
+import io.grpc.stub.StreamObserver;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.ChangeTaskRequest;
+import io.tidemark.api.proto.ChangeTaskResponse;
+import io.tidemark.api.proto.StartTaskRequest;
+import io.tidemark.api.proto.TaskAdminGrpc;
+import io.tidemark.api.proto.TaskReference;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.CheckpointState;
+import io.tidemark.coordinator.context.CoordinatorContext;
+import io.tidemark.coordinator.status.TaskLookup;
+import io.tidemark.metadata.task.RegistryState;
+import io.tidemark.metadata.task.TaskIntent;
+import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.runtime.rpc.RpcErrors;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Starts, pauses, resumes and removes tasks. */
+public final class TaskAdminService extends TaskAdminGrpc.TaskAdminImplBase {
+  private final CoordinatorContext context;
+
+  public TaskAdminService(CoordinatorContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public void startTask(StartTaskRequest request, StreamObserver<TaskReference> observer) {
+    RpcErrors.respond(
+        observer, () -> TaskLookup.createReference(new TaskStarter(context).startTask(request)));
+  }
+
+  @Override
+  public void changeTask(ChangeTaskRequest request, StreamObserver<ChangeTaskResponse> observer) {
+    RpcErrors.respond(
+        observer,
+        () -> {
+          var response = ChangeTaskResponse.newBuilder().setTask(request.getTask());
+          recordIntent(request)
+              .ifPresent(
+                  task ->
+                      awaitIntent(task).findCheckpointTs().ifPresent(response::setCheckpointTs));
+          return response.build();
+        });
+  }
+
+  /** Returns the updated record, or empty if the removal of the incarnation is finished. */
+  private Optional<TaskRecord> recordIntent(ChangeTaskRequest request) {
+    TaskIntent intent =
+        switch (request.getAction()) {
+          case PAUSE -> TaskIntent.PAUSE;
+          case RESUME -> TaskIntent.RUN;
+          case REMOVE, FORCE_REMOVE -> TaskIntent.REMOVE;
+          case ACTION_UNSPECIFIED, UNRECOGNIZED ->
+              throw new InvalidInputException("unknown action: " + request.getActionValue());
+        };
+    var incarnation = new IncarnationId(request.getTask().getIncarnation());
+    RegistryState registry =
+        context.getRegistry().setIntent(incarnation, intent, request.getTask().getIntentVersion());
+    if (request.getAction() == ChangeTaskRequest.Action.FORCE_REMOVE) {
+      registry = context.getRegistry().finishRemoval(incarnation);
+    }
+    return registry.findTask(incarnation);
+  }
+
+  /** Returns a stored checkpoint that reflects the task's intent, which is the acknowledgement. */
+  private Checkpoint awaitIntent(TaskRecord task) {
+    Predicate<Checkpoint> reflectsIntent =
+        checkpoint ->
+            checkpoint.lifecycle().intentVersion() >= task.intentVersion()
+                || checkpoint.getState() == CheckpointState.REMOVED;
+    String problem;
+    try {
+      Checkpoint checkpoint =
+          CheckpointPoller.pollCheckpoint(
+              context.storages().getStorage(task.spec()), reflectsIntent);
+      if (reflectsIntent.test(checkpoint)) {
+        return checkpoint;
+      }
+      problem = "no owner has written it yet";
+    } catch (TidemarkException e) {
+      problem = e.getMessage();
+    }
+    throw new UnavailableException(
+        "the request is recorded and takes effect when it reaches the checkpoint object: "
+            + problem);
+  }
+}

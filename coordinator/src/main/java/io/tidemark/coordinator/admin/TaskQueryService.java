@@ -1,0 +1,134 @@
+package io.tidemark.coordinator.admin;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.protobuf.Empty;
+import io.grpc.stub.StreamObserver;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.TaskName;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.proto.AgentGrpc;
+import io.tidemark.api.proto.FlushNowRequest;
+import io.tidemark.api.proto.ListTasksResponse;
+import io.tidemark.api.proto.PollCheckpointRequest;
+import io.tidemark.api.proto.PollCheckpointResponse;
+import io.tidemark.api.proto.TaskNameRequest;
+import io.tidemark.api.proto.TaskQueryGrpc;
+import io.tidemark.api.proto.TaskReference;
+import io.tidemark.api.proto.TaskStatus;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.coordinator.context.CoordinatorContext;
+import io.tidemark.coordinator.context.TaskStorage;
+import io.tidemark.coordinator.status.StatusReader;
+import io.tidemark.coordinator.status.TaskLookup;
+import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.metadata.topology.Member;
+import io.tidemark.runtime.rpc.RpcErrors;
+import java.time.Duration;
+import java.util.function.Predicate;
+
+/** Answers status queries, and waits for checkpoints. */
+public final class TaskQueryService extends TaskQueryGrpc.TaskQueryImplBase {
+  private static final Duration FLUSH_REQUEST_TIMEOUT = Duration.ofSeconds(1);
+
+  private final CoordinatorContext context;
+  private final StatusReader statusReader;
+
+  public TaskQueryService(CoordinatorContext context, StatusReader statusReader) {
+    this.context = context;
+    this.statusReader = statusReader;
+  }
+
+  @Override
+  public void checkCoordinator(Empty request, StreamObserver<Empty> observer) {
+    RpcErrors.respond(
+        observer,
+        () -> {
+          context.getRegistry().readState();
+          return Empty.getDefaultInstance();
+        });
+  }
+
+  @Override
+  public void resolveTask(TaskNameRequest request, StreamObserver<TaskReference> observer) {
+    RpcErrors.respond(
+        observer,
+        () ->
+            TaskLookup.createReference(
+                TaskLookup.resolveName(
+                    context.getRegistry().readState(), new TaskName(request.getName()))));
+  }
+
+  @Override
+  public void getTaskStatus(TaskNameRequest request, StreamObserver<TaskStatus> observer) {
+    RpcErrors.respond(observer, () -> statusReader.readStatus(new TaskName(request.getName())));
+  }
+
+  @Override
+  public void listTasks(Empty request, StreamObserver<ListTasksResponse> observer) {
+    RpcErrors.respond(
+        observer,
+        () -> ListTasksResponse.newBuilder().addAllTasks(statusReader.listStatuses()).build());
+  }
+
+  @Override
+  public void pollCheckpoint(
+      PollCheckpointRequest request, StreamObserver<PollCheckpointResponse> observer) {
+    RpcErrors.respond(
+        observer,
+        () -> {
+          TaskRecord task =
+              context
+                  .getRegistry()
+                  .readState()
+                  .findTask(new IncarnationId(request.getTask().getIncarnation()))
+                  .orElseThrow(
+                      () ->
+                          new TidemarkException(
+                              "task '%s' has been removed".formatted(request.getTask().getName())));
+          long untilTs =
+              request.hasUntilTs() ? request.getUntilTs() : context.timestampSource().getAsLong();
+          var response = PollCheckpointResponse.newBuilder().setUntilTs(untilTs);
+          flushAndPoll(task, untilTs).findCheckpointTs().ifPresent(response::setCheckpointTs);
+          return response.build();
+        });
+  }
+
+  private Checkpoint flushAndPoll(TaskRecord task, long untilTs) {
+    Predicate<Checkpoint> isReached =
+        checkpoint ->
+            checkpoint.findCheckpointTs().stream().anyMatch(timestamp -> timestamp >= untilTs);
+    TaskStorage storage = context.storages().getStorage(task.spec());
+    Checkpoint checkpoint = storage.readCheckpoint();
+    if (isReached.test(checkpoint)) {
+      return checkpoint;
+    }
+    if (!task.isLive()) {
+      throw new TidemarkException(
+          "task '%s' will not reach %s: %s"
+              .formatted(
+                  task.getName(),
+                  Timestamps.format(untilTs),
+                  requireNonNullElse(task.failureReason(), "it is being removed")));
+    }
+    // A flush helps neither the base snapshot nor a target in the future, and would only add PUTs.
+    if (checkpoint.publication().isEmpty()) {
+      return CheckpointPoller.pollCheckpoint(storage, stored -> stored.publication().isPresent());
+    }
+    if (untilTs <= context.timestampSource().getAsLong()) {
+      requestFlush(task.getIncarnation());
+    }
+    return CheckpointPoller.pollCheckpoint(storage, isReached);
+  }
+
+  /** Ignores the responses: a node that misses the request flushes at its next tick. */
+  private void requestFlush(IncarnationId incarnation) {
+    var request = FlushNowRequest.newBuilder().setIncarnation(incarnation.value()).build();
+    for (Member node : context.getNodes()) {
+      AgentGrpc.newFutureStub(context.channels().getChannel(node.address()))
+          .withDeadlineAfter(FLUSH_REQUEST_TIMEOUT)
+          .flushNow(request);
+    }
+  }
+}

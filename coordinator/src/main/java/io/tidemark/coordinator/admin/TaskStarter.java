@@ -1,0 +1,116 @@
+package io.tidemark.coordinator.admin;
+
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.TaskName;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.proto.StartTaskRequest;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.CheckpointState;
+import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.checkpoint.Lifecycle;
+import io.tidemark.archive.checkpoint.Owner;
+import io.tidemark.archive.checkpoint.TaskDescriptor;
+import io.tidemark.archive.checkpoint.Transition;
+import io.tidemark.archive.storage.ConditionalWriteProbe;
+import io.tidemark.coordinator.context.CoordinatorContext;
+import io.tidemark.coordinator.context.TaskStorage;
+import io.tidemark.metadata.task.RegistryState;
+import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.metadata.task.TaskSpec;
+import java.time.Duration;
+import java.util.Optional;
+
+/** Validates a new task, creates its checkpoint object, and only then registers it. */
+record TaskStarter(CoordinatorContext context) {
+  /** Below every real epoch, so that this claim cannot depose an owner. */
+  private static final long UNELECTED_EPOCH = 0;
+
+  /** Starts the task. Repeating a request returns the registration that it made. */
+  TaskRecord startTask(StartTaskRequest request) {
+    RegistryState registry = context.getRegistry().readState();
+    Optional<TaskRecord> registered =
+        registry.findTask(new IncarnationId(request.getIncarnation()));
+    if (registered.isPresent()) {
+      return registered.get();
+    }
+    TaskSpec spec = createSpec(request, chooseStartTs(request));
+    // A dry run, so that a refused request leaves nothing in storage.
+    var _ = registry.registerTask(spec);
+    TaskStorage storage = context.storages().getStorage(spec);
+    boolean encrypted = storage.loadEncryption().isEnabled();
+    probeStorage(storage);
+
+    CheckpointStore checkpointStore = storage.openCheckpointStore();
+    Checkpoint checkpoint =
+        checkpointStore.createCheckpoint(
+            new TaskDescriptor(
+                spec.name(),
+                spec.incarnation(),
+                context.metadata().getClusterId(),
+                spec.startTs(),
+                Optional.ofNullable(spec.retention()),
+                encrypted));
+    if (checkpoint.getState() == CheckpointState.REMOVED) {
+      throw new InvalidInputException(
+          "incarnation %s has been removed".formatted(spec.incarnation()));
+    }
+    try {
+      // An earlier attempt may have created the object, with an earlier default start time.
+      return context
+          .getRegistry()
+          .registerTask(createSpec(request, checkpoint.task().startTs()))
+          .findTask(spec.incarnation())
+          .orElseThrow();
+    } catch (InvalidInputException e) {
+      abandonCheckpoint(checkpointStore, checkpoint.task());
+      throw e;
+    }
+  }
+
+  private long chooseStartTs(StartTaskRequest request) {
+    long nowTs = context.timestampSource().getAsLong();
+    if (request.hasStartTs() && request.getStartTs() > nowTs) {
+      throw new InvalidInputException(
+          "start_ts %s is in the future; the cluster's time is %s"
+              .formatted(Timestamps.format(request.getStartTs()), Timestamps.format(nowTs)));
+    }
+    return request.hasStartTs() ? request.getStartTs() : nowTs;
+  }
+
+  private static TaskSpec createSpec(StartTaskRequest request, long startTs) {
+    return new TaskSpec(
+        new TaskName(request.getName()),
+        new IncarnationId(request.getIncarnation()),
+        request.getStorageUrl(),
+        startTs,
+        KeyRanges.fromMessages(request.getRangesList()),
+        Duration.ofMillis(request.getFlushIntervalMillis()),
+        request.hasRetentionMillis() ? Duration.ofMillis(request.getRetentionMillis()) : null,
+        request.hasEncryptionKeysetPath() ? request.getEncryptionKeysetPath() : null);
+  }
+
+  /** Reports unreachable storage as bad input, so that the client fails instead of retrying. */
+  private static void probeStorage(TaskStorage storage) {
+    try {
+      ConditionalWriteProbe.checkStorage(storage.store(), storage.getLayout().getRootDirectory());
+    } catch (TidemarkException e) {
+      throw new InvalidInputException(
+          "cannot use storage %s: %s".formatted(storage.spec().storageUrl(), e.getMessage()), e);
+    }
+  }
+
+  /**
+   * Marks the object of a registration that lost a race as removed. If this fails, the object stays
+   * unpublished, and restore ignores it.
+   */
+  private void abandonCheckpoint(CheckpointStore store, TaskDescriptor task) {
+    var owner = new Owner(context.name(), UNELECTED_EPOCH);
+    store.applyTransition(new Transition.Claim(task.incarnation(), owner, task.clusterId()));
+    store.applyTransition(
+        new Transition.ChangeLifecycle(
+            task.incarnation(), owner, new Lifecycle(CheckpointState.REMOVED, 1)));
+  }
+}

@@ -1,0 +1,238 @@
+package io.tidemark.coordinator.client;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.Empty;
+import dev.failsafe.Failsafe;
+import dev.failsafe.RetryPolicy;
+import io.grpc.Deadline;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.TaskName;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.ChangeTaskRequest;
+import io.tidemark.api.proto.ChangeTaskRequest.Action;
+import io.tidemark.api.proto.ChangeTaskResponse;
+import io.tidemark.api.proto.PollCheckpointRequest;
+import io.tidemark.api.proto.PollCheckpointResponse;
+import io.tidemark.api.proto.StartTaskRequest;
+import io.tidemark.api.proto.TaskAdminGrpc;
+import io.tidemark.api.proto.TaskNameRequest;
+import io.tidemark.api.proto.TaskQueryGrpc;
+import io.tidemark.api.proto.TaskReference;
+import io.tidemark.api.proto.TaskStatus;
+import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.archive.storage.S3Settings;
+import io.tidemark.coordinator.context.StorageCache;
+import io.tidemark.coordinator.status.StatusReader;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.rpc.ChannelPool;
+import io.tidemark.runtime.rpc.RpcErrors;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Manages the backup tasks of a cluster. Thread-safe.
+ *
+ * <p>A method that takes a timeout retries through owner changes and outages. A normal return is
+ * the acknowledgement. {@link InvalidInputException} means that nothing was changed; after {@link
+ * UnavailableException} the command may still take effect. A command resolves its task name once,
+ * so a retry never affects a later task of the same name.
+ */
+public final class TaskAdminClient implements AutoCloseable {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(8);
+
+  /** Long enough for the storage probe to exhaust its own retries and report why. */
+  private static final Duration START_ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration DIRECT_READ_TIMEOUT = Duration.ofSeconds(5);
+
+  private final ClusterConfig config;
+  private final ChannelPool channels;
+  private final CoordinatorSelector coordinators;
+  private final @Nullable S3Settings s3Settings;
+
+  private TaskAdminClient(ClusterConfig config, @Nullable S3Settings s3Settings) {
+    this.config = config;
+    this.s3Settings = s3Settings;
+    this.channels = new ChannelPool(config);
+    this.coordinators = new CoordinatorSelector(config.coordinatorAddresses(), channels);
+  }
+
+  /** Returns a client, which connects on first use. */
+  public static TaskAdminClient connect(ClusterConfig config) {
+    return connect(config, null);
+  }
+
+  /**
+   * Returns a client that uses {@code s3Settings}, if not null, instead of the process's AWS
+   * configuration. It reads storage only to report status while no coordinator answers.
+   */
+  public static TaskAdminClient connect(ClusterConfig config, @Nullable S3Settings s3Settings) {
+    return new TaskAdminClient(config, s3Settings);
+  }
+
+  /** Registers a new incarnation. Nothing is restorable until its base snapshot completes. */
+  @CanIgnoreReturnValue
+  public TaskReference startTask(TaskOptions options, Duration timeout) {
+    StartTaskRequest request = options.toRequest(IncarnationId.generate());
+    Deadline deadline = createDeadline(timeout);
+    return retryUntil(
+        deadline, () -> createAdminStub(deadline, START_ATTEMPT_TIMEOUT).startTask(request));
+  }
+
+  /** Stops publishing and uploading. The store retains the task's backlog. */
+  @CanIgnoreReturnValue
+  public ChangeTaskResponse pauseTask(TaskName name, Duration timeout) {
+    return changeTask(name, Action.PAUSE, timeout);
+  }
+
+  @CanIgnoreReturnValue
+  public ChangeTaskResponse resumeTask(TaskName name, Duration timeout) {
+    return changeTask(name, Action.RESUME, timeout);
+  }
+
+  /** Ends the incarnation, which publishes nothing afterwards. Its backup stays restorable. */
+  @CanIgnoreReturnValue
+  public ChangeTaskResponse removeTask(TaskName name, Duration timeout) {
+    return changeTask(name, Action.REMOVE, timeout);
+  }
+
+  /**
+   * Deletes the registration of a task whose storage is permanently gone. The checkpoint object is
+   * not fenced, so a publish that is in flight may still land.
+   */
+  @CanIgnoreReturnValue
+  public ChangeTaskResponse forceRemoveTask(TaskName name, Duration timeout) {
+    return changeTask(name, Action.FORCE_REMOVE, timeout);
+  }
+
+  public TaskStatus getTaskStatus(TaskName name) {
+    return queryStatus(
+        stub -> stub.getTaskStatus(createNameRequest(name)), reader -> reader.readStatus(name));
+  }
+
+  /** Returns the status of every task, including failed tasks and unfinished removals. */
+  public List<TaskStatus> listTasks() {
+    return queryStatus(
+        stub -> stub.listTasks(Empty.getDefaultInstance()).getTasksList(),
+        StatusReader::listStatuses);
+  }
+
+  /**
+   * Requests a flush, and waits until the stored checkpoint reaches {@code untilTs}.
+   *
+   * @param untilTs empty for the cluster's current time
+   * @return the stored checkpoint
+   */
+  @CanIgnoreReturnValue
+  public long waitForCheckpoint(TaskName name, OptionalLong untilTs, Duration timeout) {
+    Deadline deadline = createDeadline(timeout);
+    var request = PollCheckpointRequest.newBuilder().setTask(resolveTask(name, deadline));
+    untilTs.ifPresent(request::setUntilTs);
+    return retryUntil(
+        deadline,
+        () -> {
+          PollCheckpointResponse response =
+              TaskQueryGrpc.newBlockingStub(coordinators.selectCoordinator())
+                  .withDeadline(deadline.minimum(createDeadline(ATTEMPT_TIMEOUT)))
+                  .pollCheckpoint(request.build());
+          request.setUntilTs(response.getUntilTs());
+          if (!response.hasCheckpointTs() || response.getCheckpointTs() < response.getUntilTs()) {
+            throw new UnavailableException(
+                "task '%s' has not reached %s; its checkpoint is %s"
+                    .formatted(
+                        name,
+                        Timestamps.format(response.getUntilTs()),
+                        response.hasCheckpointTs()
+                            ? Timestamps.format(response.getCheckpointTs())
+                            : "not published yet"));
+          }
+          return response.getCheckpointTs();
+        });
+  }
+
+  @Override
+  public void close() {
+    channels.close();
+  }
+
+  private ChangeTaskResponse changeTask(TaskName name, Action action, Duration timeout) {
+    Deadline deadline = createDeadline(timeout);
+    var request =
+        ChangeTaskRequest.newBuilder()
+            .setTask(resolveTask(name, deadline))
+            .setAction(action)
+            .build();
+    return retryUntil(
+        deadline, () -> createAdminStub(deadline, ATTEMPT_TIMEOUT).changeTask(request));
+  }
+
+  private TaskReference resolveTask(TaskName name, Deadline deadline) {
+    return retryUntil(
+        deadline, () -> coordinators.queryAny(stub -> stub.resolveTask(createNameRequest(name))));
+  }
+
+  private TaskAdminGrpc.TaskAdminBlockingStub createAdminStub(
+      Deadline deadline, Duration attemptTimeout) {
+    return TaskAdminGrpc.newBlockingStub(coordinators.selectCoordinator())
+        .withDeadline(deadline.minimum(createDeadline(attemptTimeout)));
+  }
+
+  /** Asks the coordinators or, if none answers, reads the registry and storage directly. */
+  private <T> T queryStatus(
+      Function<TaskQueryGrpc.TaskQueryBlockingStub, T> query, DirectRead<T> directRead) {
+    try {
+      return coordinators.queryAny(query);
+    } catch (UnavailableException unavailable) {
+      try (var metadata = MetadataClient.connect(config);
+          var storages = new StorageCache(url -> ObjectStores.open(url, s3Settings))) {
+        return directRead.readStatus(
+            new StatusReader(metadata, channels, storages, DIRECT_READ_TIMEOUT));
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw unavailable;
+      }
+    }
+  }
+
+  private interface DirectRead<T> {
+    T readStatus(StatusReader reader) throws InterruptedException;
+  }
+
+  private static <T> T retryUntil(Deadline deadline, Supplier<T> rpc) {
+    // The attempt that the deadline cuts short says less about the cause than the one before it.
+    var lastFailure = new AtomicReference<Throwable>();
+    RetryPolicy<T> policy =
+        RetryPolicy.<T>builder()
+            .handle(UnavailableException.class)
+            .abortIf((_, _) -> deadline.isExpired())
+            .onRetryScheduled(event -> lastFailure.set(event.getLastException()))
+            .withDelay(RETRY_DELAY)
+            .withMaxAttempts(-1)
+            .build();
+    try {
+      return Failsafe.with(policy).get(() -> RpcErrors.call(rpc));
+    } catch (UnavailableException e) {
+      throw new UnavailableException(
+          "timed out: " + requireNonNullElse(lastFailure.get(), e).getMessage(), e);
+    }
+  }
+
+  private static TaskNameRequest createNameRequest(TaskName name) {
+    return TaskNameRequest.newBuilder().setName(name.value()).build();
+  }
+
+  private static Deadline createDeadline(Duration timeout) {
+    return Deadline.after(timeout.toMillis(), MILLISECONDS);
+  }
+}

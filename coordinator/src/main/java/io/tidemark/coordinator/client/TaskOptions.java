@@ -1,0 +1,58 @@
+package io.tidemark.coordinator.client;
+
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.TaskName;
+import io.tidemark.api.proto.StartTaskRequest;
+import io.tidemark.archive.storage.StorageUrl;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** The settings of a new task. Immutable. */
+public final class TaskOptions {
+  private static final Duration DEFAULT_FLUSH_INTERVAL = Duration.ofSeconds(2);
+
+  private final StartTaskRequest request;
+
+  private TaskOptions(StartTaskRequest.Builder request) {
+    this.request = request.build();
+  }
+
+  /** Returns options that back up all keys from now on, unencrypted, with a 2 s flush interval. */
+  public static TaskOptions of(TaskName name, String storageUrl) {
+    // A URL that holds a secret is refused here, before it leaves the process.
+    var _ = StorageUrl.parse(storageUrl);
+    return new TaskOptions(
+            StartTaskRequest.newBuilder().setName(name.value()).setStorageUrl(storageUrl))
+        .withRanges(KeyRanges.ALL)
+        .withFlushInterval(DEFAULT_FLUSH_INTERVAL);
+  }
+
+  /** Sets the time of the base snapshot, which must be within the store's retained history. */
+  public TaskOptions withStartTs(long startTs) {
+    return new TaskOptions(request.toBuilder().setStartTs(startTs));
+  }
+
+  public TaskOptions withRanges(KeyRanges ranges) {
+    return new TaskOptions(request.toBuilder().clearRanges().addAllRanges(ranges.toMessages()));
+  }
+
+  public TaskOptions withFlushInterval(Duration flushInterval) {
+    return new TaskOptions(request.toBuilder().setFlushIntervalMillis(flushInterval.toMillis()));
+  }
+
+  /** Sets the length of the restorable window. Without it, nothing is truncated automatically. */
+  public TaskOptions withRetention(Duration retention) {
+    return new TaskOptions(request.toBuilder().setRetentionMillis(retention.toMillis()));
+  }
+
+  /** Encrypts the backup. Every server must be able to read the keyset at this absolute path. */
+  public TaskOptions withEncryptionKeyset(Path keysetFile) {
+    return new TaskOptions(
+        request.toBuilder().setEncryptionKeysetPath(keysetFile.toAbsolutePath().toString()));
+  }
+
+  StartTaskRequest toRequest(IncarnationId incarnation) {
+    return request.toBuilder().setIncarnation(incarnation.value()).build();
+  }
+}

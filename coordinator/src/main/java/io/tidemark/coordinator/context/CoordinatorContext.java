@@ -1,0 +1,34 @@
+package io.tidemark.coordinator.context;
+
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.metadata.topology.Member;
+import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.rpc.ChannelPool;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * The resources of one coordinator process. They outlive its terms, and are all thread-safe.
+ *
+ * @param timestampSource fetches a new timestamp from the store, or throws {@link
+ *     UnavailableException}
+ */
+public record CoordinatorContext(
+    String name,
+    ClusterConfig config,
+    MetadataClient metadata,
+    ChannelPool channels,
+    StorageCache storages,
+    LongSupplier timestampSource) {
+
+  public TaskRegistry getRegistry() {
+    return metadata.getTaskRegistry();
+  }
+
+  /** Returns every registered node. One that has lost its ZooKeeper session can still report. */
+  public List<Member> getNodes() {
+    return metadata.getMembership().getCachedMembers(MemberRole.NODE);
+  }
+}

@@ -1,0 +1,123 @@
+package io.tidemark.coordinator.diagnosis;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.proto.AgentStatusMessage;
+import io.tidemark.api.proto.StreamStatusMessage;
+import io.tidemark.api.proto.TaskBlocker;
+import io.tidemark.api.proto.TaskBlocker.Reason;
+import io.tidemark.coordinator.subscription.NodeCondition;
+import io.tidemark.coverage.Blocker;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Refines what the reports say about a stalled range with what the nodes say about themselves. */
+record BlockerExplainer(Map<String, NodeCondition> conditions) {
+  /** An upload that is pending for longer counts as failing, even if no attempt has ended yet. */
+  private static final Duration SLOW_UPLOAD = Duration.ofSeconds(2);
+
+  TaskBlocker explainBlocker(Blocker blocker) {
+    GroupId group = blocker.group();
+    String node = findResponsibleNode(blocker).orElse(blocker.node());
+    Optional<String> uploadProblem = findUploadProblem(node);
+    String cause = uploadProblem.orElseGet(() -> explainMissingReport(node, group));
+    KeyRange range = blocker.range();
+    return switch (blocker.reason()) {
+      case NO_REPORT ->
+          TaskBlockers.createRangeBlocker(
+              range,
+              node,
+              uploadProblem.isPresent() ? Reason.UPLOAD_FAILING : Reason.NO_REPORT,
+              cause);
+      case LOCK ->
+          TaskBlockers.createRangeBlocker(
+              range,
+              node,
+              Reason.LOCK,
+              "a transaction's lock in group %s could be neither resolved nor pushed"
+                  .formatted(group));
+      case PREDECESSOR ->
+          TaskBlockers.createRangeBlocker(
+              range,
+              node,
+              Reason.PREDECESSOR,
+              "the range moved from group %s, which has not flushed its writes: %s"
+                  .formatted(group, cause));
+      case RETENTION ->
+          TaskBlockers.createRangeBlocker(
+              range,
+              node,
+              Reason.HISTORY_UNAVAILABLE,
+              "group %s may have discarded changes that are newer than the stored checkpoint"
+                  .formatted(group));
+    };
+  }
+
+  /**
+   * Returns the node that now leads the blocker's group. For a range that no report has named,
+   * returns a node that cannot upload, since such a node cannot report either.
+   */
+  private Optional<String> findResponsibleNode(Blocker blocker) {
+    GroupId group = blocker.group();
+    return conditions.keySet().stream()
+        .filter(
+            node ->
+                group == null
+                    ? findUploadProblem(node).isPresent()
+                    : findStream(node, group).isPresent())
+        .min(Comparator.naturalOrder());
+  }
+
+  private Optional<String> findUploadProblem(@Nullable String node) {
+    AgentStatusMessage status = getCondition(node).status();
+    if (status.hasUploadError()) {
+      return Optional.of(status.getUploadError());
+    }
+    Duration pendingTime = Duration.ofMillis(status.getPendingUploadMillis());
+    return pendingTime.compareTo(SLOW_UPLOAD) > 0
+        ? Optional.of("an upload has been pending for %d s".formatted(pendingTime.toSeconds()))
+        : Optional.empty();
+  }
+
+  private String explainMissingReport(@Nullable String node, @Nullable GroupId group) {
+    if (node == null || group == null) {
+      List<String> unreachableNodes =
+          conditions.keySet().stream()
+              .filter(name -> getCondition(name).subscriptionError() != null)
+              .sorted()
+              .toList();
+      return unreachableNodes.isEmpty()
+          ? "no node reports this range"
+          : "no node reports this range; %d unreachable, including %s"
+              .formatted(unreachableNodes.size(), unreachableNodes.getFirst());
+    }
+    String subscriptionError = getCondition(node).subscriptionError();
+    if (subscriptionError != null) {
+      return "the owner cannot reach %s, which last led group %s: %s"
+          .formatted(node, group, subscriptionError);
+    }
+    return findStream(node, group)
+        .map(
+            stream ->
+                stream.hasFeedError()
+                    ? "group %s is unavailable: %s".formatted(group, stream.getFeedError())
+                    : "group %s has no newer flush".formatted(group))
+        .orElse("no reachable node leads group " + group);
+  }
+
+  private Optional<StreamStatusMessage> findStream(String node, GroupId group) {
+    return getCondition(node).status().getStreamsList().stream()
+        .filter(stream -> stream.getGroup() == group.value())
+        .findFirst();
+  }
+
+  private NodeCondition getCondition(@Nullable String node) {
+    return Optional.ofNullable(node)
+        .map(conditions::get)
+        .orElseGet(() -> NodeCondition.ofError("it is not a member of the cluster"));
+  }
+}

@@ -1,0 +1,147 @@
+package io.tidemark.coordinator.diagnosis;
+
+import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.toMap;
+
+import com.google.common.collect.Comparators;
+import io.tidemark.api.proto.KeySpaceSummary;
+import io.tidemark.api.proto.TaskBlocker.Reason;
+import io.tidemark.api.proto.TaskProgress;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.coordinator.snapshot.SnapshotProgress;
+import io.tidemark.coordinator.subscription.NodeCondition;
+import io.tidemark.coordinator.subscription.TaskCoverage;
+import io.tidemark.coverage.Advancer;
+import io.tidemark.coverage.GroupReport;
+import io.tidemark.coverage.Span;
+import io.tidemark.metadata.task.TaskSpec;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Builds the owner's contribution to the status of one task. Thread-safe. */
+public final class ProgressReporter {
+  /** Status must fit on one screen. */
+  private static final int MAX_BLOCKER_COUNT = 8;
+
+  private static final int SLOWEST_NODE_COUNT = 5;
+  private static final int MAX_SLICE_COUNT = 240;
+
+  /**
+   * The owner's state at one moment.
+   *
+   * @param checkpoint the last version known to be in storage; empty before the claim
+   * @param writeError why the last attempt to write the checkpoint failed, if it did
+   * @param snapshot present while the base snapshot is being written
+   * @param conditions by node name
+   */
+  public record Observation(
+      Instant time,
+      Optional<Checkpoint> checkpoint,
+      Optional<String> writeError,
+      Optional<SnapshotProgress> snapshot,
+      Map<String, NodeCondition> conditions) {}
+
+  private final TaskSpec spec;
+  private final TaskCoverage coverage;
+  private final BacklogEstimator backlogEstimator;
+
+  public ProgressReporter(TaskSpec spec, TaskCoverage coverage, long backlogLimitBytes) {
+    this.spec = spec;
+    this.coverage = coverage;
+    this.backlogEstimator = new BacklogEstimator(backlogLimitBytes);
+  }
+
+  public TaskProgress reportProgress(Observation observation) {
+    long stallTs = Lag.computeStallTs(spec, observation.time());
+    boolean stalled =
+        observation.checkpoint().map(Checkpoint::getFloorTs).orElse(spec.startTs()) < stallTs;
+    var progress = TaskProgress.newBuilder().addAllSlowestNodes(listSlowestNodes(observation));
+    observation.checkpoint().ifPresent(checkpoint -> addCheckpoint(progress, checkpoint));
+    if (stalled) {
+      findPublishProblem(observation, stallTs)
+          .ifPresent(
+              problem ->
+                  progress.addBlockers(
+                      TaskBlockers.createTaskBlocker(spec, Reason.PUBLISH_FAILING, problem)));
+      coverage.queryAdvancer(advancer -> advancer.findBlockers(MAX_BLOCKER_COUNT, stallTs)).stream()
+          .map(new BlockerExplainer(observation.conditions())::explainBlocker)
+          .forEach(progress::addBlockers);
+    }
+    observation.snapshot().ifPresent(snapshot -> addSnapshot(progress, snapshot));
+    backlogEstimator
+        .estimateBacklog(observation.conditions(), stalled, observation.time())
+        .ifPresent(progress::setBacklog);
+    return progress.build();
+  }
+
+  public KeySpaceSummary summarizeKeySpace(Instant now) {
+    var summary = KeySpaceSummary.newBuilder();
+    for (Span span : coverage.queryAdvancer(advancer -> advancer.summarizeSpans(MAX_SLICE_COUNT))) {
+      var slice = summary.addSlicesBuilder().setRange(span.range().toMessage());
+      span.timestamp()
+          .ifPresent(timestamp -> slice.setLagSeconds(Lag.computeSeconds(timestamp, now)));
+    }
+    return summary.build();
+  }
+
+  private Optional<String> findPublishProblem(Observation observation, long stallTs) {
+    boolean isPublishable =
+        observation.snapshot().isEmpty()
+            && coverage.findMinimumTs().stream().anyMatch(minimumTs -> minimumTs >= stallTs);
+    return observation
+        .writeError()
+        .or(
+            () ->
+                isPublishable
+                    ? Optional.of("the write of the checkpoint has not completed")
+                    : Optional.empty());
+  }
+
+  private static void addCheckpoint(TaskProgress.Builder progress, Checkpoint checkpoint) {
+    checkpoint.findCheckpointTs().ifPresent(progress::setCheckpointTs);
+    checkpoint
+        .owner()
+        .ifPresent(owner -> progress.setOwner(owner.name()).setOwnerEpoch(owner.epoch()));
+  }
+
+  private void addSnapshot(TaskProgress.Builder progress, SnapshotProgress snapshot) {
+    progress
+        .getSnapshotBuilder()
+        .setCompletedRegionCount(snapshot.completedRegionCount())
+        .setRegionCount(snapshot.regionCount())
+        .setStoredBytes(snapshot.storedBytes());
+    if (snapshot.error() != null) {
+      progress.addBlockers(TaskBlockers.createTaskBlocker(spec, Reason.SNAPSHOT, snapshot.error()));
+    }
+    snapshot.pendingRanges().stream()
+        .sorted(comparing(pending -> pending.error().isEmpty()))
+        .limit(Math.max(1, MAX_BLOCKER_COUNT - progress.getBlockersCount()))
+        .map(
+            pending ->
+                TaskBlockers.createRangeBlocker(
+                    pending.range(),
+                    pending.node(),
+                    Reason.SNAPSHOT,
+                    pending.error().orElse("the base snapshot is being written")))
+        .forEach(progress::addBlockers);
+  }
+
+  private List<TaskProgress.NodeLag> listSlowestNodes(Observation observation) {
+    Map<String, Long> closedTimestamps =
+        coverage.queryAdvancer(Advancer::listLatestReports).stream()
+            .collect(
+                toMap(GroupReport::node, report -> report.getWatermark().closedTs(), Math::min));
+    return closedTimestamps.entrySet().stream()
+        .collect(Comparators.least(SLOWEST_NODE_COUNT, Map.Entry.<String, Long>comparingByValue()))
+        .stream()
+        .map(
+            entry ->
+                TaskProgress.NodeLag.newBuilder()
+                    .setNode(entry.getKey())
+                    .setLagSeconds(Lag.computeSeconds(entry.getValue(), observation.time()))
+                    .build())
+        .toList();
+  }
+}

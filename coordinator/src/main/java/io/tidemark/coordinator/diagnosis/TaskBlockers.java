@@ -1,0 +1,33 @@
+package io.tidemark.coordinator.diagnosis;
+
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.proto.TaskBlocker;
+import io.tidemark.metadata.task.TaskSpec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Creates {@link TaskBlocker} messages. */
+public final class TaskBlockers {
+  private TaskBlockers() {}
+
+  /** Returns a blocker that holds all of the task's ranges, and that no node causes. */
+  public static TaskBlocker createTaskBlocker(
+      TaskSpec spec, TaskBlocker.Reason reason, String detail) {
+    List<KeyRange> ranges = spec.ranges().ranges();
+    return createRangeBlocker(
+        new KeyRange(ranges.getFirst().startKey(), ranges.getLast().endKey()),
+        null,
+        reason,
+        detail);
+  }
+
+  static TaskBlocker createRangeBlocker(
+      KeyRange range, @Nullable String node, TaskBlocker.Reason reason, String detail) {
+    var blocker =
+        TaskBlocker.newBuilder().setRange(range.toMessage()).setReason(reason).setDetail(detail);
+    if (node != null) {
+      blocker.setNode(node);
+    }
+    return blocker.build();
+  }
+}

@@ -1,0 +1,111 @@
+package io.tidemark.coordinator.owner;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.Timestamps;
+import io.tidemark.coordinator.context.CoordinatorContext;
+import io.tidemark.metadata.election.Term;
+import io.tidemark.metadata.task.RegistryState;
+import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.metadata.topology.Member;
+import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.runtime.PeriodicTask;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * One term of the elected coordinator. It keeps a {@link TaskDriver} for each registered
+ * incarnation, and lets the store discard the history that no task needs.
+ */
+final class OwnerTerm implements AutoCloseable {
+  /**
+   * Watches only make a change take effect sooner; these intervals bound the cost of a lost one.
+   */
+  private static final Duration TASK_RECONCILE_INTERVAL = Duration.ofSeconds(1);
+
+  private static final Duration NODE_RECONCILE_INTERVAL = Duration.ofSeconds(30);
+
+  /** Each raise costs a notification to every node and a Raft entry in every group. */
+  private static final Duration MAX_RETENTION_INTERVAL = Duration.ofSeconds(5);
+
+  private final CoordinatorContext context;
+  private final Term term;
+  private final Map<IncarnationId, TaskDriver> drivers = new ConcurrentHashMap<>();
+  private final PeriodicTask taskReconciler;
+  private final PeriodicTask nodeReconciler;
+  private final PeriodicTask retentionTask;
+  private final Runnable changeListener;
+  private volatile Set<Member> listedNodes = Set.of();
+
+  OwnerTerm(CoordinatorContext context, Term term) {
+    this.context = context;
+    this.term = term;
+
+    taskReconciler =
+        PeriodicTask.start("reconcile-tasks", TASK_RECONCILE_INTERVAL, this::reconcileTasks);
+    nodeReconciler =
+        PeriodicTask.start("reconcile-nodes", NODE_RECONCILE_INTERVAL, this::reconcileNodes);
+    Duration historyWindow = context.config().store().historyWindow();
+    retentionTask =
+        PeriodicTask.start(
+            "raise-retention",
+            Comparators.min(historyWindow, MAX_RETENTION_INTERVAL),
+            () -> raiseRetention(historyWindow));
+    changeListener = taskReconciler::requestRun;
+    context.getRegistry().addListener(changeListener);
+    context.metadata().getMembership().addListener(changeListener);
+  }
+
+  Optional<TaskDriver> findDriver(IncarnationId incarnation) {
+    return Optional.ofNullable(drivers.get(incarnation));
+  }
+
+  @Override
+  public void close() {
+    context.getRegistry().removeListener(changeListener);
+    context.metadata().getMembership().removeListener(changeListener);
+    retentionTask.close();
+    nodeReconciler.close();
+    taskReconciler.close();
+    drivers.values().forEach(TaskDriver::close);
+  }
+
+  private void reconcileTasks() {
+    RegistryState registry = context.getRegistry().readState();
+    Set<Member> nodes = Sets.union(Set.copyOf(context.getNodes()), listedNodes).immutableCopy();
+    for (TaskRecord task : registry.tasks()) {
+      drivers
+          .computeIfAbsent(task.getIncarnation(), _ -> new TaskDriver(context, term, task))
+          .updateTask(task, nodes);
+    }
+    for (IncarnationId incarnation : List.copyOf(drivers.keySet())) {
+      if (registry.findTask(incarnation).isEmpty()) {
+        requireNonNull(drivers.remove(incarnation)).close();
+      }
+    }
+  }
+
+  private void reconcileNodes() {
+    listedNodes = Set.copyOf(context.metadata().getMembership().readMembers(MemberRole.NODE));
+  }
+
+  /** Uses the store's time, because a fast local clock must not discard history that is in use. */
+  private void raiseRetention(Duration historyWindow) {
+    long limitTs = Timestamps.minus(context.timestampSource().getAsLong(), historyWindow);
+    Map<IncarnationId, Long> publishedCheckpoints = new HashMap<>();
+    drivers.forEach(
+        (incarnation, driver) ->
+            driver
+                .findPublishedTs()
+                .ifPresent(timestamp -> publishedCheckpoints.put(incarnation, timestamp)));
+    context.getRegistry().raiseRetention(limitTs, publishedCheckpoints);
+  }
+}

@@ -1,0 +1,185 @@
+package io.tidemark.coordinator.owner;
+
+import io.tidemark.api.proto.KeySpaceSummary;
+import io.tidemark.api.proto.TaskProgress;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.CheckpointState;
+import io.tidemark.archive.checkpoint.Lifecycle;
+import io.tidemark.archive.checkpoint.Publication;
+import io.tidemark.coordinator.context.CoordinatorContext;
+import io.tidemark.coordinator.diagnosis.ProgressReporter;
+import io.tidemark.coordinator.snapshot.BaseSnapshotDriver;
+import io.tidemark.coordinator.subscription.SubscriptionSet;
+import io.tidemark.coordinator.subscription.TaskCoverage;
+import io.tidemark.metadata.election.Term;
+import io.tidemark.metadata.task.TaskIntent;
+import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.metadata.topology.Member;
+import io.tidemark.runtime.PeriodicTask;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Everything that one term does for one incarnation. It is created empty and is never reused, so no
+ * report, snapshot file or write can pass from one epoch or incarnation to another.
+ *
+ * <p>One thread claims the checkpoint, makes it follow the registry's intent, and publishes. Tasks
+ * share no thread or lock, so a fault in one task's storage does not delay another task.
+ */
+final class TaskDriver implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(TaskDriver.class);
+
+  private final CoordinatorContext context;
+  private final TaskSpec spec;
+  private final TaskCoverage coverage;
+  private final SubscriptionSet subscriptions;
+  private final CheckpointWriter writer;
+  private final PublishPacer pacer = new PublishPacer();
+  private final ProgressReporter progressReporter;
+  private final PeriodicTask writerTask;
+  private volatile TaskRecord task;
+  private volatile @Nullable BaseSnapshotDriver snapshotDriver;
+  private volatile @Nullable String manifestName;
+  private volatile @Nullable String writeError;
+
+  TaskDriver(CoordinatorContext context, Term term, TaskRecord task) {
+    this.context = context;
+    this.task = task;
+    spec = task.spec();
+    coverage = new TaskCoverage(spec);
+    subscriptions = new SubscriptionSet(context, spec.incarnation(), coverage);
+    writer = new CheckpointWriter(context, term, spec);
+    progressReporter =
+        new ProgressReporter(spec, coverage, context.config().store().maxBacklogBytes());
+    writerTask =
+        PeriodicTask.start("checkpoint-" + spec.name(), PublishPacer.THRESHOLD, this::runWriter);
+    coverage.setMinimumListener(writerTask::requestRun);
+  }
+
+  /** Applies the latest registry record and node list. Never blocks. */
+  void updateTask(TaskRecord newTask, Set<Member> nodes) {
+    task = newTask;
+    writerTask.requestRun();
+    subscriptions.setNodes(newTask.isLive() ? nodes : Set.of());
+  }
+
+  /** Returns the highest checkpoint that this term has seen in storage. */
+  OptionalLong findPublishedTs() {
+    return writer
+        .findStoredCheckpoint()
+        .map(Checkpoint::findCheckpointTs)
+        .orElse(OptionalLong.empty());
+  }
+
+  TaskProgress reportProgress() {
+    return progressReporter.reportProgress(
+        new ProgressReporter.Observation(
+            Instant.now(),
+            writer.findStoredCheckpoint(),
+            Optional.ofNullable(writeError),
+            Optional.ofNullable(snapshotDriver).flatMap(BaseSnapshotDriver::findProgress),
+            subscriptions.getConditions()));
+  }
+
+  KeySpaceSummary summarizeKeySpace() {
+    return progressReporter.summarizeKeySpace(Instant.now());
+  }
+
+  @Override
+  public void close() {
+    subscriptions.close();
+    writerTask.close();
+    stopSnapshot();
+  }
+
+  private void runWriter() {
+    try {
+      updateCheckpoint();
+      writeError = null;
+    } catch (RuntimeException e) {
+      writeError = e.getMessage();
+      throw e;
+    }
+  }
+
+  private void updateCheckpoint() {
+    Checkpoint checkpoint = writer.claimCheckpoint();
+    coverage.raiseFloor(checkpoint.getFloorTs());
+    Lifecycle intended = getIntendedLifecycle(task);
+    if (checkpoint.lifecycle().intentVersion() < intended.intentVersion()) {
+      checkpoint = writer.changeLifecycle(intended);
+      logger.info(
+          "Task {} (incarnation {}) is {}", spec.name(), spec.incarnation(), checkpoint.getState());
+    }
+    switch (checkpoint.getState()) {
+      case RUNNING -> advanceCheckpoint(checkpoint);
+      case PAUSED, FAILED -> stopSnapshot();
+      case REMOVED -> finishRemoval();
+    }
+  }
+
+  private static Lifecycle getIntendedLifecycle(TaskRecord task) {
+    CheckpointState state =
+        switch (task.intent()) {
+          case REMOVE -> CheckpointState.REMOVED;
+          case PAUSE -> task.hasFailed() ? CheckpointState.FAILED : CheckpointState.PAUSED;
+          case RUN -> task.hasFailed() ? CheckpointState.FAILED : CheckpointState.RUNNING;
+        };
+    return new Lifecycle(state, task.intentVersion(), Optional.ofNullable(task.failureReason()));
+  }
+
+  private void advanceCheckpoint(Checkpoint checkpoint) {
+    String manifest = checkpoint.publication().map(Publication::snapshot).orElse(manifestName);
+    if (manifest == null) {
+      startSnapshot();
+      return;
+    }
+    stopSnapshot();
+    OptionalLong minimumTs = coverage.findMinimumTs();
+    if (minimumTs.isPresent()
+        && minimumTs.getAsLong() >= spec.startTs()
+        && pacer.shouldPublish(
+            checkpoint.findCheckpointTs(), minimumTs.getAsLong(), System.nanoTime())) {
+      TaskCoverage.Proof proof = coverage.findProof().orElseThrow();
+      Checkpoint published =
+          writer.publishCheckpoint(new Publication(proof.minimumTs(), manifest, proof.streams()));
+      coverage.raiseFloor(published.getFloorTs());
+    }
+  }
+
+  private void finishRemoval() {
+    if (task.isLive()) {
+      // A start request that was delayed past the removal has registered the incarnation again.
+      context
+          .getRegistry()
+          .failTask(spec.incarnation(), "its checkpoint object is marked as removed");
+    } else if (task.intent() == TaskIntent.REMOVE) {
+      context.getRegistry().finishRemoval(spec.incarnation());
+    }
+  }
+
+  private void startSnapshot() {
+    if (snapshotDriver == null) {
+      snapshotDriver =
+          new BaseSnapshotDriver(
+              context,
+              spec,
+              coverage,
+              name -> {
+                manifestName = name;
+                writerTask.requestRun();
+              });
+    }
+  }
+
+  private void stopSnapshot() {
+    Optional.ofNullable(snapshotDriver).ifPresent(BaseSnapshotDriver::close);
+    snapshotDriver = null;
+  }
+}

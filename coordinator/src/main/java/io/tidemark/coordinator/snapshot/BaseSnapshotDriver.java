@@ -1,0 +1,144 @@
+package io.tidemark.coordinator.snapshot;
+
+import com.google.common.base.Stopwatch;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.RegionSet;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.coordinator.context.CoordinatorContext;
+import io.tidemark.coordinator.context.TaskStorage;
+import io.tidemark.coordinator.subscription.TaskCoverage;
+import io.tidemark.coverage.Advancer;
+import io.tidemark.coverage.GroupReport;
+import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.runtime.PeriodicTask;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Completes an incarnation's base snapshot.
+ *
+ * <p>Each round asks the node that last reported a group for that group's uncovered regions.
+ * Progress is tracked by key range, so a region that splits, moves or loses its node is just
+ * uncovered in the next round. The manifest is written once the files cover the task.
+ */
+public final class BaseSnapshotDriver implements AutoCloseable {
+  private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
+  private static final Logger logger = LoggerFactory.getLogger(BaseSnapshotDriver.class);
+
+  private final CoordinatorContext context;
+  private final TaskSpec spec;
+  private final TaskCoverage coverage;
+  private final Consumer<String> manifestListener;
+  private final Map<GroupId, GroupScan> scans = new ConcurrentHashMap<>();
+  private final PeriodicTask roundTask;
+  private volatile SnapshotProgress progress = SnapshotProgress.NONE;
+  private volatile boolean complete;
+
+  /** Confined to the thread of {@code roundTask}. */
+  private @Nullable SnapshotFileSet files;
+
+  /** Starts the driver. {@code manifestListener} receives the manifest's name once it is stored. */
+  public BaseSnapshotDriver(
+      CoordinatorContext context,
+      TaskSpec spec,
+      TaskCoverage coverage,
+      Consumer<String> manifestListener) {
+    this.context = context;
+    this.spec = spec;
+    this.coverage = coverage;
+    this.manifestListener = manifestListener;
+    this.roundTask = PeriodicTask.start("snapshot-" + spec.name(), ROUND_INTERVAL, this::runRound);
+  }
+
+  /** Returns the progress, or empty if the snapshot is complete. */
+  public Optional<SnapshotProgress> findProgress() {
+    return complete ? Optional.empty() : Optional.of(progress);
+  }
+
+  @Override
+  public void close() {
+    roundTask.close();
+    scans.values().forEach(GroupScan::cancelScan);
+  }
+
+  private void runRound() throws InterruptedException {
+    if (complete) {
+      return;
+    }
+    try {
+      advanceSnapshot(context.storages().getStorage(spec));
+    } catch (TidemarkException e) {
+      progress = progress.withError(e.getMessage());
+      throw e;
+    }
+  }
+
+  private void advanceSnapshot(TaskStorage storage) throws InterruptedException {
+    if (files == null) {
+      files = SnapshotFileSet.loadFiles(storage);
+    }
+    if (files.isComplete()) {
+      files.writeManifest();
+      logger.info(
+          "Base snapshot of task {} is complete: {} bytes", spec.name(), files.getStoredBytes());
+      complete = true;
+      manifestListener.accept(storage.getLayout().getManifestName(spec.startTs()));
+    } else {
+      var stopwatch = Stopwatch.createStarted();
+      dispatchScans(storage.getLayout(), files);
+      // A round visits every region. Spacing them bounds a long snapshot to a tenth of a core.
+      Thread.sleep(stopwatch.elapsed().multipliedBy(9));
+    }
+  }
+
+  private void dispatchScans(BackupLayout layout, SnapshotFileSet fileSet) {
+    KeyRanges uncovered = fileSet.listUncoveredRanges();
+    List<SnapshotProgress.PendingRange> pendingRanges = new ArrayList<>();
+    long regionCount = 0;
+    long pendingRegionCount = 0;
+    for (GroupReport report : coverage.queryAdvancer(Advancer::listLatestReports)) {
+      RegionSet regions = report.getWatermark().regions();
+      List<KeyRange> pendingRegions = regions.stream().filter(uncovered::overlaps).toList();
+      regionCount += regions.stream().filter(spec.ranges()::overlaps).count();
+      pendingRegionCount += pendingRegions.size();
+      if (pendingRegions.isEmpty()) {
+        continue;
+      }
+      GroupId group = report.stream().getGroup();
+      KeyRanges ranges = uncovered.intersect(new KeyRanges(pendingRegions));
+      Optional<GroupScan> previous = Optional.ofNullable(scans.get(group));
+      pendingRanges.add(
+          new SnapshotProgress.PendingRange(
+              ranges.ranges().getFirst(), report.node(), previous.flatMap(GroupScan::findError)));
+      if (previous.filter(scan -> scan.isRunningOn(report.node())).isEmpty()) {
+        previous.ifPresent(GroupScan::cancelScan);
+        context
+            .metadata()
+            .getMembership()
+            .findCachedMember(report.node())
+            .map(node -> context.channels().getChannel(node.address()))
+            .ifPresent(
+                channel ->
+                    scans.put(group, new GroupScan(report, ranges, channel, layout, fileSet)));
+      }
+    }
+    progress =
+        new SnapshotProgress(
+            regionCount - pendingRegionCount,
+            regionCount,
+            fileSet.getStoredBytes(),
+            pendingRanges,
+            null);
+  }
+}

@@ -1,0 +1,77 @@
+package io.tidemark.coordinator.snapshot;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.grpc.Channel;
+import io.grpc.StatusException;
+import io.grpc.stub.BlockingClientCall;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.AgentGrpc;
+import io.tidemark.api.proto.SnapshotRangesRequest;
+import io.tidemark.api.proto.SnapshotRangesResponse;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.coverage.GroupReport;
+import io.tidemark.runtime.rpc.RpcErrors;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** One request to a node to write the snapshot files of one group's uncovered regions. */
+final class GroupScan {
+  /** A rate-limited agent may take long to fill a file, and a dead one is noticed sooner anyway. */
+  private static final Duration FILE_TIMEOUT = Duration.ofMinutes(5);
+
+  private final GroupReport report;
+  private final Thread thread;
+  private volatile @Nullable String error;
+
+  /** Starts the scan of {@code ranges}, which {@code report} lists, on a virtual thread. */
+  GroupScan(
+      GroupReport report,
+      KeyRanges ranges,
+      Channel channel,
+      BackupLayout layout,
+      SnapshotFileSet files) {
+    this.report = report;
+    this.thread =
+        Thread.ofVirtual()
+            .name("snapshot-" + report.node())
+            .start(() -> runScan(ranges, channel, layout, files));
+  }
+
+  boolean isRunningOn(String node) {
+    return thread.isAlive() && report.node().equals(node);
+  }
+
+  Optional<String> findError() {
+    return Optional.ofNullable(error);
+  }
+
+  void cancelScan() {
+    thread.interrupt();
+  }
+
+  private void runScan(
+      KeyRanges ranges, Channel channel, BackupLayout layout, SnapshotFileSet files) {
+    SnapshotRangesRequest request =
+        SnapshotRangesRequest.newBuilder()
+            .setIncarnation(layout.incarnation().value())
+            .setGroup(report.stream().getGroup().value())
+            .addAllRanges(ranges.toMessages())
+            .build();
+    BlockingClientCall<?, SnapshotRangesResponse> call =
+        AgentGrpc.newBlockingV2Stub(channel).snapshotRanges(request);
+    try {
+      SnapshotRangesResponse file;
+      while ((file = call.read(FILE_TIMEOUT.toMillis(), MILLISECONDS)) != null) {
+        files.addFile(layout.getRootDirectory() + file.getObjectName(), file.getObjectBytes());
+      }
+    } catch (InterruptedException | TimeoutException | StatusException | TidemarkException e) {
+      error = RpcErrors.fromThrowable(e).getMessage();
+    } finally {
+      call.cancel("the scan has ended", null);
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.tidemark.coordinator.status;
+
+import io.tidemark.api.Key;
+import io.tidemark.api.proto.KeyRangeMessage;
+import io.tidemark.api.proto.TaskBlocker;
+import io.tidemark.api.proto.TaskProgress;
+import io.tidemark.api.proto.TaskStatus;
+import io.tidemark.runtime.JsonTimestamp;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The JSON form of a {@link TaskStatus}. Keys are hexadecimal, and an empty end key is unbounded.
+ */
+public record StatusDocument(
+    String name,
+    String incarnation,
+    TaskStatus.State state,
+    @JsonTimestamp long startTs,
+    @JsonTimestamp @Nullable Long checkpointTs,
+    double lagSeconds,
+    @Nullable String owner,
+    @Nullable Long ownerEpoch,
+    List<BlockerDocument> blockers,
+    @Nullable SnapshotDocument snapshot,
+    @Nullable BacklogDocument backlog,
+    List<NodeDocument> slowestNodes,
+    String storageUrl,
+    List<RangeDocument> ranges,
+    Duration flushInterval,
+    boolean encrypted) {
+
+  /** A range that holds the checkpoint back. */
+  public record BlockerDocument(
+      String startKey,
+      String endKey,
+      @Nullable String node,
+      TaskBlocker.Reason reason,
+      String detail) {
+    static BlockerDocument of(TaskBlocker blocker) {
+      RangeDocument range = RangeDocument.of(blocker.getRange());
+      return new BlockerDocument(
+          range.startKey(),
+          range.endKey(),
+          blocker.hasNode() ? blocker.getNode() : null,
+          blocker.getReason(),
+          blocker.getDetail());
+    }
+  }
+
+  /** The progress of the base snapshot. */
+  public record SnapshotDocument(long completedRegionCount, long regionCount, long storedBytes) {
+    static SnapshotDocument of(TaskProgress.Snapshot snapshot) {
+      return new SnapshotDocument(
+          snapshot.getCompletedRegionCount(), snapshot.getRegionCount(), snapshot.getStoredBytes());
+    }
+  }
+
+  /** The largest backlog of any group. */
+  public record BacklogDocument(
+      String node, long bytes, long limitBytes, @Nullable Double secondsUntilLimit) {
+    static BacklogDocument of(TaskProgress.Backlog backlog) {
+      return new BacklogDocument(
+          backlog.getNode(),
+          backlog.getBytes(),
+          backlog.getLimitBytes(),
+          backlog.hasSecondsUntilLimit() ? backlog.getSecondsUntilLimit() : null);
+    }
+  }
+
+  /** The age of a node's oldest flushed watermark. */
+  public record NodeDocument(String node, double lagSeconds) {}
+
+  /** A half-open key range. */
+  public record RangeDocument(String startKey, String endKey) {
+    static RangeDocument of(KeyRangeMessage range) {
+      return new RangeDocument(
+          Key.of(range.getStartKey()).toHex(), Key.of(range.getEndKey()).toHex());
+    }
+  }
+
+  public static StatusDocument of(TaskStatus status) {
+    TaskProgress progress = status.getProgress();
+    return new StatusDocument(
+        status.getName(),
+        status.getIncarnation(),
+        status.getState(),
+        status.getStartTs(),
+        status.hasCheckpointTs() ? status.getCheckpointTs() : null,
+        status.getLagSeconds(),
+        status.hasOwner() ? status.getOwner() : null,
+        status.hasOwnerEpoch() ? status.getOwnerEpoch() : null,
+        status.getBlockersList().stream().map(BlockerDocument::of).toList(),
+        progress.hasSnapshot() ? SnapshotDocument.of(progress.getSnapshot()) : null,
+        progress.hasBacklog() ? BacklogDocument.of(progress.getBacklog()) : null,
+        progress.getSlowestNodesList().stream()
+            .map(node -> new NodeDocument(node.getNode(), node.getLagSeconds()))
+            .toList(),
+        status.getStorageUrl(),
+        status.getRangesList().stream().map(RangeDocument::of).toList(),
+        Duration.ofMillis(status.getFlushIntervalMillis()),
+        status.getEncrypted());
+  }
+}

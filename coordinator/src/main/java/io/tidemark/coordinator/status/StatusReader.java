@@ -1,0 +1,109 @@
+package io.tidemark.coordinator.status;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.grpc.Deadline;
+import io.tidemark.api.TaskName;
+import io.tidemark.api.proto.KeySpaceSummary;
+import io.tidemark.api.proto.TaskProgress;
+import io.tidemark.api.proto.TaskStatus;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.coordinator.context.StorageCache;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.task.RegistryState;
+import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.runtime.rpc.ChannelPool;
+import io.tidemark.runtime.rpc.RpcErrors;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+
+/**
+ * Reads task status from the registry, backup storage and the owner. It answers within a bounded
+ * time whichever of them is down, and runs in any coordinator or in a client. Thread-safe.
+ */
+public final class StatusReader {
+  private final TaskRegistry registry;
+  private final StorageCache storages;
+  private final OwnerClient ownerClient;
+  private final Duration timeout;
+
+  /** Creates a reader that waits for each source for at most {@code timeout}. */
+  public StatusReader(
+      MetadataClient metadata, ChannelPool channels, StorageCache storages, Duration timeout) {
+    this.registry = metadata.getTaskRegistry();
+    this.storages = storages;
+    // The call ends first, so that its error, which names the owner, is the one reported.
+    this.ownerClient = new OwnerClient(metadata, channels, timeout.multipliedBy(3).dividedBy(4));
+    this.timeout = timeout;
+  }
+
+  public TaskStatus readStatus(TaskName name) throws InterruptedException {
+    return readStatuses(List.of(TaskLookup.resolveName(readRegistry(), name))).getFirst();
+  }
+
+  /** Returns the status of every task, in registration order. */
+  public List<TaskStatus> listStatuses() throws InterruptedException {
+    return readStatuses(readRegistry().tasks());
+  }
+
+  /** Asks the owner for the lag of each part of the task's ranges. */
+  KeySpaceSummary summarizeKeySpace(TaskRecord task) {
+    return ownerClient.summarizeKeySpace(task);
+  }
+
+  /** Without a ZooKeeper quorum there is no owner either, and the cached tasks serve to say so. */
+  private RegistryState readRegistry() throws InterruptedException {
+    ReadResult<RegistryState> result =
+        ReadResult.awaitResult(
+            startRead(registry::readState), createDeadline(), "the metadata servers");
+    RegistryState state = result.findValue().orElseGet(registry::getCachedState);
+    if (result instanceof ReadResult.Failure<RegistryState>(Throwable cause)
+        && state.tasks().isEmpty()) {
+      throw RpcErrors.fromThrowable(cause);
+    }
+    return state;
+  }
+
+  private List<TaskStatus> readStatuses(List<TaskRecord> tasks) throws InterruptedException {
+    record PendingReads(
+        TaskRecord task, Future<Checkpoint> checkpoint, Future<TaskProgress> progress) {}
+    Instant now = Instant.now();
+    Deadline deadline = createDeadline();
+    List<PendingReads> reads =
+        tasks.stream()
+            .map(
+                task ->
+                    new PendingReads(
+                        task,
+                        startRead(() -> storages.getStorage(task.spec()).readCheckpoint()),
+                        startRead(() -> ownerClient.getTaskProgress(task))))
+            .toList();
+    List<TaskStatus> statuses = new ArrayList<>();
+    for (PendingReads read : reads) {
+      statuses.add(
+          new StatusSources(
+                  read.task(),
+                  ReadResult.awaitResult(read.checkpoint(), deadline, "backup storage"),
+                  ReadResult.awaitResult(
+                      read.progress(), deadline, "the metadata servers or the owner"))
+              .buildStatus(now));
+    }
+    return statuses;
+  }
+
+  private Deadline createDeadline() {
+    return Deadline.after(timeout.toNanos(), NANOSECONDS);
+  }
+
+  private static <T> Future<T> startRead(Callable<T> read) {
+    var future = new FutureTask<>(read);
+    Thread.startVirtualThread(future);
+    return future;
+  }
+}

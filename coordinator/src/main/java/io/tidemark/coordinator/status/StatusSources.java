@@ -1,0 +1,155 @@
+package io.tidemark.coordinator.status;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.api.proto.TaskBlocker;
+import io.tidemark.api.proto.TaskBlocker.Reason;
+import io.tidemark.api.proto.TaskProgress;
+import io.tidemark.api.proto.TaskStatus;
+import io.tidemark.api.proto.TaskStatus.State;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.Owner;
+import io.tidemark.coordinator.diagnosis.Lag;
+import io.tidemark.coordinator.diagnosis.TaskBlockers;
+import io.tidemark.metadata.task.TaskIntent;
+import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.metadata.task.TaskSpec;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * What the registry, storage and the owner say about one task. A status built from it has no
+ * blockers only if the task is running, has an owner, and has a recent checkpoint in storage.
+ */
+record StatusSources(
+    TaskRecord task, ReadResult<Checkpoint> checkpoint, ReadResult<TaskProgress> progress) {
+
+  TaskStatus buildStatus(Instant now) {
+    TaskSpec spec = task.spec();
+    var status =
+        TaskStatus.newBuilder()
+            .setName(spec.name().value())
+            .setIncarnation(spec.incarnation().value())
+            .setState(getState())
+            .setStartTs(spec.startTs())
+            .setLagSeconds(Lag.computeSeconds(findCheckpointTs().orElse(spec.startTs()), now))
+            .addAllBlockers(listBlockers(now))
+            .setStorageUrl(spec.storageUrl())
+            .addAllRanges(spec.ranges().toMessages())
+            .setFlushIntervalMillis(spec.flushInterval().toMillis())
+            .setEncrypted(spec.keysetPath() != null);
+    findCheckpointTs().ifPresent(status::setCheckpointTs);
+    progress.findValue().ifPresent(status::setProgress);
+    findOwner().ifPresent(owner -> status.setOwner(owner.name()).setOwnerEpoch(owner.epoch()));
+    return status.build();
+  }
+
+  private Optional<Owner> findOwner() {
+    if (progress
+        .findFailure()
+        .filter(OwnerClient.NoElectedOwnerException.class::isInstance)
+        .isPresent()) {
+      return Optional.empty();
+    }
+    return checkpoint
+        .findValue()
+        .flatMap(Checkpoint::owner)
+        .or(
+            () ->
+                progress
+                    .findValue()
+                    .filter(TaskProgress::hasOwner)
+                    .map(known -> new Owner(known.getOwner(), known.getOwnerEpoch())));
+  }
+
+  /** If storage cannot be read, returns what the owner last saw there. */
+  private OptionalLong findCheckpointTs() {
+    return checkpoint
+        .findValue()
+        .map(Checkpoint::findCheckpointTs)
+        .orElseGet(
+            () ->
+                progress.findValue().filter(TaskProgress::hasCheckpointTs).stream()
+                    .mapToLong(TaskProgress::getCheckpointTs)
+                    .findFirst());
+  }
+
+  private State getState() {
+    if (task.intent() == TaskIntent.REMOVE) {
+      return State.REMOVING;
+    }
+    if (task.hasFailed()) {
+      return State.FAILED;
+    }
+    if (task.intent() == TaskIntent.PAUSE) {
+      return State.PAUSED;
+    }
+    boolean isSnapshotting =
+        checkpoint
+            .findValue()
+            .map(stored -> stored.publication().isEmpty())
+            .orElseGet(() -> progress.findValue().filter(TaskProgress::hasSnapshot).isPresent());
+    return isSnapshotting ? State.SNAPSHOTTING : State.RUNNING;
+  }
+
+  private List<TaskBlocker> listBlockers(Instant now) {
+    State state = getState();
+    if (state == State.FAILED) {
+      return List.of(createBlocker(Reason.FAILED, requireNonNull(task.failureReason())));
+    }
+    List<TaskBlocker> blockers = new ArrayList<>();
+    progress
+        .findFailure()
+        .ifPresent(
+            failure ->
+                blockers.add(createBlocker(Reason.NO_OWNER, String.valueOf(failure.getMessage()))));
+    if (state == State.PAUSED) {
+      blockers.add(
+          createBlocker(Reason.PAUSED, "the task is paused, and the store retains its backlog"));
+    }
+    // Agents do not flush for a paused or removed task, so its ranges are expected to be behind.
+    progress.findValue().stream()
+        .flatMap(known -> known.getBlockersList().stream())
+        .filter(
+            blocker ->
+                task.intent() == TaskIntent.RUN || blocker.getReason() == Reason.PUBLISH_FAILING)
+        .forEach(blockers::add);
+    if (!hasReason(blockers, Reason.PUBLISH_FAILING)) {
+      findStorageProblem(blockers, now)
+          .ifPresent(problem -> blockers.add(createBlocker(Reason.PUBLISH_FAILING, problem)));
+    }
+    if (state == State.SNAPSHOTTING && !hasReason(blockers, Reason.SNAPSHOT)) {
+      blockers.add(
+          createBlocker(
+              Reason.SNAPSHOT, "nothing is restorable until the base snapshot completes"));
+    }
+    return blockers;
+  }
+
+  private Optional<String> findStorageProblem(List<TaskBlocker> blockers, Instant now) {
+    boolean isStalled =
+        findCheckpointTs().orElse(task.spec().startTs()) < Lag.computeStallTs(task.spec(), now);
+    if (!isStalled) {
+      return Optional.empty();
+    }
+    return checkpoint
+        .findFailure()
+        .map(failure -> "cannot read the checkpoint: " + failure.getMessage())
+        .or(
+            () ->
+                blockers.isEmpty() && getState() == State.RUNNING
+                    ? Optional.of("storage does not show the owner's latest publish yet")
+                    : Optional.empty());
+  }
+
+  private static boolean hasReason(List<TaskBlocker> blockers, Reason reason) {
+    return blockers.stream().anyMatch(blocker -> blocker.getReason() == reason);
+  }
+
+  private TaskBlocker createBlocker(Reason reason, String detail) {
+    return TaskBlockers.createTaskBlocker(task.spec(), reason, detail);
+  }
+}

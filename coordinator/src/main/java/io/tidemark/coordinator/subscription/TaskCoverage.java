@@ -1,0 +1,67 @@
+package io.tidemark.coordinator.subscription;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.api.feed.FlushReport;
+import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.coverage.Advancer;
+import io.tidemark.metadata.task.TaskSpec;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
+
+/**
+ * The {@link Advancer} of one owner epoch and incarnation, shared between threads.
+ *
+ * <p>Each subscription merges its own reports, so there is no queue to fill or to drain. The lock
+ * is never held across I/O.
+ */
+public final class TaskCoverage {
+  /** A timestamp that reports prove, and the stream offsets on which the proof depends. */
+  public record Proof(long minimumTs, Map<GroupId, OffsetRange> streams) {}
+
+  private final Advancer advancer;
+  private volatile Runnable minimumListener = () -> {};
+
+  public TaskCoverage(TaskSpec spec) {
+    advancer = new Advancer(spec.incarnation(), spec.ranges(), spec.startTs());
+  }
+
+  /** Runs {@code listener}, which must not block, whenever the minimum appears or rises. */
+  public void setMinimumListener(Runnable listener) {
+    minimumListener = listener;
+  }
+
+  public void mergeReport(FlushReport report) {
+    updateAdvancer(() -> advancer.mergeReport(report));
+  }
+
+  /** Records that storage holds a checkpoint at {@code floorTs}, which can release gated spans. */
+  public void raiseFloor(long floorTs) {
+    updateAdvancer(() -> advancer.raiseFloor(floorTs));
+  }
+
+  public synchronized OptionalLong findMinimumTs() {
+    return advancer.findMinimumTs();
+  }
+
+  /** Returns what may be published, or empty while any range is unknown. */
+  public synchronized Optional<Proof> findProof() {
+    return findMinimumTs().stream()
+        .mapToObj(minimumTs -> new Proof(minimumTs, advancer.getStreams()))
+        .findFirst();
+  }
+
+  /** Runs {@code query} under the lock. It must neither block nor modify the advancer. */
+  public synchronized <T> T queryAdvancer(Function<Advancer, T> query) {
+    return query.apply(advancer);
+  }
+
+  private synchronized void updateAdvancer(Runnable update) {
+    OptionalLong previousMinimumTs = advancer.findMinimumTs();
+    update.run();
+    if (!advancer.findMinimumTs().equals(previousMinimumTs)) {
+      minimumListener.run();
+    }
+  }
+}
