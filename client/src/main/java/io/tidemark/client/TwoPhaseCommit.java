@@ -10,6 +10,7 @@ import io.grpc.Deadline;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.CommitRequest;
 import io.tidemark.api.proto.ForgetTransactionRequest;
 import io.tidemark.api.proto.KvOperation;
@@ -39,8 +40,14 @@ final class TwoPhaseCommit {
   private final Key primaryKey;
   private final LockLease lease;
 
-  /** The secondary keys that the latest commit request named. */
-  private Set<Key> colocatedKeys = Set.of();
+  /**
+   * The secondary keys that every commit request so far has named. The set only shrinks, because
+   * the request that took effect can be an earlier one whose response was lost.
+   */
+  private final Set<Key> colocatedKeys = new HashSet<>();
+
+  /** The largest min_commit_ts that a prewrite returned. The primary knows only its own. */
+  private long minCommitTs;
 
   TwoPhaseCommit(
       ClientContext context, long startTs, Stopwatch age, NavigableMap<Key, Mutation> mutations) {
@@ -49,6 +56,9 @@ final class TwoPhaseCommit {
     this.mutations = mutations;
     this.primaryKey = mutations.firstKey();
     this.lease = new LockLease(context, startTs, age, primaryKey);
+    if (mutations.size() <= MAX_KEYS_IN_COMMIT) {
+      colocatedKeys.addAll(getSecondaryKeys());
+    }
   }
 
   /** Locks every key, or rolls back and throws. */
@@ -62,9 +72,11 @@ final class TwoPhaseCommit {
       Deadline deadline = context.createOperationDeadline();
       for (KvDispatcher.Reply reply :
           context.dispatcher().executeRequest(request, mutations.keySet(), lockHandler, deadline)) {
-        if (reply.result().getStatus().getState() != TransactionStatus.State.PENDING) {
+        TransactionStatus status = reply.result().getStatus();
+        if (status.getState() != TransactionStatus.State.PENDING) {
           throw createExpiryException();
         }
+        minCommitTs = Math.max(minCommitTs, status.getMinCommitTs());
       }
     } catch (RuntimeException e) {
       rollBackKeys();
@@ -72,17 +84,13 @@ final class TwoPhaseCommit {
     }
   }
 
-  /**
-   * Commits the primary, and then the other keys in the background. A timestamp that is fetched
-   * after the prewrites is at or above every min_commit_ts that they returned, because each of
-   * those is an issued timestamp plus one.
-   */
+  /** Commits the primary, and then the other keys in the background. */
   CommitResult commitKeys() {
     Deadline deadline = context.createOperationDeadline();
     while (true) {
       long commitTs;
       try {
-        commitTs = context.timestamps().fetchTimestamp(deadline);
+        commitTs = fetchCommitTs(deadline);
       } catch (TidemarkException e) {
         return abortTransaction(e);
       }
@@ -116,6 +124,15 @@ final class TwoPhaseCommit {
     context.background().startTask(() -> resolveKeys(mutations.keySet(), status));
   }
 
+  private long fetchCommitTs(Deadline deadline) {
+    long commitTs = context.timestamps().fetchTimestamp(deadline);
+    if (commitTs < minCommitTs) {
+      throw new UnavailableException(
+          "placement issued timestamp %d, below min_commit_ts=%d".formatted(commitTs, minCommitTs));
+    }
+    return commitTs;
+  }
+
   private CommitResult abortTransaction(TidemarkException cause) {
     rollBackKeys();
     return new CommitResult.Aborted(cause);
@@ -146,12 +163,8 @@ final class TwoPhaseCommit {
   }
 
   private KvOperation.Builder buildCommit(long commitTs, Deadline deadline) {
-    if (mutations.size() <= MAX_KEYS_IN_COMMIT) {
-      GroupId primaryGroup = context.routes().findGroup(primaryKey, deadline);
-      colocatedKeys = new HashSet<>(getSecondaryKeys());
-      colocatedKeys.removeIf(
-          key -> !context.routes().findGroup(key, deadline).equals(primaryGroup));
-    }
+    GroupId primaryGroup = context.routes().findGroup(primaryKey, deadline);
+    colocatedKeys.removeIf(key -> !context.routes().findGroup(key, deadline).equals(primaryGroup));
     return KvOperation.newBuilder()
         .setCommit(
             CommitRequest.newBuilder()

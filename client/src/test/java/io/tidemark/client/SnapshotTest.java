@@ -1,0 +1,114 @@
+package io.tidemark.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.Change;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.KvError;
+import io.tidemark.api.proto.KvOperation;
+import io.tidemark.api.proto.KvResult;
+import io.tidemark.api.proto.RangeRoute;
+import io.tidemark.api.proto.ScanRequest;
+import io.tidemark.api.proto.ScanResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads ranges from groups that return short pages, fail at random and keep exchanging regions. */
+class SnapshotTest {
+  private static final int REGION_COUNT = 20;
+  private static final int PAGE_KEY_COUNT = 7;
+  private static final List<Key> KEYS =
+      IntStream.range(0, 10 * REGION_COUNT).mapToObj("%03d"::formatted).map(Key::ofUtf8).toList();
+  private static final KeyRanges RANGES =
+      KeyRanges.of(KeyRange.ofUtf8("", "055"), KeyRange.ofUtf8("083", ""));
+
+  @AutoClose private final FakeCluster cluster = new FakeCluster();
+  @AutoClose private final TidemarkClient client = cluster.connectClient(Map.of());
+  private final List<RangeRoute> regions = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void readsEachKeyOnceWhileRegionsMove(long seed) {
+    var random = new Random(seed);
+    for (int index = 0; index < REGION_COUNT; index++) {
+      regions.add(
+          FakeCluster.createRoute(
+              index == 0 ? "" : "%02d".formatted(index),
+              index == REGION_COUNT - 1 ? "" : "%02d".formatted(index + 1),
+              index % 3));
+    }
+    cluster.routes = List.copyOf(regions);
+    cluster.handler = (_, operation) -> handleRead(operation, random);
+    List<Key> expectedKeys = KEYS.stream().filter(RANGES::contains).toList();
+
+    Snapshot snapshot = client.openSnapshot();
+
+    assertThat(snapshot.scan(RANGES).map(KeyValue::key)).containsExactlyElementsOf(expectedKeys);
+    assertThat(snapshot.computeChecksum(RANGES).keyCount()).isEqualTo(expectedKeys.size());
+  }
+
+  @Test
+  void rejectsFutureTimestamp() {
+    assertThatThrownBy(() -> client.openSnapshot(Timestamps.fromMillis(2000)))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("is in the future");
+  }
+
+  @Test
+  void failsInsteadOfSkippingRangeWithoutRoute() {
+    cluster.routes = List.of();
+    long timestamp = client.fetchTimestamp();
+    try (var reader = cluster.connectClient(Map.of("client.operation_timeout", "1s"))) {
+      assertThatThrownBy(() -> reader.openSnapshot(timestamp).computeChecksum(KeyRanges.ALL))
+          .isInstanceOf(UnavailableException.class);
+    }
+  }
+
+  /** Moves one region, which placement learns of only at the next read. */
+  private synchronized KvResult handleRead(KvOperation operation, Random random) {
+    cluster.routes = List.copyOf(regions);
+    int index = random.nextInt(REGION_COUNT);
+    regions.set(index, regions.get(index).toBuilder().setGroup(random.nextInt(3)).build());
+    if (random.nextInt(10) == 0) {
+      return FakeCluster.createError(KvError.Code.UNAVAILABLE, error -> error);
+    }
+    var heldRanges =
+        new KeyRanges(
+            regions.stream()
+                .filter(region -> region.getGroup() == operation.getGroup())
+                .map(region -> KeyRange.fromMessage(region.getRange()))
+                .toList());
+    ScanRequest request = operation.hasScan() ? operation.getScan() : operation.getChecksum();
+    return readPage(KeyRanges.fromMessages(request.getRangesList()).intersect(heldRanges));
+  }
+
+  private static KvResult readPage(KeyRanges ranges) {
+    var response = ScanResponse.newBuilder();
+    KeyRanges coveredRanges = ranges;
+    for (Key key : Iterables.filter(KEYS, ranges::contains)) {
+      if (response.getPairsCount() == PAGE_KEY_COUNT) {
+        response.setResumeKey(key.toByteString());
+        coveredRanges = new KeyRanges(ranges.clip(new KeyRange(Key.MINIMUM, key)));
+        break;
+      }
+      response.addPairs(new Change(key, 1, ByteString.EMPTY).toMessage());
+    }
+    response.setKeyCount(response.getPairsCount()).addAllCoveredRanges(coveredRanges.toMessages());
+    return KvResult.newBuilder().setScan(response).build();
+  }
+}
