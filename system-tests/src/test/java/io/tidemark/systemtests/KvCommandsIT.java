@@ -1,0 +1,101 @@
+package io.tidemark.systemtests;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.runtime.Json;
+import io.tidemark.systemtests.fixture.Cli;
+import io.tidemark.systemtests.fixture.ClusterExtension;
+import java.io.IOException;
+import java.io.Writer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Runs the {@code kv} commands against a cluster, as an operator would. */
+class KvCommandsIT {
+  @RegisterExtension
+  static final ClusterExtension fixture =
+      new ClusterExtension(options -> options.setObjectStore(false));
+
+  private final Cli cli = fixture.getCli();
+
+  @Test
+  void readsCurrentAndEarlierVersions() {
+    String putTs =
+        cli.run("kv", "put", "single", "", "--json").readJson().get("commit_ts").stringValue();
+    cli.run("kv", "delete", "single").assertSuccess();
+
+    cli.run("kv", "get", "single").assertFailure(1, "key 'single' does not exist");
+    assertThat(cli.run("kv", "get", "single", "--at", putTs, "--json").readJson().toString())
+        .isEqualTo("{\"key\":\"single\",\"value\":\"\"}");
+    cli.run("kv", "get", "single", "--at", "2999-01-01T00:00:00Z")
+        .assertFailure(1, "in the future");
+  }
+
+  @Test
+  void refusesToPrintBinaryDataAsText() {
+    cli.run("kv", "put", "--encoding=hex", "ff00", "00fe").assertSuccess();
+
+    cli.run("kv", "scan", "--range=zz..").assertFailure(1, "--encoding hex");
+    assertThat(cli.run("kv", "scan", "--encoding=hex", "--prefix=ff").stdout().lines())
+        .containsExactly("{\"key\":\"ff00\",\"value\":\"00fe\"}");
+  }
+
+  @Test
+  void appliesConcurrentLinesInInputOrderPerKey() {
+    Map<String, String> expectedValues = new TreeMap<>();
+    var input = new StringBuilder();
+    for (int id = 0; id < 300; id++) {
+      List<Map<String, String>> puts = new ArrayList<>();
+      for (String key : List.of("a/%02x".formatted(id * 7 % 250), "a/%02x/".formatted(id % 200))) {
+        puts.add(Map.of("key", key, "value", "v" + id));
+        expectedValues.put(key, "v" + id);
+      }
+      input.append(Json.MAPPER.writeValueAsString(Map.of("id", id, "puts", puts))).append('\n');
+    }
+
+    assertThat(
+            cli.runWithInput(input.toString(), "kv", "apply", "--concurrency=64").readJsonLines())
+        .hasSize(300)
+        .allMatch(line -> line.get("outcome").stringValue().equals("committed"));
+    assertThat(cli.run("kv", "scan", "--prefix=a/").readJsonLines())
+        .map(line -> Map.entry(line.get("key").stringValue(), line.get("value").stringValue()))
+        .containsExactlyElementsOf(expectedValues.entrySet());
+    assertThat(
+            cli.run("kv", "checksum", "--prefix=a/", "--json").readJson().get("key_count").asInt())
+        .isEqualTo(expectedValues.size());
+  }
+
+  @Test
+  void stopsAtMalformedLine() {
+    String line = "{\"puts\": [{\"key\": \"stop/%d\", \"value\": \"\"}]%s}\n";
+    String input =
+        line.formatted(1, "") + line.formatted(2, ", \"typo\": 1") + line.formatted(3, "");
+
+    cli.runWithInput(input, "kv", "apply").assertFailure(1, "line 2", "unknown field 'typo'");
+
+    assertThat(cli.run("kv", "scan", "--prefix=stop/").readJsonLines())
+        .map(pair -> pair.get("key").stringValue())
+        .containsExactly("stop/1");
+  }
+
+  @Test
+  void answersEachLineWhileInputIsOpen() throws IOException {
+    Process process = cli.start("kv", "apply");
+    try (Writer input = process.outputWriter(UTF_8)) {
+      input.write("{\"id\": \"open\", \"deletes\": [\"absent\"]}\n");
+      input.flush();
+
+      await().atMost(Duration.ofMinutes(2)).until(process.inputReader(UTF_8)::ready);
+      assertThat(process.inputReader(UTF_8).readLine()).contains("\"open\"", "\"committed\"");
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+}
