@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNullElse;
 import io.tidemark.cli.backup.BackupCommand;
 import io.tidemark.cli.backup.ExportCommand;
 import io.tidemark.cli.backup.RestoreCommand;
+import io.tidemark.cli.bench.BenchCommand;
+import io.tidemark.cli.bench.DemoCommand;
 import io.tidemark.cli.cluster.ClusterCommand;
 import io.tidemark.cli.keyset.KeysetCommand;
 import io.tidemark.cli.kv.KvCommand;
 import io.tidemark.cli.server.ServerCommand;
-import io.tidemark.cli.workload.WorkloadCommand;
 import io.tidemark.cli.task.TaskCommand;
+import io.tidemark.cli.workload.WorkloadCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
@@ -32,6 +34,7 @@ import picocli.CommandLine.ScopeType;
     footerHeading = "%nExamples:%n",
     footer = {"  tidemark demo", "  tidemark cluster up --directory ./cluster --nodes 3"},
     subcommands = {
+      DemoCommand.class,
       ClusterCommand.class,
       ServerCommand.class,
       RestoreCommand.class,
@@ -41,6 +44,7 @@ import picocli.CommandLine.ScopeType;
       KvCommand.class,
       WorkloadCommand.class,
       TaskCommand.class,
+      BenchCommand.class,
     })
 final class TidemarkCommand {
   @Option(

@@ -29,7 +29,7 @@ public record LoadProfile(
     }
   }
 
-  Duration getTotalDuration() {
+  public Duration getTotalDuration() {
     return rampUp.plus(duration);
   }
 

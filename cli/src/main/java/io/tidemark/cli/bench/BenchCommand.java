@@ -1,0 +1,12 @@
+package io.tidemark.cli.bench;
+
+import picocli.CommandLine.Command;
+
+/** The {@code bench} command group. */
+@Command(
+    name = "bench",
+    description = "Run self-contained benchmarks that check their own answers.",
+    subcommands = {
+      LagCommand.class,
+    })
+public final class BenchCommand {}

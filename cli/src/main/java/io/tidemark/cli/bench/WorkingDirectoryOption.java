@@ -1,0 +1,46 @@
+package io.tidemark.cli.bench;
+
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.cli.ShutdownGuard;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The {@code --directory} option of a command that runs disposable clusters. */
+public final class WorkingDirectoryOption {
+  /** Work that keeps all its files under one directory, and cleans up when it is interrupted. */
+  @FunctionalInterface
+  public interface Action<T> {
+    T run(Path directory) throws IOException, InterruptedException;
+  }
+
+  @Option(
+      names = "--directory",
+      paramLabel = "D",
+      description =
+          "Keep data and logs in this new or empty directory. Default: a temporary directory"
+              + " that is deleted afterwards.")
+  private @Nullable Path directory;
+
+  /** Runs {@code action}, which SIGINT and SIGTERM interrupt. */
+  public <T> T runInDirectory(Action<T> action) throws IOException, InterruptedException {
+    try (var _ = new ShutdownGuard()) {
+      if (directory != null) {
+        if (!PathUtils.isEmptyDirectory(Files.createDirectories(directory))) {
+          throw new InvalidInputException("--directory is not empty: " + directory);
+        }
+        return action.run(directory.toAbsolutePath());
+      }
+      Path temporaryDirectory = Files.createTempDirectory("tidemark-");
+      try {
+        return action.run(temporaryDirectory);
+      } finally {
+        FileUtils.deleteQuietly(temporaryDirectory.toFile());
+      }
+    }
+  }
+}

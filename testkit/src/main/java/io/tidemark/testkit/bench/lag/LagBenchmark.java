@@ -1,0 +1,143 @@
+package io.tidemark.testkit.bench.lag;
+
+import com.google.common.collect.Comparators;
+import io.tidemark.api.StateChecksum;
+import io.tidemark.api.Timestamps;
+import io.tidemark.archive.encryption.Keysets;
+import io.tidemark.launcher.LocalCluster;
+import io.tidemark.launcher.plan.ClusterOptions;
+import io.tidemark.launcher.plan.ProcessSpec;
+import io.tidemark.launcher.process.Minio;
+import io.tidemark.testkit.bench.BackupDrill;
+import io.tidemark.testkit.bench.RunningLoad;
+import io.tidemark.testkit.history.ExpectedState;
+import io.tidemark.testkit.storage.CloudStorageProfile;
+import io.tidemark.testkit.storage.StorageProxy;
+import io.tidemark.testkit.workload.ChurnResult;
+import io.tidemark.testkit.workload.LedgerResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures checkpoint lag on a new local cluster under payments and churn. It then destroys the
+ * cluster and compares the backup with the clients' history.
+ *
+ * @param sampleConsumer receives the lag samples when the measured period ends
+ */
+public record LagBenchmark(
+    LagOptions options, Consumer<List<LagSample>> sampleConsumer, Consumer<String> progress) {
+  private static final double MIN_COMMITTED_FRACTION = 0.95;
+  private static final int CHECKED_TIME_COUNT = 10;
+  private static final int TARGET_NODE_COUNT = 3;
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
+
+  /** Runs the benchmark with all its files under {@code directory}. */
+  public LagResult runBenchmark(Path directory) throws IOException, InterruptedException {
+    try (var drill = new BackupDrill(directory, options.cluster(), createKeyset(directory));
+        var _ = options.cloudStorage() ? startCloudProxy(drill.getSource()) : null) {
+      LocalCluster source = drill.getSource();
+      progress.accept(
+          "Starting %d nodes in %s, backing up to %s"
+              .formatted(source.getNodeCount(), directory, source.getStorageUrl()));
+      source.startCluster();
+      drill.startTask(options.flushInterval());
+      long firstTs = drill.waitForCheckpoint();
+      try (var sampler = LagSampler.open(drill.getStorage(), drill.getLayout());
+          var load = new RunningLoad(drill, options.ledger(), options.churn())) {
+        progress.accept("Ramping up");
+        Thread.sleep(options.ledger().load().rampUp());
+        UsageCounters startCounters = UsageCounters.readCounters(source);
+        LagSummary lag = measureLag(sampler, load);
+        ResourceUsage usage =
+            UsageCounters.readCounters(source)
+                .computeUsageSince(startCounters, options.flushInterval(), source.getNodeCount());
+        LedgerResult ledger = load.awaitLedger();
+        ChurnResult churn = load.awaitChurn();
+        boolean valid =
+            ledger.committedWritesPerSecond()
+                >= MIN_COMMITTED_FRACTION * ledger.offeredWritesPerSecond();
+        boolean restoreExact = checkBackup(drill, firstTs, drill.waitForCheckpoint());
+        return new LagResult(
+            lag, ledger, valid, restoreExact, churn, usage, options.ledger().seed());
+      }
+    }
+  }
+
+  private @Nullable Path createKeyset(Path directory) {
+    if (!options.encrypted()) {
+      return null;
+    }
+    Path keysetFile = directory.resolve("keyset.json");
+    Keysets.createKeyset(keysetFile);
+    return keysetFile;
+  }
+
+  private StorageProxy startCloudProxy(LocalCluster cluster) {
+    Minio.checkInstalled();
+    var proxy = new StorageProxy(cluster.getEnvironment());
+    proxy.addRule(new CloudStorageProfile(new Random(options.ledger().seed())));
+    Map<String, String> endpoint = Map.of("AWS_ENDPOINT_URL", proxy.openEndpoint("cluster"));
+    for (ProcessSpec process : cluster.listProcesses()) {
+      cluster.updateProcess(process.name(), spec -> spec.withEnvironment(endpoint));
+    }
+    return proxy;
+  }
+
+  private LagSummary measureLag(LagSampler sampler, RunningLoad load) throws InterruptedException {
+    List<LagSample> samples = new ArrayList<>();
+    for (Duration remaining = options.ledger().load().duration();
+        remaining.isPositive();
+        remaining = remaining.minus(PROGRESS_INTERVAL)) {
+      List<LagSample> part = sampler.collectSamples(Comparators.min(remaining, PROGRESS_INTERVAL));
+      samples.addAll(part);
+      progress.accept(
+          "%s; %d payments so far"
+              .formatted(LagSummary.fromSamples(part).formatSummary(), load.getCommittedCount()));
+    }
+    sampleConsumer.accept(samples);
+    return LagSummary.fromSamples(samples);
+  }
+
+  /** Reads random times and the final checkpoint from storage, and restores the first of them. */
+  private boolean checkBackup(BackupDrill drill, long firstTs, long lastTs)
+      throws IOException, InterruptedException {
+    progress.accept("Destroying the source cluster");
+    drill.destroySource();
+    LongStream randomTimes =
+        new SplittableRandom(options.ledger().seed()).longs(CHECKED_TIME_COUNT, firstTs, lastTs);
+    List<ExpectedState> states =
+        drill.computeExpectedStates(
+            LongStream.concat(randomTimes, LongStream.of(lastTs)).boxed().toList());
+    boolean exact = true;
+    for (ExpectedState state : states) {
+      exact &= compareState("Backup", state, drill.readBackupChecksum(state.timestamp()));
+    }
+    ExpectedState restoredState = states.getFirst();
+    StateChecksum restoredChecksum =
+        drill.restoreIntoNewCluster(
+            new ClusterOptions().setNodeCount(TARGET_NODE_COUNT), restoredState.timestamp());
+    return compareState("Restored cluster", restoredState, restoredChecksum) && exact;
+  }
+
+  private boolean compareState(String subject, ExpectedState expected, StateChecksum actual) {
+    boolean matches = expected.matchesChecksum(actual);
+    progress.accept(
+        "%s at %s: %s"
+            .formatted(
+                subject,
+                Timestamps.format(expected.timestamp()),
+                matches
+                    ? actual.keyCount() + " keys, equal to the history"
+                    : "MISMATCH: expected=%s, actual=%s".formatted(expected.checksum(), actual)));
+    return matches;
+  }
+}

@@ -1,0 +1,21 @@
+package io.tidemark.testkit.bench.lag;
+
+import io.tidemark.launcher.plan.ClusterOptions;
+import io.tidemark.testkit.workload.ChurnOptions;
+import io.tidemark.testkit.workload.LedgerOptions;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parameters of a lag benchmark.
+ *
+ * @param churn null for no churn
+ * @param cloudStorage whether a proxy gives storage the latency and error rate of a cloud service
+ */
+public record LagOptions(
+    ClusterOptions cluster,
+    LedgerOptions ledger,
+    @Nullable ChurnOptions churn,
+    Duration flushInterval,
+    boolean cloudStorage,
+    boolean encrypted) {}

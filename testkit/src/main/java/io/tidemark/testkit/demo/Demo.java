@@ -1,0 +1,145 @@
+package io.tidemark.testkit.demo;
+
+import io.tidemark.api.StateChecksum;
+import io.tidemark.api.Timestamps;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.launcher.LocalCluster;
+import io.tidemark.launcher.plan.ClusterOptions;
+import io.tidemark.launcher.plan.ProcessRole;
+import io.tidemark.launcher.process.Minio;
+import io.tidemark.testkit.bench.BackupDrill;
+import io.tidemark.testkit.bench.RunningLoad;
+import io.tidemark.testkit.bench.lag.LagSample;
+import io.tidemark.testkit.bench.lag.LagSampler;
+import io.tidemark.testkit.bench.lag.LagSummary;
+import io.tidemark.testkit.history.ExpectedState;
+import io.tidemark.testkit.workload.ChurnOptions;
+import io.tidemark.testkit.workload.LedgerOptions;
+import io.tidemark.testkit.workload.LedgerResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Backs up payments through churn and two crashes, destroys the cluster, restores a time in the
+ * middle of the run into a new cluster, and compares that with the clients' history.
+ */
+public final class Demo {
+  private static final int NODE_COUNT = 3;
+  private static final int REGION_COUNT = 300;
+  private static final int WRITES_PER_SECOND = 200;
+  private static final int CHURN_PER_MINUTE = 120;
+  private static final Duration FLUSH_INTERVAL = Duration.ofSeconds(2);
+  private static final int SECONDS_PER_PHASE = 7;
+  private static final int SECONDS_AFTER_RESTORE_POINT = 3;
+
+  /** An upper bound only: the load is stopped when the last phase ends. */
+  private static final Duration MAX_LOAD_DURATION = Duration.ofMinutes(10);
+
+  private static final int BAR_CHARACTERS_PER_SECOND = 4;
+  private static final int MAX_BAR_LENGTH = 40;
+
+  private final long seed;
+  private final Consumer<String> progress;
+  private final List<LagSample> samples = new ArrayList<>();
+
+  public Demo(long seed, Consumer<String> progress) {
+    this.seed = seed;
+    this.progress = progress;
+  }
+
+  /** Runs the demo with all its files under {@code directory}. */
+  public DemoResult runDemo(Path directory) throws IOException, InterruptedException {
+    if (!Minio.isInstalled()) {
+      progress.accept("MinIO is not installed, so the backup goes to a file:// directory.");
+    }
+    try (var drill = new BackupDrill(directory, createClusterOptions(), /* keysetFile= */ null)) {
+      progress.accept(
+          "1. Starting a cluster of %d nodes and %d regions".formatted(NODE_COUNT, REGION_COUNT));
+      drill.getSource().startCluster();
+      progress.accept("2. Starting a backup task to " + drill.getSource().getStorageUrl());
+      drill.startTask(FLUSH_INTERVAL);
+      var load =
+          new RunningLoad(
+              drill,
+              LedgerOptions.of(WRITES_PER_SECOND, MAX_LOAD_DURATION, seed),
+              new ChurnOptions(CHURN_PER_MINUTE, MAX_LOAD_DURATION, seed));
+      long restoreTs;
+      try (load) {
+        restoreTs = injectCrashes(drill, load);
+      }
+      progress.accept("   " + load.awaitChurn().formatSummary());
+      return restoreAndCompare(drill, restoreTs, load.awaitLedger());
+    }
+  }
+
+  private static ClusterOptions createClusterOptions() {
+    return new ClusterOptions()
+        .setNodeCount(NODE_COUNT)
+        .setRegionCount(REGION_COUNT)
+        .setProcessCount(ProcessRole.METADATA, 1)
+        .setProcessCount(ProcessRole.PLACEMENT, 1)
+        .setProcessCount(ProcessRole.COORDINATOR, 2)
+        .setProcessCount(ProcessRole.COMPACTOR, 0);
+  }
+
+  /** Returns a timestamp that lies after both crashes and before the last payments. */
+  private long injectCrashes(BackupDrill drill, RunningLoad load) throws InterruptedException {
+    LocalCluster source = drill.getSource();
+    try (var sampler = LagSampler.open(drill.getStorage(), drill.getLayout());
+        var client = TidemarkClient.connect(source.loadConfig())) {
+      progress.accept("3. Running payments while regions split, merge and move");
+      showLag(sampler, load, SECONDS_PER_PHASE);
+
+      String owner = drill.getTasks().getTaskStatus(BackupDrill.TASK_NAME).getOwner();
+      progress.accept("4. Killing " + owner + ", which publishes the checkpoint");
+      source.killProcess(owner);
+      showLag(sampler, load, SECONDS_PER_PHASE);
+
+      String node = client.getAdmin().listGroups().getFirst().getLeader().getName();
+      progress.accept("5. Killing " + node + ", which leads a replication group");
+      source.killProcess(node);
+      showLag(sampler, load, SECONDS_PER_PHASE);
+
+      long restoreTs = client.fetchTimestamp();
+      progress.accept("6. Choosing the restore point " + Timestamps.toInstant(restoreTs));
+      showLag(sampler, load, SECONDS_AFTER_RESTORE_POINT);
+      return restoreTs;
+    }
+  }
+
+  private void showLag(LagSampler sampler, RunningLoad load, int seconds)
+      throws InterruptedException {
+    for (int second = 0; second < seconds; second++) {
+      samples.addAll(sampler.collectSamples(Duration.ofSeconds(1)));
+      double lagSeconds = samples.getLast().getLagSeconds();
+      int barLength =
+          Math.clamp(Math.round(lagSeconds * BAR_CHARACTERS_PER_SECOND), 1, MAX_BAR_LENGTH);
+      progress.accept(
+          "   %5d payments   checkpoint lag %4.1f s %s"
+              .formatted(load.getCommittedCount(), lagSeconds, "#".repeat(barLength)));
+    }
+  }
+
+  private DemoResult restoreAndCompare(BackupDrill drill, long restoreTs, LedgerResult ledger)
+      throws IOException, InterruptedException {
+    drill.waitForCheckpoint();
+    progress.accept("7. Destroying the cluster; only the backup storage remains");
+    drill.destroySource();
+    progress.accept("8. Restoring to " + Timestamps.toInstant(restoreTs) + " in a new cluster");
+    StateChecksum restored =
+        drill.restoreIntoNewCluster(new ClusterOptions().setNodeCount(NODE_COUNT), restoreTs);
+    ExpectedState expected = drill.computeExpectedStates(List.of(restoreTs)).getFirst();
+    return new DemoResult(
+        expected.matchesChecksum(restored) && restored.keyCount() > 0,
+        restoreTs,
+        restored.keyCount(),
+        expected.checksum().toString(),
+        restored.toString(),
+        ledger.committedCount(),
+        LagSummary.fromSamples(samples));
+  }
+}

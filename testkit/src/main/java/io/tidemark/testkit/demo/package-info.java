@@ -1,0 +1,5 @@
+/** The end-to-end demonstration. */
+@NullMarked
+package io.tidemark.testkit.demo;
+
+import org.jspecify.annotations.NullMarked;
