@@ -6,6 +6,7 @@ import io.tidemark.api.UnavailableException;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -49,6 +50,13 @@ public interface Replica<R> extends AutoCloseable {
   /** Returns the members in the last applied configuration. Never blocks. */
   List<String> getMembers();
 
+  /**
+   * On a leader, returns the members (itself included) that answer, may vote and have applied
+   * nearly all of the log. On a follower, returns none. Never blocks.
+   */
+  List<String> listCaughtUpMembers();
+
+  /** Throws {@link UnavailableException} if the replica has failed or is closed. */
   ReplicaStatus getStatus();
 
   /** Hands leadership to {@code targetNode}, and completes once that node is seen to lead. */
@@ -59,6 +67,13 @@ public interface Replica<R> extends AutoCloseable {
    * up before the change takes effect. A leader that is not in {@code members} steps down.
    */
   CompletableFuture<Void> changeMembers(List<String> members);
+
+  /**
+   * The operator's override for members that will never return. The replica stops waiting for their
+   * answers, and if they were a majority, the remaining members become the whole group. Entries
+   * that only {@code lostNodes} held are lost. Call it on every remaining member.
+   */
+  void continueWithout(Set<String> lostNodes);
 
   /** Saves a snapshot now and truncates the log. This also happens as the log grows. */
   CompletableFuture<Void> saveSnapshot();

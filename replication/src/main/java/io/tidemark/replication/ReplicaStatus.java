@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * A point-in-time view of one replica, for diagnosis and fleet operations.
  *
  * @param isRejoining whether the replica still withholds its vote after a start
- * @param caughtUpMembers on a leader, the members (itself included) that answer, may vote and are
- *     near the end of the log; empty on a follower
+ * @param awaitedMembers the members that must answer before a rejoining replica can catch up
+ * @param caughtUpMembers see {@link Replica#listCaughtUpMembers}
  */
 public record ReplicaStatus(
     long term,
@@ -16,4 +16,5 @@ public record ReplicaStatus(
     List<String> members,
     long appliedIndex,
     boolean isRejoining,
+    List<String> awaitedMembers,
     List<String> caughtUpMembers) {}

@@ -7,6 +7,7 @@ import picocli.CommandLine.Command;
     name = "server",
     description = "Run one server process in the foreground.",
     subcommands = {
+      PlacementServerCommand.class,
       MetadataServerCommand.class,
       CoordinatorServerCommand.class,
     })

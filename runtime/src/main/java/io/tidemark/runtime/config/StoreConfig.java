@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param lockPushTimeout how long a flush waits for the primaries of those locks
  * @param blockCacheBytes the read cache of a node; null for a quarter of its maximum heap size
  * @param writeBufferBytes the write buffers of a node; null for a quarter of its maximum heap size
+ * @param snapshotLogBytes the growth of a Raft log after which its replica saves a snapshot
  */
 public record StoreConfig(
     Duration historyWindow,
@@ -28,8 +29,10 @@ public record StoreConfig(
     Duration lockPushAge,
     Duration lockPushTimeout,
     @Nullable Long blockCacheBytes,
-    @Nullable Long writeBufferBytes) {
+    @Nullable Long writeBufferBytes,
+    long snapshotLogBytes) {
   public StoreConfig {
+    ConfigChecks.checkPositive("snapshot_log_bytes", snapshotLogBytes);
     ConfigChecks.checkPositive("history_window", historyWindow);
     ConfigChecks.checkPositive("election_timeout", electionTimeout);
     ConfigChecks.checkPositive("batch_interval", batchInterval);

@@ -1,0 +1,90 @@
+package io.tidemark.placement;
+
+import io.grpc.StatusRuntimeException;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.NodeAddress;
+import io.tidemark.api.proto.PlacementGrpc;
+import io.tidemark.api.proto.ReportGroupsRequest;
+import io.tidemark.runtime.PeriodicTask;
+import io.tidemark.runtime.rpc.ChannelPool;
+import io.tidemark.runtime.rpc.RpcErrors;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Runs in each node, and reports the groups that it leads to the elected placement server. The cost
+ * of a heartbeat follows the number of changed regions. Thread-safe.
+ */
+public final class HeartbeatSender implements AutoCloseable {
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+  private final NodeAddress node;
+  private final List<String> placementAddresses;
+  private final ChannelPool channels;
+  private final Supplier<List<LedGroup>> groupSupplier;
+  private final HeartbeatEncoder encoder = new HeartbeatEncoder();
+  private final PeriodicTask task;
+  private int addressIndex;
+
+  /** Starts sending. {@code groupSupplier} is called on the sender's own thread. */
+  public HeartbeatSender(
+      String nodeName,
+      String advertisedAddress,
+      List<String> placementAddresses,
+      ChannelPool channels,
+      Supplier<List<LedGroup>> groupSupplier) {
+    this.node = NodeAddress.newBuilder().setName(nodeName).setAddress(advertisedAddress).build();
+    this.placementAddresses = List.copyOf(placementAddresses);
+    this.channels = channels;
+    this.groupSupplier = groupSupplier;
+    task = PeriodicTask.start("placement-heartbeat", INTERVAL, this::reportToLeader);
+  }
+
+  /** Sends a heartbeat without waiting for the interval. Never blocks. */
+  public void requestHeartbeat() {
+    task.requestRun();
+  }
+
+  @Override
+  public void close() {
+    task.close();
+  }
+
+  private void reportToLeader() {
+    List<String> failures = new ArrayList<>();
+    while (failures.size() < placementAddresses.size()) {
+      String address = placementAddresses.get(addressIndex);
+      try {
+        if (!sendHeartbeat(address)) {
+          sendHeartbeat(address); // Complete this time, for the rejected groups.
+        }
+        return;
+      } catch (StatusRuntimeException e) {
+        failures.add(address + ": " + RpcErrors.fromThrowable(e).getMessage());
+        addressIndex = (addressIndex + 1) % placementAddresses.size();
+      }
+    }
+    throw new UnavailableException("no placement server accepted the heartbeat: " + failures);
+  }
+
+  /** Returns whether the server at {@code address} applied the heartbeat of every group. */
+  private boolean sendHeartbeat(String address) {
+    List<LedGroup> groups = groupSupplier.get();
+    var request =
+        ReportGroupsRequest.newBuilder()
+            .setNode(node)
+            .addAllGroups(encoder.encodeHeartbeats(groups))
+            .build();
+    List<Integer> rejectedGroups =
+        PlacementGrpc.newBlockingStub(channels.getChannel(address))
+            .withDeadlineAfter(CALL_TIMEOUT)
+            .reportGroups(request)
+            .getRejectedGroupsList();
+    encoder.acknowledgeGroups(
+        groups.stream().filter(led -> !rejectedGroups.contains(led.group().value())).toList());
+    return rejectedGroups.isEmpty();
+  }
+}

@@ -1,0 +1,25 @@
+package io.tidemark.placement;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Gauge;
+
+/** The metrics of a placement server. */
+final class PlacementMetrics {
+  static final Gauge IS_LEADER =
+      Gauge.builder()
+          .name("tidemark_placement_is_leader")
+          .help("1 on the elected placement server, else 0.")
+          .register();
+  static final Counter TIMESTAMPS =
+      Counter.builder()
+          .name("tidemark_placement_timestamps_total")
+          .help("Timestamps issued.")
+          .register();
+  static final Counter REPORTED_REGIONS =
+      Counter.builder()
+          .name("tidemark_placement_reported_regions_total")
+          .help("Regions listed in heartbeats. It follows churn and leader changes.")
+          .register();
+
+  private PlacementMetrics() {}
+}

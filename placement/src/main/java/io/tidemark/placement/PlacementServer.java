@@ -1,0 +1,79 @@
+package io.tidemark.placement;
+
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.PlacementGrpc;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.election.Candidate;
+import io.tidemark.metadata.election.ElectionListener;
+import io.tidemark.metadata.election.Term;
+import io.tidemark.metadata.topology.Member;
+import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.metadata.topology.Membership;
+import io.tidemark.runtime.ServerContext;
+import io.tidemark.runtime.rpc.Role;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** The placement role of a process: a candidate in the election that serves while it leads. */
+public final class PlacementServer implements AutoCloseable {
+  private final ServerContext context;
+  private final MetadataClient metadata;
+  private final AtomicReference<@Nullable PlacementTerm> currentTerm = new AtomicReference<>();
+  private final Membership.Registration registration;
+  private final Candidate candidate;
+
+  /** Connects to the metadata servers, adds the service and joins the election. */
+  public PlacementServer(ServerContext context) {
+    this.context = context;
+    metadata =
+        MetadataClient.connectServer(context.getConfig(), MetadataClient.ELECTION_SESSION_TIMEOUT);
+    PlacementMetrics.IS_LEADER.set(0);
+    context
+        .getRpcServer()
+        .addService(
+            new PlacementService(this::getCurrentTerm),
+            Role.READER,
+            Map.of(PlacementGrpc.getReportGroupsMethod(), Role.NODE));
+    var member =
+        new Member(
+            context.getName(), MemberRole.PLACEMENT, context.getAdvertisedAddress(), Map.of());
+    registration = metadata.getMembership().registerMember(member);
+    candidate =
+        metadata
+            .getElection(MemberRole.PLACEMENT)
+            .joinElection(context.getName(), new TermListener());
+  }
+
+  @Override
+  public void close() {
+    candidate.close();
+    registration.close();
+    metadata.close();
+  }
+
+  private PlacementTerm getCurrentTerm() {
+    PlacementTerm term = currentTerm.get();
+    if (term == null) {
+      throw new UnavailableException(context.getName() + " is not the placement leader");
+    }
+    return term;
+  }
+
+  private final class TermListener implements ElectionListener {
+    @Override
+    public void startTerm(Term term) {
+      currentTerm.set(new PlacementTerm(term, metadata));
+      PlacementMetrics.IS_LEADER.set(1);
+    }
+
+    @Override
+    public void endTerm(Term term) {
+      PlacementTerm endedTerm = currentTerm.getAndSet(null);
+      PlacementMetrics.IS_LEADER.set(0);
+      if (endedTerm != null) {
+        endedTerm.close();
+      }
+    }
+  }
+}

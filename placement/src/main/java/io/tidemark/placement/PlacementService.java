@@ -1,0 +1,96 @@
+package io.tidemark.placement;
+
+import static io.tidemark.runtime.rpc.RpcErrors.respond;
+
+import io.grpc.stub.StreamObserver;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.proto.GetRouteChangesRequest;
+import io.tidemark.api.proto.GetRouteChangesResponse;
+import io.tidemark.api.proto.GetTimestampsRequest;
+import io.tidemark.api.proto.GetTimestampsResponse;
+import io.tidemark.api.proto.GroupHeartbeat;
+import io.tidemark.api.proto.ListGroupRoutesRequest;
+import io.tidemark.api.proto.ListGroupRoutesResponse;
+import io.tidemark.api.proto.ListRoutesRequest;
+import io.tidemark.api.proto.ListRoutesResponse;
+import io.tidemark.api.proto.PlacementGrpc;
+import io.tidemark.api.proto.ReportGroupsRequest;
+import io.tidemark.api.proto.ReportGroupsResponse;
+import io.tidemark.placement.routing.RoutingTable;
+import java.time.Duration;
+import java.util.function.Supplier;
+
+/** Answers placement calls from the state of the current term. */
+final class PlacementService extends PlacementGrpc.PlacementImplBase {
+  private static final int MAX_PAGE_SIZE = 20_000;
+  private static final int MAX_WAIT_MILLIS = 10_000;
+
+  private final Supplier<PlacementTerm> termSupplier;
+
+  /** {@code termSupplier} throws if this server is not the leader. */
+  PlacementService(Supplier<PlacementTerm> termSupplier) {
+    this.termSupplier = termSupplier;
+  }
+
+  @Override
+  public void getTimestamps(
+      GetTimestampsRequest request, StreamObserver<GetTimestampsResponse> observer) {
+    respond(
+        observer,
+        () -> {
+          long firstTs = termSupplier.get().getOracle().allocateTimestamps(request.getCount());
+          PlacementMetrics.TIMESTAMPS.inc(request.getCount());
+          return GetTimestampsResponse.newBuilder().setFirstTs(firstTs).build();
+        });
+  }
+
+  @Override
+  public void listRoutes(ListRoutesRequest request, StreamObserver<ListRoutesResponse> observer) {
+    int limit =
+        request.getLimit() > 0 ? Math.min(request.getLimit(), MAX_PAGE_SIZE) : MAX_PAGE_SIZE;
+    respond(
+        observer,
+        () -> getRoutingTable().listRoutes(KeyRange.fromMessage(request.getRange()), limit));
+  }
+
+  @Override
+  public void getRouteChanges(
+      GetRouteChangesRequest request, StreamObserver<GetRouteChangesResponse> observer) {
+    Duration timeout = Duration.ofMillis(Math.clamp(request.getWaitMillis(), 0, MAX_WAIT_MILLIS));
+    respond(observer, () -> getRoutingTable().awaitChanges(request.getSince(), timeout));
+  }
+
+  @Override
+  public void listGroupRoutes(
+      ListGroupRoutesRequest request, StreamObserver<ListGroupRoutesResponse> observer) {
+    respond(
+        observer,
+        () ->
+            ListGroupRoutesResponse.newBuilder()
+                .addAllGroups(getRoutingTable().listGroupRoutes())
+                .build());
+  }
+
+  @Override
+  public void reportGroups(
+      ReportGroupsRequest request, StreamObserver<ReportGroupsResponse> observer) {
+    respond(observer, () -> applyHeartbeats(request));
+  }
+
+  private ReportGroupsResponse applyHeartbeats(ReportGroupsRequest request) {
+    RoutingTable routingTable = getRoutingTable();
+    var response = ReportGroupsResponse.newBuilder();
+    for (GroupHeartbeat heartbeat : request.getGroupsList()) {
+      PlacementMetrics.REPORTED_REGIONS.inc(
+          heartbeat.getAddedRegionsCount() + heartbeat.getRemovedRegionsCount());
+      if (!routingTable.applyHeartbeat(request.getNode(), heartbeat)) {
+        response.addRejectedGroups(heartbeat.getGroup());
+      }
+    }
+    return response.build();
+  }
+
+  private RoutingTable getRoutingTable() {
+    return termSupplier.get().getRoutingTable();
+  }
+}

@@ -1,0 +1,55 @@
+package io.tidemark.placement;
+
+import com.google.common.base.Ticker;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.election.Term;
+import io.tidemark.metadata.election.TimestampBound;
+import io.tidemark.metadata.topology.Member;
+import io.tidemark.placement.routing.RoutingTable;
+import io.tidemark.placement.timestamp.TimestampOracle;
+import io.tidemark.runtime.PeriodicTask;
+import java.time.Duration;
+import java.time.InstantSource;
+
+/** The state and background work of one term as the placement leader. It is never reused. */
+final class PlacementTerm implements AutoCloseable {
+  private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(300);
+
+  /** ZooKeeper's leader may have last seen the session one renewal before the latest one. */
+  private static final Duration LEASE_DURATION =
+      MetadataClient.ELECTION_SESSION_TIMEOUT.minus(RENEWAL_INTERVAL.multipliedBy(2));
+
+  private final TimestampOracle oracle;
+  private final RoutingTable routingTable;
+  private final PeriodicTask leaseRenewal;
+
+  PlacementTerm(Term term, MetadataClient metadata) {
+    TimestampBound bound = metadata.getTimestampBound();
+    oracle =
+        new TimestampOracle(
+            InstantSource.system(), Ticker.systemTicker(), LEASE_DURATION, bound.readBound());
+    routingTable =
+        new RoutingTable(
+            term.getEpoch(),
+            node -> metadata.getMembership().findCachedMember(node).map(Member::address),
+            Ticker.systemTicker());
+    leaseRenewal =
+        PeriodicTask.start(
+            "timestamp-lease",
+            RENEWAL_INTERVAL,
+            () -> oracle.renewLease(boundTs -> bound.raiseBound(term, boundTs)));
+  }
+
+  TimestampOracle getOracle() {
+    return oracle;
+  }
+
+  RoutingTable getRoutingTable() {
+    return routingTable;
+  }
+
+  @Override
+  public void close() {
+    leaseRenewal.close();
+  }
+}

@@ -1,0 +1,81 @@
+package io.tidemark.placement.routing;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.Streams;
+import com.google.common.collect.TreeRangeMap;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.RegionSet;
+import io.tidemark.api.proto.RangeRoute;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Derives one group per key from the regions that each group last reported. Not thread-safe.
+ *
+ * <p>Reports of different groups arrive in any order, so two groups can claim a moved region. The
+ * later claim wins, and when a claim is withdrawn, a remaining one takes over. The map is therefore
+ * exact once every group's last report is current, without region epochs.
+ */
+final class RouteMap {
+  record Route(KeyRange range, GroupId group) {
+    RangeRoute toMessage() {
+      return RangeRoute.newBuilder().setRange(range.toMessage()).setGroup(group.value()).build();
+    }
+  }
+
+  private final Map<GroupId, RegionSet> claims = new HashMap<>();
+  private final RangeMap<Key, GroupId> routes = TreeRangeMap.create();
+
+  RegionSet getRegions(GroupId group) {
+    return claims.getOrDefault(group, RegionSet.EMPTY);
+  }
+
+  /** Changes the regions of {@code group}, and returns the resulting route changes in order. */
+  List<Route> applyDifference(GroupId group, RegionSet.Difference difference) {
+    claims.put(group, getRegions(group).apply(difference));
+    List<Route> changes = new ArrayList<>();
+    for (KeyRange removed : difference.removed()) {
+      claims.forEach(
+          (claimant, regions) -> {
+            for (KeyRange region : regions.findOverlapping(removed)) {
+              assignRange(new Route(region.intersect(removed).orElseThrow(), claimant), changes);
+            }
+          });
+    }
+    difference.added().forEach(region -> assignRange(new Route(region, group), changes));
+    return changes;
+  }
+
+  /** Returns the whole routes that overlap {@code range}, lazily and in key order. */
+  Stream<Route> streamRoutes(KeyRange range) {
+    Map.Entry<Range<Key>, GroupId> first = routes.getEntry(range.startKey());
+    Key startKey = first == null ? range.startKey() : first.getKey().lowerEndpoint();
+    // The iterator avoids Collection.stream(), which would count all remaining entries.
+    return Streams.stream(
+            routes.subRangeMap(Range.atLeast(startKey)).asMapOfRanges().entrySet().iterator())
+        .map(RouteMap::toRoute)
+        .takeWhile(route -> route.range().overlaps(range));
+  }
+
+  private void assignRange(Route route, List<Route> changes) {
+    Range<Key> range = Range.closedOpen(route.range().startKey(), route.range().endKey());
+    Map.Entry<Range<Key>, GroupId> current = routes.getEntry(range.lowerEndpoint());
+    if (current == null
+        || !current.getValue().equals(route.group())
+        || !current.getKey().encloses(range)) {
+      routes.putCoalescing(range, route.group());
+      changes.add(route);
+    }
+  }
+
+  private static Route toRoute(Map.Entry<Range<Key>, GroupId> entry) {
+    Range<Key> range = entry.getKey();
+    return new Route(new KeyRange(range.lowerEndpoint(), range.upperEndpoint()), entry.getValue());
+  }
+}

@@ -1,0 +1,166 @@
+package io.tidemark.placement.routing;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.base.Ticker;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.RegionSet;
+import io.tidemark.api.proto.GetRouteChangesResponse;
+import io.tidemark.api.proto.GroupHeartbeat;
+import io.tidemark.api.proto.GroupRoute;
+import io.tidemark.api.proto.KeyRangeMessage;
+import io.tidemark.api.proto.ListRoutesResponse;
+import io.tidemark.api.proto.NodeAddress;
+import io.tidemark.api.proto.RouteVersion;
+import io.tidemark.placement.routing.RouteMap.Route;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** The routes and group leaders known to one placement term. Thread-safe. */
+public final class RoutingTable {
+  private static final int RETAINED_CHANGE_COUNT = 20_000;
+
+  /**
+   * After this silence a group's heartbeat is accepted whatever its term, because a group that was
+   * recovered from a minority of its members can continue in a lower one.
+   */
+  private static final Duration REPORT_EXPIRY = Duration.ofSeconds(10);
+
+  private sealed interface Change {}
+
+  private record RouteChange(Route route) implements Change {}
+
+  private record GroupChange(GroupRoute route) implements Change {}
+
+  private record GroupReport(GroupRoute route, long sequence, long timeNanos) {}
+
+  private final Function<String, Optional<String>> addressResolver;
+  private final Ticker ticker;
+  private final RouteChangeLog<Change> changeLog;
+  private final RouteMap routes = new RouteMap();
+  private final Map<GroupId, GroupReport> reports = new TreeMap<>();
+
+  /** {@code addressResolver} maps a node name to its address, without blocking. */
+  public RoutingTable(
+      long epoch, Function<String, Optional<String>> addressResolver, Ticker ticker) {
+    this.addressResolver = addressResolver;
+    this.ticker = ticker;
+    changeLog = new RouteChangeLog<>(epoch, RETAINED_CHANGE_COUNT);
+  }
+
+  /** Returns false, and changes nothing, if the heartbeat is stale or its parent is unknown. */
+  public synchronized boolean applyHeartbeat(NodeAddress leader, GroupHeartbeat heartbeat) {
+    var group = new GroupId(heartbeat.getGroup());
+    GroupReport previous = reports.get(group);
+    if (previous == null ? heartbeat.hasParentSequence() : !isSuccessor(heartbeat, previous)) {
+      return false;
+    }
+    List<Route> changedRoutes = routes.applyDifference(group, decodeDifference(group, heartbeat));
+    GroupRoute route = createGroupRoute(leader, heartbeat, routes.getRegions(group).size());
+    reports.put(group, new GroupReport(route, heartbeat.getSequence(), ticker.read()));
+    boolean hasGroupChanged = previous == null || !hasSameNodes(previous.route(), route);
+    if (hasGroupChanged) {
+      changeLog.appendChange(new GroupChange(route));
+    }
+    changedRoutes.forEach(changed -> changeLog.appendChange(new RouteChange(changed)));
+    if (hasGroupChanged || !changedRoutes.isEmpty()) {
+      notifyAll();
+    }
+    return true;
+  }
+
+  public synchronized ListRoutesResponse listRoutes(KeyRange range, int limit) {
+    List<Route> found = routes.streamRoutes(range).limit(limit + 1L).toList();
+    List<Route> page = found.subList(0, Math.min(limit, found.size()));
+    var response = ListRoutesResponse.newBuilder().setVersion(changeLog.getVersion());
+    page.forEach(route -> response.addRoutes(route.toMessage()));
+    page.stream()
+        .map(Route::group)
+        .distinct()
+        .forEach(group -> response.addGroups(requireNonNull(reports.get(group)).route()));
+    if (found.size() > limit) {
+      response.setNextStartKey(page.getLast().range().endKey().toByteString());
+    }
+    return response.build();
+  }
+
+  public synchronized List<GroupRoute> listGroupRoutes() {
+    return reports.values().stream().map(GroupReport::route).toList();
+  }
+
+  /** Returns the changes after {@code since}, waiting up to {@code timeout} for the first one. */
+  public synchronized GetRouteChangesResponse awaitChanges(RouteVersion since, Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (changeLog.getVersion().equals(since) && deadlineNanos - System.nanoTime() > 0) {
+      NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+    }
+    var response = GetRouteChangesResponse.newBuilder().setVersion(changeLog.getVersion());
+    Optional<List<Change>> changes = changeLog.findChangesSince(since);
+    if (changes.isEmpty()) {
+      return response.setIsExpired(true).addAllGroups(listGroupRoutes()).build();
+    }
+    for (Change change : changes.get()) {
+      switch (change) {
+        case RouteChange(Route route) -> response.addRoutes(route.toMessage());
+        case GroupChange(GroupRoute route) -> response.addGroups(route);
+      }
+    }
+    return response.build();
+  }
+
+  private boolean isSuccessor(GroupHeartbeat heartbeat, GroupReport previous) {
+    long previousTerm = previous.route().getTerm();
+    if (heartbeat.hasParentSequence()) {
+      return heartbeat.getTerm() == previousTerm
+          && heartbeat.getParentSequence() == previous.sequence();
+    }
+    return heartbeat.getTerm() > previousTerm
+        || (heartbeat.getTerm() == previousTerm && heartbeat.getSequence() > previous.sequence())
+        || ticker.read() - previous.timeNanos() > REPORT_EXPIRY.toNanos();
+  }
+
+  private RegionSet.Difference decodeDifference(GroupId group, GroupHeartbeat heartbeat) {
+    List<KeyRange> added = decodeRanges(heartbeat.getAddedRegionsList());
+    return heartbeat.hasParentSequence()
+        ? new RegionSet.Difference(decodeRanges(heartbeat.getRemovedRegionsList()), added)
+        : RegionSet.copyOf(added).diffFrom(routes.getRegions(group));
+  }
+
+  private GroupRoute createGroupRoute(
+      NodeAddress leader, GroupHeartbeat heartbeat, int regionCount) {
+    var route =
+        GroupRoute.newBuilder()
+            .setGroup(heartbeat.getGroup())
+            .setLeader(leader)
+            .setTerm(heartbeat.getTerm())
+            .setRegionCount(regionCount);
+    for (String member : heartbeat.getMembersList()) {
+      if (member.equals(leader.getName())) {
+        route.addReplicas(leader);
+      } else {
+        addressResolver
+            .apply(member)
+            .map(address -> NodeAddress.newBuilder().setName(member).setAddress(address))
+            .ifPresent(route::addReplicas);
+      }
+    }
+    return route.build();
+  }
+
+  private static boolean hasSameNodes(GroupRoute first, GroupRoute second) {
+    return first.getTerm() == second.getTerm()
+        && first.getLeader().equals(second.getLeader())
+        && first.getReplicasList().equals(second.getReplicasList());
+  }
+
+  private static List<KeyRange> decodeRanges(List<KeyRangeMessage> messages) {
+    return messages.stream().map(KeyRange::fromMessage).toList();
+  }
+}

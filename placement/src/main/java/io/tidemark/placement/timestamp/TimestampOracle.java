@@ -1,0 +1,92 @@
+package io.tidemark.placement.timestamp;
+
+import com.google.common.base.Ticker;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.UnavailableException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.function.LongPredicate;
+
+/**
+ * Issues the timestamps of one placement term. Thread-safe.
+ *
+ * <p>Two limits order them with those of other terms:
+ *
+ * <ul>
+ *   <li>No timestamp exceeds the replicated <b>bound</b>, and a successor issues none until its own
+ *       clock has passed that bound. It waits rather than jumps ahead, since a timestamp from the
+ *       future would make the backup lag look smaller than it is.
+ *   <li>None is issued after the <b>lease</b> ends, which is measured on the monotonic clock and
+ *       ends before the election session can expire. Otherwise a deposed leader with a slow clock
+ *       could still be below its bound while its successor is already issuing higher timestamps.
+ * </ul>
+ */
+public final class TimestampOracle {
+  public static final int MAX_BATCH_SIZE = 1 << 16;
+
+  private final InstantSource clock;
+  private final Ticker ticker;
+  private final Duration leaseDuration;
+  private final long predecessorBoundTs;
+  private long lastTs;
+  private long boundTs;
+  private long leaseEndNanos;
+
+  /** Creates an oracle that issues nothing until {@link #renewLease} has succeeded. */
+  public TimestampOracle(
+      InstantSource clock, Ticker ticker, Duration leaseDuration, long predecessorBoundTs) {
+    this.clock = clock;
+    this.ticker = ticker;
+    this.leaseDuration = leaseDuration;
+    this.predecessorBoundTs = predecessorBoundTs;
+    lastTs = predecessorBoundTs;
+    boundTs = predecessorBoundTs;
+    leaseEndNanos = ticker.read();
+  }
+
+  /** Returns the first of {@code count} consecutive timestamps. Never blocks. */
+  public synchronized long allocateTimestamps(int count) {
+    if (count < 1 || count > MAX_BATCH_SIZE) {
+      throw new InvalidInputException(
+          "count must be from 1 to %d: %s"
+              .formatted(MAX_BATCH_SIZE, Integer.toUnsignedString(count)));
+    }
+    long clockTs = Timestamps.fromMillis(clock.millis());
+    if (lastTs == predecessorBoundTs && clockTs <= predecessorBoundTs) {
+      throw new UnavailableException(
+          "placement is waiting for its clock to pass the previous leader's timestamp bound "
+              + Timestamps.format(predecessorBoundTs));
+    }
+    long firstTs = Math.max(lastTs + 1, clockTs);
+    if (firstTs + count - 1 > boundTs || ticker.read() - leaseEndNanos >= 0) {
+      throw new UnavailableException(
+          "placement has not renewed its timestamp lease with the metadata servers");
+    }
+    lastTs = firstTs + count - 1;
+    return firstTs;
+  }
+
+  /**
+   * Extends the bound and the lease. Allocation continues meanwhile. Call from one thread.
+   *
+   * @param boundWriter replicates a new bound, and returns false if the term has ended
+   */
+  public void renewLease(LongPredicate boundWriter) {
+    long startNanos = ticker.read();
+    long newBoundTs = computeNextBound();
+    if (boundWriter.test(newBoundTs)) {
+      synchronized (this) {
+        boundTs = Math.max(boundTs, newBoundTs);
+        leaseEndNanos = startNanos + leaseDuration.toNanos();
+      }
+    }
+  }
+
+  /** A term that has issued nothing adds no lead, or a crash loop would outrun the clock. */
+  private synchronized long computeNextBound() {
+    long clockTs = Timestamps.fromMillis(clock.millis());
+    return Timestamps.plus(
+        lastTs == predecessorBoundTs ? clockTs : Math.max(clockTs, lastTs), leaseDuration);
+  }
+}

@@ -1,0 +1,52 @@
+package io.tidemark.replication;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import io.tidemark.replication.transport.PeerResponse;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+
+/**
+ * A leader's view of which followers could take over at once. It compares applied indexes, because
+ * a restarted follower has the whole log long before it has replayed it. Thread-safe.
+ */
+final class FollowerTracker {
+  private static final long MAX_CAUGHT_UP_LAG_ENTRIES = 32;
+
+  private final LongSupplier leaderAppliedIndex;
+  private final Duration responseTimeout;
+  private final Map<String, Observation> observations = new ConcurrentHashMap<>();
+
+  private record Observation(long timeNanos, boolean isCaughtUp) {}
+
+  FollowerTracker(LongSupplier leaderAppliedIndex, Duration responseTimeout) {
+    this.leaderAppliedIndex = leaderAppliedIndex;
+    this.responseTimeout = responseTimeout;
+  }
+
+  void recordResponse(String node, PeerResponse response) {
+    if (response.message() instanceof AppendEntriesResponse) {
+      boolean isCaughtUp =
+          response.appliedIndex().isPresent()
+              && leaderAppliedIndex.getAsLong() - response.appliedIndex().getAsLong()
+                  <= MAX_CAUGHT_UP_LAG_ENTRIES;
+      observations.put(node, new Observation(System.nanoTime(), isCaughtUp));
+    }
+  }
+
+  boolean isCaughtUp(String node) {
+    Observation observation = observations.get(node);
+    return observation != null && isRecent(observation) && observation.isCaughtUp();
+  }
+
+  /** Returns whether a follower answers but is behind, so that it still needs older entries. */
+  boolean hasLaggingFollower() {
+    return observations.values().stream()
+        .anyMatch(observation -> isRecent(observation) && !observation.isCaughtUp());
+  }
+
+  private boolean isRecent(Observation observation) {
+    return System.nanoTime() - observation.timeNanos() < responseTimeout.toNanos();
+  }
+}

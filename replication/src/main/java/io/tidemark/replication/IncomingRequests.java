@@ -1,0 +1,91 @@
+package io.tidemark.replication;
+
+import static com.google.common.util.concurrent.MoreExecutors.newSequentialExecutor;
+
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.storage.FileService;
+import com.google.protobuf.Message;
+import io.tidemark.replication.proto.GetMemberStateRequest;
+import io.tidemark.replication.rejoin.RejoinGate;
+import io.tidemark.replication.transport.PeerResponse;
+import io.tidemark.replication.transport.RequestHandler;
+import java.util.OptionalLong;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Passes the requests that the rejoin gate admits to one Raft node, off the network thread. */
+final class IncomingRequests implements RequestHandler {
+  private final RaftNode node;
+  private final RejoinGate gate;
+  private final LongSupplier appliedIndex;
+  private final Executor executor;
+
+  /** Keeps pipelined appends in order. Other requests can block for long and run beside it. */
+  private final Executor appendExecutor;
+
+  IncomingRequests(RaftNode node, RejoinGate gate, LongSupplier appliedIndex, Executor executor) {
+    this.node = node;
+    this.gate = gate;
+    this.appliedIndex = appliedIndex;
+    this.executor = executor;
+    this.appendExecutor = newSequentialExecutor(executor);
+  }
+
+  @Override
+  public void handleRequest(Message request, Consumer<PeerResponse> responder) {
+    if (!isAdmitted(request)) {
+      responder.accept(PeerResponse.ofError(RaftError.EBUSY, "the replica is rejoining"));
+      return;
+    }
+    (request instanceof AppendEntriesRequest ? appendExecutor : executor)
+        .execute(() -> processRequest(request, responder));
+  }
+
+  private boolean isAdmitted(Message request) {
+    return switch (request) {
+      case GetMemberStateRequest _ -> true;
+      case RequestVoteRequest vote -> gate.allowsVote(vote);
+      case TimeoutNowRequest _ -> gate.hasRejoined();
+      default -> gate.hasSurveyed();
+    };
+  }
+
+  private void processRequest(Message request, Consumer<PeerResponse> responder) {
+    var closure =
+        new ResponseClosure(
+            response -> responder.accept(new PeerResponse(response, findAppliedIndex())));
+    try {
+      Message response = dispatchRequest(request, closure);
+      if (response != null) {
+        closure.sendResponse(response);
+      }
+    } catch (RuntimeException e) {
+      responder.accept(PeerResponse.ofError(RaftError.EINTERNAL, e.toString()));
+    }
+  }
+
+  /** Returns the response, or null if the handler sends it through {@code closure}. */
+  private @Nullable Message dispatchRequest(Message request, ResponseClosure closure) {
+    return switch (request) {
+      case AppendEntriesRequest append -> node.handleAppendEntriesRequest(append, closure);
+      case RequestVoteRequest vote when vote.getPreVote() -> node.handlePreVoteRequest(vote);
+      case RequestVoteRequest vote -> node.handleRequestVoteRequest(vote);
+      case TimeoutNowRequest timeout -> node.handleTimeoutNowRequest(timeout, closure);
+      case InstallSnapshotRequest install -> node.handleInstallSnapshot(install, closure);
+      case GetFileRequest file -> FileService.getInstance().handleGetFile(file, closure);
+      case GetMemberStateRequest _ -> node.getMemberState();
+      default -> throw new IllegalArgumentException("unexpected request: " + request.getClass());
+    };
+  }
+
+  private OptionalLong findAppliedIndex() {
+    return gate.hasRejoined() ? OptionalLong.of(appliedIndex.getAsLong()) : OptionalLong.empty();
+  }
+}

@@ -1,0 +1,64 @@
+package io.tidemark.replication;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import com.alipay.sofa.jraft.Node;
+import com.alipay.sofa.jraft.Status;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.UnavailableException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/** Hands the leadership of one replica to a follower. */
+record LeadershipTransfer(
+    Replica<?> replica, Node node, FollowerTracker followers, Duration electionTimeout) {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+
+  /** Blocks until {@code targetNode} leads, for at most three election timeouts. */
+  void transferTo(String targetNode) {
+    if (isLeader(targetNode)) {
+      return;
+    }
+    if (!replica.isLeader()) {
+      throw new NotLeaderException(replica.getGroup(), replica.findLeader().orElse(null));
+    }
+    if (!replica.getMembers().contains(targetNode)) {
+      throw new InvalidInputException(
+          "node %s is not a member of group %s: members=%s"
+              .formatted(targetNode, replica.getGroup(), replica.getMembers()));
+    }
+    // The group refuses proposals from the start of a transfer until the target has applied all.
+    if (!waitUntil(() -> followers.isCaughtUp(targetNode), electionTimeout)) {
+      throw createFailure(targetNode, "it is unreachable or still catching up");
+    }
+    Status status = node.transferLeadershipTo(PeerIds.toPeerId(targetNode));
+    if (!status.isOk()) {
+      throw createFailure(targetNode, status.getErrorMsg());
+    }
+    if (!waitUntil(() -> isLeader(targetNode), electionTimeout.multipliedBy(2))) {
+      throw createFailure(targetNode, "it was not elected in time");
+    }
+  }
+
+  private boolean isLeader(String nodeName) {
+    return replica.findLeader().equals(Optional.of(nodeName));
+  }
+
+  private UnavailableException createFailure(String targetNode, String reason) {
+    return new UnavailableException(
+        "cannot transfer the leadership of group %s to %s: %s"
+            .formatted(replica.getGroup(), targetNode, reason));
+  }
+
+  private static boolean waitUntil(BooleanSupplier condition, Duration timeout) {
+    long startNanos = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - startNanos > timeout.toNanos()) {
+        return false;
+      }
+      sleepUninterruptibly(POLL_INTERVAL);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,146 @@
+package io.tidemark.replication;
+
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.alipay.sofa.jraft.storage.impl.LocalRaftMetaStorage;
+import com.google.common.collect.Comparators;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.replication.log.FileLogStorage;
+import io.tidemark.replication.proto.MemberState;
+import io.tidemark.replication.rejoin.RejoinGate;
+import io.tidemark.replication.rejoin.RejoinSurvey;
+import io.tidemark.replication.transport.PeerCaller;
+import io.tidemark.replication.transport.TransportNodeOptions;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** A SOFAJRaft node on Tidemark's storage, with the operations that the rejoin rule needs. */
+final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
+  private static final int SEGMENTS_PER_SNAPSHOT = 4;
+
+  private final HostContext host;
+  private final ReplicaDirectory directory;
+  private final RejoinGate gate;
+  private final Supplier<LogId> snapshotLogId;
+  private final RaftOptions protocolOptions;
+  private final FileLogStorage log;
+  private final RaftMetaStorage termStorage;
+
+  RaftNode(
+      HostContext host,
+      GroupId group,
+      ReplicaDirectory directory,
+      RejoinGate gate,
+      Supplier<LogId> snapshotLogId) {
+    super("group-" + group, PeerIds.toPeerId(host.localNode()));
+    this.host = host;
+    this.directory = directory;
+    this.gate = gate;
+    this.snapshotLogId = snapshotLogId;
+    protocolOptions = RaftSettings.createRaftOptions(host.config());
+    log =
+        new FileLogStorage(
+            directory.getLogPath(), host.config().snapshotLogBytes() / SEGMENTS_PER_SNAPSHOT);
+    termStorage = new LocalRaftMetaStorage(directory.path().toString(), protocolOptions);
+  }
+
+  /** Recovers from disk and starts the timers. Returns false, with the cause logged, on failure. */
+  boolean startNode(List<String> members, StateMachineDriver<?> driver, PeerCaller caller) {
+    NodeOptions options = new TransportNodeOptions(caller, host.executor());
+    RaftSettings.configureNode(options, host.config());
+    options.setRaftOptions(protocolOptions);
+    options.setInitialConf(PeerIds.toConfiguration(members));
+    options.setFsm(driver);
+    options.setSnapshotUri(directory.getSnapshotPath().toString());
+    options.setServiceFactory(
+        new DefaultJRaftServiceFactory() {
+          @Override
+          public LogStorage createLogStorage(String uri, RaftOptions raftOptions) {
+            return log;
+          }
+
+          @Override
+          public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions raftOptions) {
+            return termStorage;
+          }
+        });
+    return init(options);
+  }
+
+  @Override
+  public String getName() {
+    return host.localNode();
+  }
+
+  @Override
+  public MemberState getMemberState() {
+    readLock.lock();
+    try {
+      State state = getNodeState();
+      if (!state.isActive()) {
+        throw new UnavailableException(
+            "%s is not running: state=%s".formatted(getGroupId(), state));
+      }
+      boolean isLeading = state == State.STATE_LEADER || state == State.STATE_TRANSFERRING;
+      long term = termStorage.getTerm();
+      // A leader counts acknowledgements of entries that it has not yet written itself.
+      LogId lastLogId =
+          isLeading
+              ? new LogId(getLastLogIndex(), term)
+              : Comparators.max(log.getLastLogId(), snapshotLogId.get());
+      return MemberState.newBuilder()
+          .setTerm(term)
+          .setLastLogTerm(lastLogId.getTerm())
+          .setLastLogIndex(lastLogId.getIndex())
+          .addAllMembers(listOldAndNewMembers())
+          .setIsLeader(isLeading)
+          .setHasSurveyed(gate.hasSurveyed())
+          .build();
+    } finally {
+      readLock.unlock();
+    }
+  }
+
+  @Override
+  public void adoptTerm(long term) {
+    // The request carries the term, and is never granted: its log is older than an empty one.
+    handleRequestVoteRequest(
+        RequestVoteRequest.newBuilder()
+            .setGroupId(getGroupId())
+            .setServerId(getServerId().toString())
+            .setPeerId(getServerId().toString())
+            .setPreVote(false)
+            .setTerm(term)
+            .setLastLogTerm(-1)
+            .setLastLogIndex(-1)
+            .build());
+  }
+
+  @Override
+  public void startElection(long term) {
+    handleTimeoutNowRequest(
+        TimeoutNowRequest.newBuilder()
+            .setGroupId(getGroupId())
+            .setServerId(getServerId().toString())
+            .setPeerId(getServerId().toString())
+            .setTerm(term)
+            .build(),
+        new ResponseClosure(_ -> {}));
+  }
+
+  private List<String> listOldAndNewMembers() {
+    ConfigurationEntry configuration = log.getConfigurations().getLastConfiguration();
+    return PeerIds.toNodes(
+        configuration.isEmpty() ? getCurrentConf().getPeers() : configuration.listPeers());
+  }
+}

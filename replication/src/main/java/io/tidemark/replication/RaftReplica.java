@@ -1,0 +1,308 @@
+package io.tidemark.replication;
+
+import static com.google.common.util.concurrent.Uninterruptibles.joinUninterruptibly;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.closure.ReadIndexClosure;
+import com.alipay.sofa.jraft.entity.Task;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.ZeroByteStringHelper;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Names;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.replication.proto.MemberState;
+import io.tidemark.replication.rejoin.RejoinGate;
+import io.tidemark.replication.rejoin.RejoinSurvey;
+import io.tidemark.replication.transport.PeerCaller;
+import io.tidemark.replication.transport.RequestHandler;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Connects a Raft node to its state machine, transport and rejoin gate. */
+final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
+  private static final Logger logger = LoggerFactory.getLogger(RaftReplica.class);
+
+  /**
+   * SOFAJRaft's messages for a request that it refused before appending anything. The error code
+   * cannot tell: "Leader stepped down", after which the entry may still commit, has the same one.
+   */
+  private static final Pattern REFUSAL_MESSAGE =
+      Pattern.compile("Is not leader|Not leader|Is transferring leadership|expected_term=");
+
+  private final HostContext host;
+  private final GroupId group;
+  private final Runnable closeListener;
+  private final RejoinGate gate;
+  private final StateMachineDriver<R> driver;
+  private final FollowerTracker followers;
+  private final SnapshotTrigger snapshotTrigger;
+  private final RaftNode node;
+  private final PeerCaller caller;
+  private final Thread surveyThread;
+  private final Set<CompletableFuture<?>> pendingRequests = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+  private volatile List<String> members;
+
+  RaftReplica(
+      HostContext host,
+      GroupId group,
+      ReplicaDirectory directory,
+      List<String> members,
+      ReplicatedStateMachine<R> stateMachine,
+      ReplicaListener listener,
+      Runnable closeListener) {
+    checkMembers(members);
+    this.host = host;
+    this.group = group;
+    this.members = List.copyOf(members);
+    this.closeListener = closeListener;
+    gate = new RejoinGate(host.localNode());
+    driver = new StateMachineDriver<>(host, group, stateMachine, listener, this);
+    followers = new FollowerTracker(driver::getAppliedIndex, host.config().electionTimeout());
+    snapshotTrigger =
+        new SnapshotTrigger(host.config().snapshotLogBytes(), followers::hasLaggingFollower);
+    node = new RaftNode(host, group, directory, gate, driver::getSnapshotLogId);
+    caller = new OutgoingRequests(group, host.streams(), gate, followers);
+    var survey =
+        new RejoinSurvey(group, members, node, gate, caller, host.config().electionTimeout());
+    surveyThread = Thread.ofVirtual().name("rejoin-" + group).unstarted(() -> runSurvey(survey));
+  }
+
+  /** Recovers from disk, and returns the handler for requests from peers. */
+  RequestHandler startReplica() {
+    if (!node.startNode(members, driver, caller)) {
+      throw new TidemarkException(
+          "cannot start the replica of group %s: the log names the cause".formatted(group));
+    }
+    onGroupChanged();
+    surveyThread.start();
+    return new IncomingRequests(node, gate, driver::getAppliedIndex, host.executor());
+  }
+
+  @Override
+  public GroupId getGroup() {
+    return group;
+  }
+
+  @Override
+  public CompletableFuture<R> proposeEntry(ByteString data) {
+    return submitRequest(
+        result -> {
+          if (data.size() > MAX_ENTRY_BYTES) {
+            throw new InvalidInputException(
+                "a Raft entry of %d bytes exceeds the limit of %d bytes"
+                    .formatted(data.size(), MAX_ENTRY_BYTES));
+          }
+          ByteBuffer buffer = ByteBuffer.wrap(ZeroByteStringHelper.getByteArray(data));
+          node.apply(new Task(buffer, new Proposal<>(result, this::toException), getLeaderTerm()));
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitReadBarrier() {
+    return submitRequest(
+        result -> {
+          getLeaderTerm();
+          // The heartbeats have a timeout. The closure's own would start a 1 kHz timer thread.
+          node.readIndex(
+              new byte[0],
+              new ReadIndexClosure(/* timeoutMs= */ -1) {
+                @Override
+                public void run(Status status, long index, byte[] requestContext) {
+                  if (status.isOk()) {
+                    result.complete(null);
+                  } else {
+                    result.completeExceptionally(createNotLeaderException());
+                  }
+                }
+              });
+        });
+  }
+
+  @Override
+  public OptionalLong findLeaderTerm() {
+    return driver.findLeaderTerm();
+  }
+
+  @Override
+  public Optional<String> findLeader() {
+    return driver.findLeader();
+  }
+
+  @Override
+  public List<String> getMembers() {
+    return members;
+  }
+
+  @Override
+  public ReplicaStatus getStatus() {
+    return new ReplicaStatus(
+        node.getMemberState().getTerm(),
+        findLeader().orElse(null),
+        members,
+        driver.getAppliedIndex(),
+        !gate.hasRejoined(),
+        gate.listAwaitedMembers(),
+        listCaughtUpMembers());
+  }
+
+  @Override
+  public List<String> listCaughtUpMembers() {
+    return isLeader()
+        ? members.stream()
+            .filter(member -> member.equals(host.localNode()) || followers.isCaughtUp(member))
+            .toList()
+        : List.of();
+  }
+
+  @Override
+  public CompletableFuture<Void> transferLeadership(String targetNode) {
+    var transfer = new LeadershipTransfer(this, node, followers, host.config().electionTimeout());
+    return CompletableFuture.runAsync(
+        () -> transfer.transferTo(targetNode), Thread::startVirtualThread);
+  }
+
+  @Override
+  public CompletableFuture<Void> changeMembers(List<String> newMembers) {
+    return submitRequest(
+        result -> {
+          checkMembers(newMembers);
+          node.changePeers(PeerIds.toConfiguration(newMembers), createClosure(result));
+        });
+  }
+
+  @Override
+  public void continueWithout(Set<String> lostNodes) {
+    MemberState state = node.getMemberState();
+    List<String> survivors =
+        state.getMembersList().stream().filter(member -> !lostNodes.contains(member)).toList();
+    if (survivors.contains(host.localNode()) && survivors.size() <= state.getMembersCount() / 2) {
+      if (state.getLastLogIndex() == 0) {
+        throw new InvalidInputException(
+            "cannot continue group %s without %s: the replica on %s is empty"
+                .formatted(group, lostNodes, host.localNode()));
+      }
+      Status status = node.resetPeers(PeerIds.toConfiguration(survivors));
+      if (!status.isOk()) {
+        throw toException(status);
+      }
+    }
+    gate.excludeMembers(lostNodes);
+    logger.warn("Group {} continues without {} by an operator's override", group, lostNodes);
+  }
+
+  @Override
+  public CompletableFuture<Void> saveSnapshot() {
+    return submitRequest(result -> node.snapshot(createClosure(result)));
+  }
+
+  @Override
+  public void onEntryApplied(int byteCount) {
+    if (snapshotTrigger.recordEntry(byteCount)) {
+      // Requesting a snapshot enqueues a task for the apply thread, which must not wait for itself.
+      host.executor()
+          .execute(
+              () ->
+                  node.snapshot(
+                      status -> {
+                        if (!status.isOk()) {
+                          logger.warn("Group {} skipped a snapshot: {}", group, status);
+                        }
+                      }));
+    }
+  }
+
+  @Override
+  public void onGroupChanged() {
+    Optional.ofNullable(node.getCurrentConf())
+        .ifPresent(configuration -> members = PeerIds.toNodes(configuration.getPeers()));
+  }
+
+  @Override
+  public void close() {
+    if (isClosed.getAndSet(true)) {
+      return;
+    }
+    var stopped = new CompletableFuture<Status>();
+    node.shutdown(stopped::complete);
+    surveyThread.interrupt();
+    joinUninterruptibly(surveyThread);
+    stopped.join();
+    pendingRequests.forEach(request -> request.completeExceptionally(createClosedException()));
+    closeListener.run();
+  }
+
+  private static void runSurvey(RejoinSurvey survey) {
+    RaftMetrics.REJOINING_REPLICAS.inc();
+    survey.run();
+    RaftMetrics.REJOINING_REPLICAS.dec();
+  }
+
+  /** Runs {@code action} with a future that also completes if it throws or the replica closes. */
+  @SuppressWarnings("UndefinedEquals") // Futures are compared by identity.
+  private <T> CompletableFuture<T> submitRequest(Consumer<CompletableFuture<T>> action) {
+    var result = new CompletableFuture<T>();
+    pendingRequests.add(result);
+    result.whenComplete((_, _) -> pendingRequests.remove(result));
+    try {
+      if (isClosed.get()) {
+        throw createNotLeaderException();
+      }
+      action.accept(result);
+    } catch (TidemarkException e) {
+      result.completeExceptionally(e);
+    } catch (RuntimeException e) {
+      result.completeExceptionally(isClosed.get() ? createClosedException() : e);
+    }
+    return result;
+  }
+
+  private long getLeaderTerm() {
+    return findLeaderTerm().orElseThrow(this::createNotLeaderException);
+  }
+
+  private Closure createClosure(CompletableFuture<Void> result) {
+    return status -> {
+      if (status.isOk()) {
+        result.complete(null);
+      } else {
+        result.completeExceptionally(toException(status));
+      }
+    };
+  }
+
+  private UnavailableException toException(Status status) {
+    return REFUSAL_MESSAGE.matcher(String.valueOf(status.getErrorMsg())).lookingAt()
+        ? createNotLeaderException()
+        : new UnavailableException("a request to group %s failed: %s".formatted(group, status));
+  }
+
+  private NotLeaderException createNotLeaderException() {
+    return new NotLeaderException(
+        group, findLeader().filter(leader -> !leader.equals(host.localNode())).orElse(null));
+  }
+
+  private UnavailableException createClosedException() {
+    return new UnavailableException("the replica of group %s is closed".formatted(group));
+  }
+
+  private static void checkMembers(List<String> members) {
+    members.forEach(member -> Names.checkName("member", member));
+    if (members.isEmpty() || Set.copyOf(members).size() < members.size()) {
+      throw new InvalidInputException("members must be distinct and not empty: " + members);
+    }
+  }
+}

@@ -1,0 +1,242 @@
+package io.tidemark.replication.log;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.conf.ConfigurationManager;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.option.LogStorageOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.util.Utils;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A Raft log in append-only segment files: each byte is written once, and a batch costs one sync.
+ *
+ * <p>Recovery keeps the longest intact prefix. Dropping damaged entries that were acknowledged is
+ * safe, because the rejoin rule treats every restarted replica as one with an old disk.
+ *
+ * <p>SOFAJRaft's disk thread makes all modifications; any thread may read. As that library expects,
+ * an I/O error is logged and reported through the return value, and stops the replica.
+ */
+public final class FileLogStorage implements LogStorage {
+  private static final Logger logger = LoggerFactory.getLogger(FileLogStorage.class);
+
+  private final Path directory;
+  private final long segmentBytes;
+  private final List<LogSegment> segments = new ArrayList<>();
+
+  /** Cached because SOFAJRaft reads the whole entry to get its term, for every message it sends. */
+  private @Nullable LogEntry lastEntry;
+
+  private @Nullable ConfigurationManager configurations;
+
+  private interface FileOperation {
+    void run() throws IOException;
+  }
+
+  /** Creates a log that starts a new file once the current one has {@code segmentBytes}. */
+  public FileLogStorage(Path directory, long segmentBytes) {
+    this.directory = directory;
+    this.segmentBytes = segmentBytes;
+  }
+
+  @Override
+  public synchronized boolean init(LogStorageOptions options) {
+    configurations = options.getConfigurationManager();
+    return tryOperation("open", this::recoverSegments);
+  }
+
+  /** Returns SOFAJRaft's index of the configurations in this log and in the snapshot before it. */
+  public synchronized ConfigurationManager getConfigurations() {
+    return requireNonNull(configurations, "the log is not initialized");
+  }
+
+  /** Returns the ID of the last entry, or (0, 0) if the log is empty. */
+  public synchronized LogId getLastLogId() {
+    return lastEntry == null ? new LogId() : lastEntry.getId().copy();
+  }
+
+  @Override
+  public synchronized long getFirstLogIndex() {
+    return segments.isEmpty() ? 1 : segments.getFirst().getFirstIndex();
+  }
+
+  @Override
+  public long getLastLogIndex() {
+    return getLastLogId().getIndex();
+  }
+
+  @Override
+  public synchronized @Nullable LogEntry getEntry(long index) {
+    if (index == getLastLogIndex()) {
+      return lastEntry;
+    }
+    try {
+      return readEntry(index);
+    } catch (IOException e) {
+      logger.error("Cannot read entry {} of the Raft log in {}", index, directory, e);
+      return null;
+    }
+  }
+
+  @Override
+  @Deprecated
+  public long getTerm(long index) {
+    LogEntry entry = getEntry(index);
+    return entry == null ? 0 : entry.getId().getTerm();
+  }
+
+  @Override
+  public boolean appendEntry(LogEntry entry) {
+    return appendEntries(List.of(entry)) == 1;
+  }
+
+  @Override
+  public int appendEntries(List<LogEntry> entries) {
+    // The sync runs outside the monitor, so that a slow disk does not delay heartbeats.
+    return entries.isEmpty() || tryOperation("append to", () -> writeEntries(entries).syncFile())
+        ? entries.size()
+        : 0;
+  }
+
+  /** Deletes whole segments only, so some entries before {@code firstIndexKept} may remain. */
+  @Override
+  public boolean truncatePrefix(long firstIndexKept) {
+    if (firstIndexKept > getLastLogIndex()) {
+      return reset(firstIndexKept);
+    }
+    return tryOperation(
+        "truncate",
+        () -> {
+          for (LogSegment segment : detachSegmentsBefore(firstIndexKept)) {
+            deleteSegment(segment);
+          }
+        });
+  }
+
+  @Override
+  public synchronized boolean truncateSuffix(long lastIndexKept) {
+    return tryOperation("truncate", () -> removeEntriesAfter(lastIndexKept));
+  }
+
+  /** Empties the log. The next append determines its first index. */
+  @Override
+  public boolean reset(long nextLogIndex) {
+    return truncateSuffix(0);
+  }
+
+  @Override
+  public synchronized void shutdown() {
+    segments.forEach(segment -> tryOperation("close", segment::close));
+    segments.clear();
+  }
+
+  private void recoverSegments() throws IOException {
+    Files.createDirectories(directory);
+    List<Path> paths =
+        MoreFiles.listFiles(directory).stream()
+            .filter(path -> path.toString().endsWith(LogSegment.FILE_SUFFIX))
+            .sorted()
+            .toList();
+    for (Path path : paths) {
+      if (segments.isEmpty()
+          || segments.getLast().getNextIndex() == LogSegment.parseFirstIndex(path)) {
+        segments.add(LogSegment.recoverSegment(path, this::recoverEntry));
+      } else {
+        logger.warn("Discarding {}: entry {} is missing", path, segments.getLast().getNextIndex());
+        Files.delete(path);
+      }
+    }
+    syncDirectory();
+    removeEntriesAfter(getLastLogIndex());
+  }
+
+  private void recoverEntry(LogEntry entry) {
+    lastEntry = entry;
+    if (LogRecords.isConfiguration(entry)) {
+      var oldConfiguration =
+          entry.getOldPeers() == null
+              ? new Configuration()
+              : new Configuration(entry.getOldPeers());
+      getConfigurations()
+          .add(
+              new ConfigurationEntry(
+                  entry.getId(), new Configuration(entry.getPeers()), oldConfiguration));
+    }
+  }
+
+  private @Nullable LogEntry readEntry(long index) throws IOException {
+    for (LogSegment segment : segments.reversed()) {
+      if (segment.getFirstIndex() <= index && index < segment.getNextIndex()) {
+        return segment.readEntry(index);
+      }
+    }
+    return null;
+  }
+
+  /** Writes {@code entries} without syncing them, and returns the segment that holds them. */
+  private synchronized LogSegment writeEntries(List<LogEntry> entries) throws IOException {
+    long index = entries.getFirst().getId().getIndex();
+    checkArgument(
+        segments.isEmpty() || index == segments.getLast().getNextIndex(),
+        "entry %s does not follow the last entry %s",
+        index,
+        getLastLogIndex());
+    if (segments.isEmpty() || segments.getLast().getByteCount() >= segmentBytes) {
+      segments.add(LogSegment.createSegment(directory, index));
+      syncDirectory();
+    }
+    segments.getLast().appendEntries(entries);
+    lastEntry = entries.getLast();
+    return segments.getLast();
+  }
+
+  private synchronized List<LogSegment> detachSegmentsBefore(long index) {
+    List<LogSegment> detached =
+        segments.stream().takeWhile(segment -> segment.getNextIndex() <= index).toList();
+    segments.subList(0, detached.size()).clear();
+    return detached;
+  }
+
+  private void removeEntriesAfter(long index) throws IOException {
+    while (!segments.isEmpty() && segments.getLast().getFirstIndex() > index) {
+      deleteSegment(segments.removeLast());
+    }
+    if (!segments.isEmpty() && segments.getLast().getNextIndex() > index + 1) {
+      segments.getLast().truncateEntries(index + 1);
+    }
+    lastEntry = readEntry(index);
+  }
+
+  /** Deletes durably, so that a power loss between two deletions cannot leave a gap. */
+  private void deleteSegment(LogSegment segment) throws IOException {
+    segment.deleteFile();
+    syncDirectory();
+  }
+
+  private void syncDirectory() throws IOException {
+    Utils.fsync(directory.toFile());
+  }
+
+  private boolean tryOperation(String verb, FileOperation operation) {
+    try {
+      operation.run();
+      return true;
+    } catch (IOException e) {
+      logger.error("Cannot {} the Raft log in {}", verb, directory, e);
+      return false;
+    }
+  }
+}

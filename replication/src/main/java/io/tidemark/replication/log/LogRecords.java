@@ -1,0 +1,110 @@
+package io.tidemark.replication.log;
+
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.google.common.collect.Lists;
+import io.tidemark.replication.proto.ConfigurationRecord;
+import java.io.DataInput;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+
+/**
+ * Encodes log entries. A record is a big-endian header (CRC-32C: 4 bytes, payload length: 4, index:
+ * 8, term: 8, entry type: 1) and the payload. The checksum covers everything after itself.
+ */
+final class LogRecords {
+  private static final int HEADER_BYTES = 25;
+
+  /** A decoded entry and the size of its record. */
+  record DecodedRecord(LogEntry entry, int byteCount) {}
+
+  private LogRecords() {}
+
+  /** Writes {@code entry} and returns the size of its record. */
+  static int writeRecord(LogEntry entry, OutputStream output) throws IOException {
+    ByteBuffer payload = isConfiguration(entry) ? encodeConfiguration(entry) : entry.sliceData();
+    ByteBuffer header =
+        ByteBuffer.allocate(HEADER_BYTES)
+            .position(Integer.BYTES)
+            .putInt(payload.remaining())
+            .putLong(entry.getId().getIndex())
+            .putLong(entry.getId().getTerm())
+            .put((byte) entry.getType().getNumber());
+    header.putInt(0, computeChecksum(header.array(), payload));
+    output.write(header.array());
+    output.write(payload.array(), payload.arrayOffset(), payload.remaining());
+    return HEADER_BYTES + payload.remaining();
+  }
+
+  /** Reads one record, or returns empty if it is incomplete, damaged or has another index. */
+  static Optional<DecodedRecord> readRecord(
+      DataInput input, long availableBytes, long expectedIndex) throws IOException {
+    if (availableBytes < HEADER_BYTES) {
+      return Optional.empty();
+    }
+    byte[] headerBytes = new byte[HEADER_BYTES];
+    input.readFully(headerBytes);
+    ByteBuffer header = ByteBuffer.wrap(headerBytes);
+    int checksum = header.getInt();
+    int payloadLength = header.getInt();
+    long index = header.getLong();
+    if (payloadLength < 0
+        || payloadLength > availableBytes - HEADER_BYTES
+        || index != expectedIndex) {
+      return Optional.empty();
+    }
+    byte[] payload = new byte[payloadLength];
+    input.readFully(payload);
+    if (checksum != computeChecksum(headerBytes, ByteBuffer.wrap(payload))) {
+      return Optional.empty();
+    }
+    var entry = new LogEntry();
+    entry.setId(new LogId(index, header.getLong()));
+    entry.setType(EntryType.forNumber(header.get()));
+    if (isConfiguration(entry)) {
+      decodeConfiguration(payload, entry);
+    } else {
+      entry.setData(ByteBuffer.wrap(payload));
+    }
+    return Optional.of(new DecodedRecord(entry, HEADER_BYTES + payloadLength));
+  }
+
+  static boolean isConfiguration(LogEntry entry) {
+    return entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION;
+  }
+
+  private static int computeChecksum(byte[] header, ByteBuffer payload) {
+    var checksum = new CRC32C();
+    checksum.update(header, Integer.BYTES, HEADER_BYTES - Integer.BYTES);
+    checksum.update(payload.duplicate());
+    return (int) checksum.getValue();
+  }
+
+  private static ByteBuffer encodeConfiguration(LogEntry entry) {
+    var configuration =
+        ConfigurationRecord.newBuilder()
+            .addAllPeers(Lists.transform(entry.getPeers(), PeerId::toString));
+    if (entry.getOldPeers() != null) {
+      configuration.addAllOldPeers(Lists.transform(entry.getOldPeers(), PeerId::toString));
+    }
+    return ByteBuffer.wrap(configuration.build().toByteArray());
+  }
+
+  private static void decodeConfiguration(byte[] payload, LogEntry entry) throws IOException {
+    ConfigurationRecord configuration = ConfigurationRecord.parseFrom(payload);
+    entry.setPeers(parsePeers(configuration.getPeersList()));
+    if (configuration.getOldPeersCount() > 0) {
+      entry.setOldPeers(parsePeers(configuration.getOldPeersList()));
+    }
+  }
+
+  private static List<PeerId> parsePeers(List<String> peers) {
+    return peers.stream().map(PeerId::parsePeer).toList();
+  }
+}

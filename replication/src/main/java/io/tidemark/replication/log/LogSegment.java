@@ -1,0 +1,174 @@
+package io.tidemark.replication.log;
+
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.google.common.primitives.Longs;
+import io.tidemark.replication.log.LogRecords.DecodedRecord;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.FileInputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One file of consecutive log records, named after its first index.
+ *
+ * <p>The caller serializes all methods except {@link #syncFile}. The class uses {@code java.io},
+ * because interrupting a reader of a {@code FileChannel} would close it for the writer too.
+ */
+final class LogSegment implements Closeable {
+  static final String FILE_SUFFIX = ".log";
+
+  private static final Logger logger = LoggerFactory.getLogger(LogSegment.class);
+  private static final int MAGIC = 0x544d524c; // "TMRL"
+  private static final int FORMAT_VERSION = 1;
+  private static final int HEADER_BYTES = 8;
+  private static final int READ_BUFFER_BYTES = 64 << 10;
+
+  private final Path path;
+  private final long firstIndex;
+  private final RandomAccessFile file;
+  private final BufferedOutputStream output;
+
+  /** The file offset of each record, followed by the end of the last one. */
+  private long[] offsets = {HEADER_BYTES};
+
+  private int entryCount;
+
+  private LogSegment(Path path) throws IOException {
+    this.path = path;
+    this.firstIndex = parseFirstIndex(path);
+    this.file = new RandomAccessFile(path.toFile(), "rw");
+    this.output = new BufferedOutputStream(new FileOutputStream(path.toFile(), /* append= */ true));
+  }
+
+  static LogSegment createSegment(Path directory, long firstIndex) throws IOException {
+    var segment = new LogSegment(directory.resolve("%020d%s".formatted(firstIndex, FILE_SUFFIX)));
+    segment.writeHeader();
+    return segment;
+  }
+
+  /** Opens a segment, passes each intact entry to {@code visitor} and cuts off what follows. */
+  static LogSegment recoverSegment(Path path, Consumer<LogEntry> visitor) throws IOException {
+    var segment = new LogSegment(path);
+    try {
+      segment.scanRecords(visitor);
+      return segment;
+    } catch (IOException e) {
+      segment.close();
+      throw e;
+    }
+  }
+
+  static long parseFirstIndex(Path path) {
+    return Long.parseLong(path.getFileName().toString().replace(FILE_SUFFIX, ""));
+  }
+
+  long getFirstIndex() {
+    return firstIndex;
+  }
+
+  long getNextIndex() {
+    return firstIndex + entryCount;
+  }
+
+  long getByteCount() {
+    return offsets[entryCount];
+  }
+
+  void appendEntries(List<LogEntry> entries) throws IOException {
+    for (LogEntry entry : entries) {
+      addRecord(LogRecords.writeRecord(entry, output));
+    }
+    output.flush();
+  }
+
+  void syncFile() throws IOException {
+    file.getFD().sync();
+  }
+
+  LogEntry readEntry(long index) throws IOException {
+    long offset = offsets[Math.toIntExact(index - firstIndex)];
+    file.seek(offset);
+    return LogRecords.readRecord(file, getByteCount() - offset, index)
+        .orElseThrow(() -> new IOException("entry %d in %s is damaged".formatted(index, path)))
+        .entry();
+  }
+
+  /** Durably removes the entries at and after {@code nextIndex}. */
+  void truncateEntries(long nextIndex) throws IOException {
+    entryCount = Math.toIntExact(nextIndex - firstIndex);
+    file.setLength(getByteCount());
+    syncFile();
+  }
+
+  void deleteFile() throws IOException {
+    close();
+    Files.delete(path);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (file) {
+      output.close();
+    }
+  }
+
+  private void scanRecords(Consumer<LogEntry> visitor) throws IOException {
+    long fileBytes = file.length();
+    try (var input =
+        new DataInputStream(
+            new BufferedInputStream(new FileInputStream(path.toFile()), READ_BUFFER_BYTES))) {
+      if (fileBytes >= HEADER_BYTES && input.readInt() == MAGIC) {
+        checkVersion(input.readInt());
+        while (true) {
+          Optional<DecodedRecord> record =
+              LogRecords.readRecord(input, fileBytes - getByteCount(), getNextIndex());
+          if (record.isEmpty()) {
+            break;
+          }
+          visitor.accept(record.get().entry());
+          addRecord(record.get().byteCount());
+        }
+      } else {
+        writeHeader();
+      }
+    }
+    if (fileBytes > getByteCount()) {
+      logger.warn(
+          "Discarding {} incomplete or damaged bytes from entry {} in {}",
+          fileBytes - getByteCount(),
+          getNextIndex(),
+          path);
+    }
+    // This also syncs records that a killed process wrote but had not synced yet.
+    truncateEntries(getNextIndex());
+  }
+
+  private void checkVersion(int version) throws IOException {
+    if (version != FORMAT_VERSION) {
+      throw new IOException(
+          "%s has format version %d, but this release reads version %d"
+              .formatted(path, version, FORMAT_VERSION));
+    }
+  }
+
+  private void writeHeader() throws IOException {
+    file.writeLong(((long) MAGIC << Integer.SIZE) | FORMAT_VERSION);
+  }
+
+  private void addRecord(int byteCount) {
+    offsets = Longs.ensureCapacity(offsets, entryCount + 2, entryCount);
+    offsets[entryCount + 1] = offsets[entryCount] + byteCount;
+    entryCount++;
+  }
+}

@@ -1,0 +1,132 @@
+package io.tidemark.replication.rejoin;
+
+import static java.util.Comparator.comparing;
+
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.google.common.collect.Comparators;
+import io.tidemark.replication.proto.MemberState;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+
+/**
+ * Decides what a replica may do after it starts. It has no threads, clock or I/O. Its queries take
+ * no lock, because Raft calls them while holding its own.
+ *
+ * <p>Raft assumes that a member remembers its term, its vote and the entries it acknowledged. An
+ * old copy of a disk looks like any other restart, so no started replica trusts its own. It goes
+ * through three phases:
+ *
+ * <ol>
+ *   <li><b>Surveying.</b> It asks every other member for its term and last entry. It neither votes
+ *       nor acknowledges entries: having forgotten a term, it could give a deposed leader a quorum.
+ *   <li><b>Catching up.</b> Each forgotten vote went to a member that has now answered, and each
+ *       forgotten committed entry is also in the log of such a member. The replica adopts the
+ *       highest term and accepts entries. It votes, also for itself, only in a later term and only
+ *       for a log as new as the newest one reported.
+ *   <li><b>Rejoined.</b> Its own log is that new, so Raft's own comparison of logs suffices.
+ * </ol>
+ */
+public final class RejoinGate {
+  private enum Phase {
+    SURVEYING,
+    CATCHING_UP,
+    REJOINED
+  }
+
+  private final String localNode;
+  private final Set<String> excludedMembers = new HashSet<>();
+  private volatile Phase phase = Phase.SURVEYING;
+  private volatile long surveyedTerm;
+  private volatile LogId requiredLogId = new LogId();
+  private volatile List<String> missingMembers = List.of();
+
+  public RejoinGate(String localNode) {
+    this.localNode = localNode;
+  }
+
+  /**
+   * Evaluates one round of answers, all given after this replica started.
+   *
+   * @param answers the state of each other node that answered, by name
+   * @param termAdopter raises the replica's term; called before the gate admits any request
+   */
+  public synchronized void recordSurvey(
+      MemberState localState, Map<String, MemberState> answers, LongConsumer termAdopter) {
+    List<MemberState> states =
+        Stream.concat(Stream.of(localState), answers.values().stream()).toList();
+    MemberState newest = states.stream().max(comparing(RejoinGate::getLastLogId)).orElseThrow();
+    long highestTerm = states.stream().mapToLong(MemberState::getTerm).max().orElseThrow();
+    // The local configuration may be as old as the disk, so the newest log names the members.
+    List<String> members = newest.getMembersList();
+    missingMembers =
+        members.stream()
+            .filter(member -> !member.equals(localNode) && !answers.containsKey(member))
+            .filter(member -> !excludedMembers.contains(member))
+            .toList();
+    // A node that is not a member yet has made no promise, and may be replacing a lost member.
+    boolean isComplete =
+        missingMembers.isEmpty()
+            || (!members.contains(localNode) && hasConfirmedLeader(members, answers, highestTerm));
+    if (isComplete && phase == Phase.SURVEYING) {
+      termAdopter.accept(highestTerm);
+      surveyedTerm = highestTerm;
+      requiredLogId = getLastLogId(newest);
+      phase = Phase.CATCHING_UP;
+    } else if (isComplete) {
+      // Each complete survey is sufficient by itself. An earlier one may have named an uncommitted
+      // entry that has since been lost with its leader, and that no candidate could ever match.
+      requiredLogId = Comparators.min(requiredLogId, getLastLogId(newest));
+    }
+    if (phase == Phase.CATCHING_UP && getLastLogId(localState).compareTo(requiredLogId) >= 0) {
+      phase = Phase.REJOINED;
+    }
+  }
+
+  /** Stops waiting for {@code members}. Entries that only they hold can be lost. */
+  public synchronized void excludeMembers(Collection<String> members) {
+    excludedMembers.addAll(members);
+  }
+
+  /** Returns whether the replica may accept entries, heartbeats and snapshots. */
+  public boolean hasSurveyed() {
+    return phase != Phase.SURVEYING;
+  }
+
+  public boolean hasRejoined() {
+    return phase == Phase.REJOINED;
+  }
+
+  /** Returns whether the replica may send {@code request}, or consider granting it. */
+  public boolean allowsVote(RequestVoteRequest request) {
+    var candidateLogId = new LogId(request.getLastLogIndex(), request.getLastLogTerm());
+    return hasSurveyed()
+        && request.getTerm() > surveyedTerm
+        && (hasRejoined() || candidateLogId.compareTo(requiredLogId) >= 0);
+  }
+
+  /** Returns the members whose answer the replica is waiting for. */
+  public List<String> listAwaitedMembers() {
+    return hasSurveyed() ? List.of() : missingMembers;
+  }
+
+  private static boolean hasConfirmedLeader(
+      List<String> members, Map<String, MemberState> answers, long term) {
+    List<MemberState> statesInTerm =
+        members.stream()
+            .flatMap(member -> Stream.ofNullable(answers.get(member)))
+            .filter(state -> state.getHasSurveyed() && state.getTerm() == term)
+            .toList();
+    return statesInTerm.size() > members.size() / 2
+        && statesInTerm.stream().anyMatch(MemberState::getIsLeader);
+  }
+
+  private static LogId getLastLogId(MemberState state) {
+    return new LogId(state.getLastLogIndex(), state.getLastLogTerm());
+  }
+}

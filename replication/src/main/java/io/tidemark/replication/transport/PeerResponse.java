@@ -1,0 +1,20 @@
+package io.tidemark.replication.transport;
+
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.google.protobuf.Message;
+import java.util.OptionalLong;
+
+/**
+ * A member's answer to one call.
+ *
+ * @param message the method's response, or an {@link ErrorResponse}
+ * @param appliedIndex the member's last applied entry; empty unless it runs and has rejoined
+ */
+public record PeerResponse(Message message, OptionalLong appliedIndex) {
+  public static PeerResponse ofError(RaftError error, String description) {
+    return new PeerResponse(
+        ErrorResponse.newBuilder().setErrorCode(error.getNumber()).setErrorMsg(description).build(),
+        OptionalLong.empty());
+  }
+}

@@ -1,0 +1,78 @@
+package io.tidemark.replication.transport;
+
+import com.google.protobuf.Message;
+import io.grpc.Channel;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.UnavailableException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/**
+ * The sending side of the transport: one stream to each peer, shared by all groups. A node's name
+ * is resolved again whenever its stream is reopened, so the node may return at another address.
+ *
+ * <p>Buffered data is bounded by Raft's limit on unacknowledged calls, and by cancelling a stream
+ * that stops answering. Thread-safe.
+ */
+public final class PeerStreams implements AutoCloseable {
+  /** Timeouts are found by a periodic scan, which costs fewer wake-ups than a timer per call. */
+  private static final long EXPIRY_INTERVAL_MILLIS = 200;
+
+  private final Function<String, Optional<Channel>> channelResolver;
+  private final Duration silenceTimeout;
+  private final Map<String, PeerStream> streams = new HashMap<>();
+  private final ScheduledExecutorService expiryExecutor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("raft-call-expiry").daemon().factory());
+
+  public PeerStreams(Function<String, Optional<Channel>> channelResolver, Duration silenceTimeout) {
+    this.channelResolver = channelResolver;
+    this.silenceTimeout = silenceTimeout;
+    expiryExecutor.scheduleWithFixedDelay(
+        this::expireCalls, EXPIRY_INTERVAL_MILLIS, EXPIRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Sends without blocking. The future may complete on a network thread. */
+  public CompletableFuture<PeerResponse> sendRequest(
+      String node, GroupId group, Message request, Duration timeout) {
+    return findOrOpenStream(node)
+        .map(stream -> stream.sendRequest(group, request, timeout))
+        .orElseGet(
+            () ->
+                CompletableFuture.failedFuture(
+                    new UnavailableException("the address of node " + node + " is unknown")));
+  }
+
+  @Override
+  public void close() {
+    expiryExecutor.close();
+    listStreams().forEach(stream -> stream.cancelStream("this node is stopping"));
+  }
+
+  private synchronized Optional<PeerStream> findOrOpenStream(String node) {
+    PeerStream stream = streams.get(node);
+    if (stream != null && !stream.hasFailed()) {
+      return Optional.of(stream);
+    }
+    Optional<PeerStream> opened =
+        channelResolver.apply(node).map(channel -> new PeerStream(node, channel));
+    streams.compute(node, (_, _) -> opened.orElse(null));
+    return opened;
+  }
+
+  private synchronized List<PeerStream> listStreams() {
+    return List.copyOf(streams.values());
+  }
+
+  private void expireCalls() {
+    listStreams().forEach(stream -> stream.expireCalls(silenceTimeout));
+  }
+}

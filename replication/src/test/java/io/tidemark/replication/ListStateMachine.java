@@ -1,0 +1,67 @@
+package io.tidemark.replication;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** Appends each entry to a list and returns the list's size. Also records the role changes. */
+final class ListStateMachine implements ReplicatedStateMachine<Integer>, ReplicaListener {
+  static final String FAILING_VALUE = "throw";
+
+  private static final String SNAPSHOT_FILE = "nested/values.txt";
+
+  private final List<String> values = new ArrayList<>();
+  private final List<String> events = new CopyOnWriteArrayList<>();
+
+  synchronized List<String> getValues() {
+    return List.copyOf(values);
+  }
+
+  List<String> getEvents() {
+    return events;
+  }
+
+  @Override
+  public synchronized Integer applyEntry(CommittedEntry entry) {
+    String value = entry.data().toStringUtf8();
+    if (value.equals(FAILING_VALUE)) {
+      throw new IllegalStateException("injected failure");
+    }
+    values.add(value);
+    return values.size();
+  }
+
+  @Override
+  public CompletableFuture<Void> saveSnapshot(Path directory) throws IOException {
+    Path file = directory.resolve(SNAPSHOT_FILE);
+    Files.createDirectories(file.getParent());
+    Files.write(file, getValues());
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public synchronized void loadSnapshot(Path directory) throws IOException {
+    values.clear();
+    values.addAll(Files.readAllLines(directory.resolve(SNAPSHOT_FILE)));
+    events.add("loaded");
+  }
+
+  @Override
+  public void onLeadershipGained(long term) {
+    events.add("gained");
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    events.add("lost");
+  }
+
+  @Override
+  public void onFailure(Throwable cause) {
+    events.add("failed");
+  }
+}

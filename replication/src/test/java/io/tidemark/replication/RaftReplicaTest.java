@@ -1,0 +1,140 @@
+package io.tidemark.replication;
+
+import static io.tidemark.replication.TestGroup.GROUP;
+import static io.tidemark.replication.TestGroup.awaitCondition;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.UnavailableException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RaftReplicaTest extends GroupTestBase {
+  @Test
+  void appliesPipelinedProposalsInOrderOnEveryMember() {
+    List<String> values = IntStream.range(0, 500).mapToObj(index -> "value-" + index).toList();
+
+    List<CompletableFuture<Integer>> results =
+        values.stream().map(value -> group.proposeValue("a", value)).toList();
+
+    assertThat(results.stream().map(CompletableFuture::join)).isSorted().doesNotHaveDuplicates();
+    assertThat(group.awaitConvergence()).containsSequence(values);
+  }
+
+  @Test
+  void replicatesLargeEntriesAndRefusesOversizedOnes() {
+    String largeValue = "x".repeat(8 << 20);
+    group.commitValue(largeValue);
+
+    assertThatThrownBy(group.proposeValue("a", "x".repeat(Replica.MAX_ENTRY_BYTES + 1))::join)
+        .hasCauseInstanceOf(InvalidInputException.class);
+    assertThat(group.awaitConvergence().contains(largeValue)).isTrue();
+  }
+
+  @Test
+  void transfersLeadershipAndRedirectsToTheNewLeader() {
+    group.getReplica("a").awaitReadBarrier().join();
+
+    group.getReplica("a").transferLeadership("b").join();
+
+    assertThat(group.getState("a").getEvents()).endsWith("gained", "lost");
+    assertThatThrownBy(group.proposeValue("a", "refused")::join)
+        .cause()
+        .isInstanceOfSatisfying(
+            NotLeaderException.class, error -> assertThat(error.findLeader()).contains("b"));
+    assertThat(group.awaitConvergence()).doesNotContain("refused");
+  }
+
+  @Test
+  void keepsLeadingWhenTheTransferTargetIsDownOrUnknown() {
+    Replica<Integer> leader = group.getReplica("a");
+    group.stopNodes("c");
+    awaitCondition().until(() -> leader.listCaughtUpMembers().equals(List.of("a", "b")));
+    List<String> events = List.copyOf(group.getState("a").getEvents());
+
+    assertThatThrownBy(leader.transferLeadership("c")::join).hasMessageContaining("unreachable");
+    assertThatThrownBy(leader.transferLeadership("z")::join)
+        .hasCauseInstanceOf(InvalidInputException.class);
+    assertThat(group.getState("a").getEvents()).isEqualTo(events);
+
+    group.getHost("a").transferAllLeaderships(TestGroup.ELECTION_TIMEOUT.multipliedBy(10));
+    assertThat(leader.findLeader()).isEqualTo(Optional.of("b"));
+  }
+
+  @Test
+  void isolatedLeaderServesNoReadAndReportsAnUnknownOutcome() {
+    group.isolateNode("a");
+    CompletableFuture<Integer> proposal = group.proposeValue("a", "uncommitted");
+    CompletableFuture<Void> barrier = group.getReplica("a").awaitReadBarrier();
+
+    assertThatThrownBy(proposal::join).hasCauseExactlyInstanceOf(UnavailableException.class);
+    assertThatThrownBy(barrier::join).hasCauseInstanceOf(NotLeaderException.class);
+    group.commitValue("committed");
+    group.healNetwork();
+    assertThat(group.awaitConvergence()).contains("committed").doesNotContain("uncommitted");
+  }
+
+  @Test
+  void truncatesTheLogAndSendsASnapshotToALaggingFollower() {
+    group.stopNodes("c");
+    Path logDirectory = group.getDisk("a").resolve("group-7/log");
+    awaitCondition()
+        .until(
+            () -> {
+              group.commitValue("x".repeat(20_000));
+              return MoreFiles.listFiles(logDirectory).stream()
+                  .noneMatch(path -> path.endsWith("00000000000000000001.log"));
+            });
+
+    group.startNodes("c");
+
+    group.awaitConvergence();
+    assertThat(group.getState("c").getEvents()).contains("loaded");
+  }
+
+  @Test
+  void replacesALostMember() {
+    group.commitValue("before");
+    group.stopNodes("c");
+    group.startNode("d", List.of("a", "b", "c", "d"));
+
+    awaitCondition()
+        .ignoreExceptions()
+        .untilAsserted(
+            () ->
+                group.getReplica(group.awaitLeader()).changeMembers(List.of("a", "b", "d")).get());
+    group.awaitConvergence();
+    group.stopNodes("a");
+
+    assertThat(group.awaitConvergence()).contains("before");
+    assertThat(group.getReplica("d").getMembers()).containsExactly("a", "b", "d");
+  }
+
+  @Test
+  void reportsAStateMachineFailure() {
+    assertThatThrownBy(group.proposeValue("a", ListStateMachine.FAILING_VALUE)::join)
+        .hasMessageContaining("injected failure");
+
+    assertThat(group.getState("a").getEvents()).endsWith("lost", "failed");
+  }
+
+  @Test
+  void deletesOnlyAClosedReplica() {
+    ReplicaHost host = group.getHost("a");
+    assertThatThrownBy(() -> host.deleteReplica(GROUP)).hasMessage("group 7 is still running");
+
+    group.getReplica("a").close();
+    assertThatThrownBy(group.proposeValue("a", "late")::join)
+        .hasCauseInstanceOf(NotLeaderException.class);
+    assertThat(host.listStoredGroups()).containsExactly(GROUP);
+    host.deleteReplica(GROUP);
+
+    assertThat(group.getDisk("a")).isEmptyDirectory();
+  }
+}

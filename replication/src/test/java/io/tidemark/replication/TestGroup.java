@@ -1,0 +1,216 @@
+package io.tidemark.replication;
+
+import static com.google.common.io.RecursiveDeleteOption.ALLOW_INSECURE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ClientInterceptors;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.MethodDescriptor;
+import io.tidemark.api.GroupId;
+import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.rpc.ChannelPool;
+import io.tidemark.runtime.rpc.Role;
+import io.tidemark.runtime.rpc.RpcServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.commons.io.FileUtils;
+import org.awaitility.core.ConditionFactory;
+
+/** One Raft group whose members run in this JVM, each with its own disk and loopback port. */
+final class TestGroup implements AutoCloseable {
+  static final GroupId GROUP = new GroupId(7);
+  static final List<String> MEMBERS = List.of("a", "b", "c");
+  static final Duration ELECTION_TIMEOUT = Duration.ofMillis(500);
+
+  private record RunningNode(
+      RpcServer server, ReplicaHost host, Replica<Integer> replica, ListStateMachine state) {}
+
+  private final Path directory;
+  private final ClusterConfig config;
+  private final ChannelPool channels;
+  private final Map<String, RunningNode> nodes = new ConcurrentHashMap<>();
+  private final Set<String> isolatedNodes = ConcurrentHashMap.newKeySet();
+
+  TestGroup(Path directory) {
+    this.directory = directory;
+    config =
+        ClusterConfig.create("test", List.of(), List.of(), List.of())
+            .withOverrides(
+                Map.of(
+                    "store.election_timeout",
+                    ELECTION_TIMEOUT.toMillis() + "ms",
+                    "store.snapshot_log_bytes",
+                    "65536"));
+    channels = new ChannelPool(config);
+  }
+
+  static ConditionFactory awaitCondition() {
+    return await().atMost(Duration.ofSeconds(60)).pollInterval(Duration.ofMillis(10));
+  }
+
+  /** Starts the nodes on new ports, with whatever their disks hold. */
+  void startNodes(String... names) {
+    for (String name : names) {
+      startNode(name, MEMBERS);
+    }
+  }
+
+  void startNode(String name, List<String> members) {
+    RpcServer server = RpcServer.start("127.0.0.1:0");
+    var host =
+        new RaftReplicaHost(name, getDisk(name), config.store(), peer -> findChannel(name, peer));
+    server.addDirectService(host.getService(), Role.NODE);
+    var state = new ListStateMachine();
+    Replica<Integer> replica = host.startReplica(GROUP, members, state, state);
+    nodes.put(name, new RunningNode(server, host, replica, state));
+  }
+
+  /** Stops the nodes without letting them hand off leadership. */
+  void stopNodes(String... names) {
+    isolatedNodes.addAll(List.of(names));
+    for (String name : names) {
+      RunningNode node = nodes.remove(name);
+      node.host().close();
+      node.server().close();
+      isolatedNodes.remove(name);
+    }
+  }
+
+  /** Silently drops every request to and from the node, while its streams stay open. */
+  void isolateNode(String name) {
+    isolatedNodes.add(name);
+  }
+
+  void healNetwork() {
+    isolatedNodes.clear();
+  }
+
+  Path getDisk(String name) {
+    return directory.resolve(name);
+  }
+
+  void eraseDisk(String name) throws IOException {
+    MoreFiles.deleteRecursively(getDisk(name), ALLOW_INSECURE);
+  }
+
+  void copyDisk(String sourceName, String targetName) throws IOException {
+    FileUtils.deleteDirectory(getDisk(targetName).toFile());
+    FileUtils.copyDirectory(getDisk(sourceName).toFile(), getDisk(targetName).toFile());
+  }
+
+  ReplicaHost getHost(String name) {
+    return nodes.get(name).host();
+  }
+
+  Replica<Integer> getReplica(String name) {
+    return nodes.get(name).replica();
+  }
+
+  ListStateMachine getState(String name) {
+    return nodes.get(name).state();
+  }
+
+  List<Replica<Integer>> listReplicas() {
+    return nodes.values().stream().map(RunningNode::replica).toList();
+  }
+
+  Optional<String> findLeader() {
+    return nodes.keySet().stream()
+        .filter(name -> !isolatedNodes.contains(name) && getReplica(name).isLeader())
+        .findAny();
+  }
+
+  String awaitLeader() {
+    return awaitCondition().until(this::findLeader, Optional::isPresent).orElseThrow();
+  }
+
+  void electLeader(String name) {
+    awaitCondition()
+        .ignoreExceptions()
+        .until(
+            () -> {
+              getReplica(awaitLeader()).transferLeadership(name).get();
+              return getReplica(name).isLeader();
+            });
+  }
+
+  CompletableFuture<Integer> proposeValue(String name, String value) {
+    return getReplica(name).proposeEntry(ByteString.copyFromUtf8(value));
+  }
+
+  /** Commits {@code value} at least once, through any leader change. */
+  void commitValue(String value) {
+    awaitCondition()
+        .pollDelay(Duration.ZERO)
+        .ignoreExceptions()
+        .until(() -> proposeValue(findLeader().orElseThrow(), value).get() > 0);
+  }
+
+  /** Waits until every running node has rejoined with the same state, and returns that state. */
+  List<String> awaitConvergence() {
+    String marker = "marker-" + System.nanoTime();
+    commitValue(marker);
+    ListStateMachine reference = getState(awaitLeader());
+    awaitCondition()
+        .untilAsserted(
+            () ->
+                assertThat(nodes.values())
+                    .allSatisfy(
+                        node -> {
+                          assertThat(node.replica().getStatus().isRejoining()).isFalse();
+                          assertThat(node.state().getValues())
+                              .contains(marker)
+                              .isEqualTo(reference.getValues());
+                        }));
+    return reference.getValues();
+  }
+
+  void assertNoLeaderIsElected() {
+    awaitCondition().until(() -> findLeader().isEmpty());
+    awaitCondition()
+        .failFast(() -> findLeader().isPresent())
+        .during(ELECTION_TIMEOUT.multipliedBy(4))
+        .until(() -> findLeader().isEmpty());
+  }
+
+  @Override
+  public void close() {
+    channels.close();
+    stopNodes(nodes.keySet().toArray(String[]::new));
+  }
+
+  private Optional<Channel> findChannel(String sender, String receiver) {
+    ClientInterceptor partition =
+        new ClientInterceptor() {
+          @Override
+          public <Q, R> ClientCall<Q, R> interceptCall(
+              MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+            return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
+              @Override
+              public void sendMessage(Q message) {
+                if (!isolatedNodes.contains(sender) && !isolatedNodes.contains(receiver)) {
+                  super.sendMessage(message);
+                }
+              }
+            };
+          }
+        };
+    return Optional.ofNullable(nodes.get(receiver))
+        .map(node -> channels.getChannel("127.0.0.1:" + node.server().getPort()))
+        .map(channel -> ClientInterceptors.intercept(channel, partition));
+  }
+}
