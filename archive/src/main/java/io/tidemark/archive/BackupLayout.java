@@ -2,6 +2,7 @@ package io.tidemark.archive;
 
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.TaskName;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -10,6 +11,12 @@ import java.util.UUID;
 
 /** The names of one incarnation's objects, relative to the storage URL. */
 public record BackupLayout(TaskName task, IncarnationId incarnation) {
+  /**
+   * The most seal time between a delta report in a footer and the full report that it derives from.
+   * It bounds how long a segment can be needed as the parent of another.
+   */
+  public static final Duration MAX_REPORT_CHAIN_SPAN = Duration.ofMinutes(10);
+
   private static final DateTimeFormatter SEAL_TIME_FORMAT =
       DateTimeFormatter.ofPattern("uuuuMMdd/HHmm/ssSSS", Locale.ROOT).withZone(ZoneOffset.UTC);
 
@@ -24,6 +31,11 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
 
   public String getWindowName() {
     return getRootDirectory() + "window";
+  }
+
+  /** Returns a new, unique name for the record of an operator's request. */
+  public String generateAuditEntryName(Instant time) {
+    return getRootDirectory() + "audit/" + time.toEpochMilli() + "-" + UUID.randomUUID() + ".json";
   }
 
   public String getLogDirectory() {
@@ -46,8 +58,21 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
     return getLogDirectory() + SEAL_TIME_FORMAT.format(sealTime);
   }
 
+  public String getCompactedRootDirectory() {
+    return getRootDirectory() + "compacted/";
+  }
+
+  /** Returns a new, unique directory for the manifest and the files of a compacted log. */
+  public String generateCompactedLogDirectory(long afterTs, long untilTs) {
+    return getCompactedRootDirectory() + afterTs + "-" + untilTs + "-" + UUID.randomUUID() + "/";
+  }
+
+  public String getSnapshotRootDirectory() {
+    return getRootDirectory() + "snapshot/";
+  }
+
   public String getSnapshotDirectory(long snapshotTs) {
-    return getRootDirectory() + "snapshot/" + snapshotTs + "/";
+    return getSnapshotRootDirectory() + snapshotTs + "/";
   }
 
   /** Returns the directory of a snapshot's data files. It does not contain the manifest. */

@@ -8,6 +8,7 @@ import io.tidemark.api.Change;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.ChangeBatch;
 import io.tidemark.api.feed.ChangeFeed;
 import io.tidemark.api.feed.FlushReport;
@@ -15,6 +16,7 @@ import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.feed.StreamFlush;
 import io.tidemark.api.feed.Watermark;
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.coverage.ReportCodec;
 import java.util.ArrayDeque;
@@ -52,7 +54,8 @@ public final class FlushRun {
    * The fixed parameters of a run.
    *
    * @param maxSegmentBytes the approximate heap size of records at which a segment is sealed
-   * @param fullReportInterval one footer in this many has a full report; the others have deltas
+   * @param fullReportInterval at least one footer in this many has a full report; the others have
+   *     deltas
    */
   public record Settings(
       IncarnationId incarnation,
@@ -82,7 +85,8 @@ public final class FlushRun {
   private final Set<Long> acknowledgedSequences = new HashSet<>();
   private List<Watermark> flushWatermarks = List.of();
   private @Nullable FlushReport lastFooterReport;
-  private long reportCount;
+  private int remainingDeltaCount;
+  private long chainDeadlineTs;
   private long nextSequence;
   private long closedTs;
 
@@ -201,7 +205,11 @@ public final class FlushRun {
             .toList();
     var report =
         new FlushReport(settings.incarnation(), settings.node(), runId, nextSequence, streams);
-    boolean isFullReport = reportCount++ % settings.fullReportInterval() == 0;
+    boolean isFullReport = remainingDeltaCount-- == 0 || closedTs >= chainDeadlineTs;
+    if (isFullReport) {
+      remainingDeltaCount = settings.fullReportInterval() - 1;
+      chainDeadlineTs = Timestamps.plus(closedTs, BackupLayout.MAX_REPORT_CHAIN_SPAN);
+    }
     footer.setReport(ReportCodec.encodeReport(report, isFullReport ? null : lastFooterReport));
     lastFooterReport = report;
     flushWatermarks = List.of();

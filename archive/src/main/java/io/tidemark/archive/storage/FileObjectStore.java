@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -207,9 +208,25 @@ final class FileObjectStore implements ObjectStore {
       Path path = resolvePath(name);
       try {
         Files.deleteIfExists(path);
+        deleteEmptyParents(path);
       } catch (IOException e) {
         throw translateFailure("delete", path, e);
       }
+    }
+  }
+
+  /** A concurrent write into a deleted directory fails with an unknown outcome, and is retried. */
+  private void deleteEmptyParents(Path path) throws IOException {
+    try {
+      for (Path parent = path.getParent();
+          parent != null
+              && parent.getNameCount() > root.getNameCount()
+              && !Files.isSymbolicLink(parent);
+          parent = parent.getParent()) {
+        Files.deleteIfExists(parent);
+      }
+    } catch (DirectoryNotEmptyException _) {
+      // Its ancestors are not empty either.
     }
   }
 

@@ -12,5 +12,7 @@ import picocli.CommandLine.Command;
       BackupVerifyCommand.class,
       BackupCheckCommand.class,
       BackupChangesCommand.class,
+      BackupCompactCommand.class,
+      BackupTruncateCommand.class,
     })
 public final class BackupCommand {}

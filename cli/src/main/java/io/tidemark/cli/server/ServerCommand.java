@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       PlacementServerCommand.class,
       MetadataServerCommand.class,
+      CompactorServerCommand.class,
       CoordinatorServerCommand.class,
     })
 public final class ServerCommand {}

@@ -28,7 +28,7 @@ public final class ClusterOptions {
               ProcessRole.PLACEMENT, 2,
               ProcessRole.NODE, 3,
               ProcessRole.COORDINATOR, 3,
-              ProcessRole.COMPACTOR, 0));
+              ProcessRole.COMPACTOR, 1));
   final Map<String, String> configOverrides = new HashMap<>();
   final Map<String, String> environment = new HashMap<>();
   final ListMultimap<ProcessRole, String> jvmOptions = ArrayListMultimap.create();

@@ -61,6 +61,8 @@ public final class LogProof {
   /** By node, the first segment whose delta could not be decoded since the node's last report. */
   private final Map<String, String> orphanedSegments = new TreeMap<>();
 
+  private boolean hasFoundGap;
+
   /**
    * Starts a proof for the writes after {@code afterTs}.
    *
@@ -131,6 +133,7 @@ public final class LogProof {
   private void addReport(String segment, FlushReportMessage message) {
     Optional<FlushReport> decoded = chains.decodeReport(message);
     if (decoded.isEmpty()) {
+      hasFoundGap = true;
       orphanedSegments.putIfAbsent(message.getNode(), segment);
       return;
     }
@@ -151,6 +154,7 @@ public final class LogProof {
                   report.sequence(),
                   List.of(stream))));
       mergeUnblockedReports(stream.getGroup());
+      hasFoundGap |= !blocked.isEmpty();
     }
   }
 
@@ -183,6 +187,11 @@ public final class LogProof {
     long firstOffset = Math.min(stream.firstOffset(), published.first());
     return storedOffsets.findHole(
         stream.getGroup(), new OffsetRange(firstOffset, stream.watermark().offset()));
+  }
+
+  /** Returns whether a report was added before its parent or before earlier offsets of a stream. */
+  public boolean hasFoundGap() {
+    return hasFoundGap;
   }
 
   public long getProvenTs() {

@@ -13,16 +13,16 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /** A set of changelog offsets for each group. */
-final class StoredOffsets {
+public final class StoredOffsets {
   private final Map<GroupId, RangeSet<Long>> offsetsByGroup = new TreeMap<>();
 
-  void addInterval(StreamInterval interval) {
+  public void addInterval(StreamInterval interval) {
     getOffsets(new GroupId(interval.getGroup()))
         .add(Range.closedOpen(interval.getFirstOffset(), interval.getLastOffset()));
   }
 
   /** Returns the first interval of {@code expected} that is not in this set. */
-  Optional<OffsetRange> findHole(GroupId group, OffsetRange expected) {
+  public Optional<OffsetRange> findHole(GroupId group, OffsetRange expected) {
     Range<Long> range = Range.closedOpen(expected.first(), expected.last());
     if (range.isEmpty() || getOffsets(group).encloses(range)) {
       return Optional.empty();

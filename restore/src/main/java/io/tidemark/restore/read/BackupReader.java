@@ -9,7 +9,9 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.StateChecksum;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.format.Records;
+import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.ReplayState;
+import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.scan.BackupScan;
 import io.tidemark.restore.scan.LocalFileScanner;
@@ -78,15 +80,11 @@ public final class BackupReader {
                 VersionPolicy.NEWEST,
                 sorter ->
                     runScan(
-                        current,
-                        ranges,
-                        sorter::addSequence,
-                        ScanObserver.NONE,
-                        scan -> scan.scanState(timestamp))));
+                        current, ranges, sorter::addSequence, scan -> scan.scanState(timestamp))));
   }
 
   /** Sorts the versions from {@link Backup#getCompactedTs} up to {@code untilTs}. */
-  public UncompactedLog sortUncompactedLog(long untilTs, ScanObserver observer) {
+  public UncompactedLog sortUncompactedLog(long untilTs) {
     ReplayState.Builder state = ReplayState.newBuilder();
     ExternalSorter records =
         fillSorter(
@@ -96,7 +94,6 @@ public final class BackupReader {
                     backup,
                     KeyRanges.ALL,
                     sorter::addSequence,
-                    observer,
                     scan -> state.mergeFrom(scan.scanUncompactedLog(untilTs))));
     return new UncompactedLog(records, state.build());
   }
@@ -124,7 +121,6 @@ public final class BackupReader {
                 current,
                 ranges,
                 blocks -> sorter.addSequence(List.of(CommitOrder.prefixKeys(blocks))),
-                ScanObserver.NONE,
                 scan -> scan.scanLog(afterTs, untilTs, BackupScan.Strictness.NEEDED_OBJECTS)));
   }
 
@@ -139,7 +135,6 @@ public final class BackupReader {
               current,
               KeyRanges.ALL,
               _ -> {},
-              ScanObserver.NONE,
               scan -> {
                 current.window().getSnapshotsList().stream()
                     .filter(
@@ -151,10 +146,25 @@ public final class BackupReader {
         });
   }
 
+  /** Reads every file of {@code snapshot}, which the window need not name. */
+  public ScanTotals verifySnapshot(SnapshotEntry snapshot) {
+    return runScan(backup, KeyRanges.ALL, _ -> {}, scan -> scan.scanSnapshot(snapshot));
+  }
+
+  /** Reads every file of {@code log}, which the window must name. */
+  public ScanTotals verifyCompactedLog(CompactedLogEntry log) {
+    return runScan(
+        backup,
+        KeyRanges.ALL,
+        _ -> {},
+        scan ->
+            scan.scanLog(log.getAfterTs(), log.getUntilTs(), BackupScan.Strictness.ALL_OBJECTS));
+  }
+
   /** Reads and proves what a restore to {@code timestamp} needs, with exactly this window. */
   @CanIgnoreReturnValue
   public ScanTotals proveState(long timestamp, KeyRanges ranges) {
-    return runScan(backup, ranges, _ -> {}, ScanObserver.NONE, scan -> scan.scanState(timestamp));
+    return runScan(backup, ranges, _ -> {}, scan -> scan.scanState(timestamp));
   }
 
   private static void checkInterval(Backup current, long fromTs, long toTs) {
@@ -184,7 +194,6 @@ public final class BackupReader {
       Backup current,
       KeyRanges ranges,
       Consumer<List<byte[]>> consumer,
-      ScanObserver observer,
       Consumer<BackupScan> steps) {
     try (var scanner =
         new LocalFileScanner(
@@ -193,7 +202,7 @@ public final class BackupReader {
             current.encryption(),
             resources.threadCount(),
             consumer)) {
-      var scan = new BackupScan(current, current.selectRanges(ranges), scanner, observer);
+      var scan = new BackupScan(current, current.selectRanges(ranges), scanner, ScanObserver.NONE);
       steps.accept(scan);
       return scan.getTotals();
     }

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -112,7 +113,8 @@ public final class BackupScan {
       }
     }
     if (provenTs < untilTs) {
-      scanSegments(new RecordFilter(ranges, provenTs, untilTs), strictness);
+      scanSegments(
+          new RecordFilter(ranges, provenTs, untilTs), strictness, SegmentScan::isComplete);
     }
   }
 
@@ -124,7 +126,11 @@ public final class BackupScan {
     backup.checkTimestamp(untilTs);
     long afterTs = backup.getCompactedTs();
     checkArgument(afterTs <= untilTs, "untilTs=%s is before compactedTs=%s", untilTs, afterTs);
-    return scanSegments(new RecordFilter(ranges, afterTs, untilTs), Strictness.NEEDED_OBJECTS)
+    // A gap that does not matter for untilTs can matter later, when the segments after it are gone.
+    return scanSegments(
+            new RecordFilter(ranges, afterTs, untilTs),
+            Strictness.NEEDED_OBJECTS,
+            scan -> scan.isComplete() && !scan.hasFoundGap())
         .get();
   }
 
@@ -150,7 +156,8 @@ public final class BackupScan {
   }
 
   @CanIgnoreReturnValue
-  private Supplier<ReplayState> scanSegments(RecordFilter filter, Strictness strictness) {
+  private Supplier<ReplayState> scanSegments(
+      RecordFilter filter, Strictness strictness, Predicate<SegmentScan> isSufficient) {
     List<CompactedLogEntry> logs = backup.window().getCompactedLogsList();
     ReplayState state =
         logs.isEmpty()
@@ -158,7 +165,7 @@ public final class BackupScan {
             : readCompactedManifest(logs.getLast(), filter).getReplayState();
     var scan = new SegmentScan(backup, filter, state, strictness, observer);
     scan.scanSegments(pipeline, state.getLastSegment());
-    if (!scan.isComplete() && !state.getLastSegment().isEmpty()) {
+    if (!isSufficient.test(scan) && !state.getLastSegment().isEmpty()) {
       // A group that held no range of the task can upload late, under a name that compaction has
       // passed. Its stream has a hole without that segment.
       scan = new SegmentScan(backup, filter, state, strictness, observer);

@@ -9,7 +9,4 @@ public interface ScanObserver {
 
   /** Reports that the log has been read and proven up to {@code provenTs}. */
   default void onLogProgress(long provenTs) {}
-
-  /** Names, at least once, a segment that a reader who has the scan's replay state never needs. */
-  default void onSegmentCovered(String name) {}
 }

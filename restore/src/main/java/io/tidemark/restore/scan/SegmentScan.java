@@ -76,7 +76,6 @@ final class SegmentScan {
     proof.addSegment(segment.getName(), segment.getFooter().getSegment());
     if (coveredState == null) {
       lastCoveredSegment = Comparators.max(lastCoveredSegment, segment.getName());
-      observer.onSegmentCovered(segment.getName());
     }
     observer.onLogProgress(getProvenTs());
   }
@@ -89,6 +88,10 @@ final class SegmentScan {
 
   private long getProvenTs() {
     return Math.min(proof.getProvenTs(), filter.untilTs());
+  }
+
+  boolean hasFoundGap() {
+    return proof.hasFoundGap();
   }
 
   boolean isComplete() {

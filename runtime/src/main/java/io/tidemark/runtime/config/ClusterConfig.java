@@ -22,6 +22,7 @@ public record ClusterConfig(
     @Nullable TlsConfig tls,
     StoreConfig store,
     BackupConfig backup,
+    MaintenanceConfig maintenance,
     ClientConfig client) {
 
   public ClusterConfig {
@@ -81,6 +82,7 @@ public record ClusterConfig(
         newTls,
         store,
         backup,
+        maintenance,
         client);
   }
 

@@ -1,0 +1,93 @@
+package io.tidemark.cli.backup;
+
+import io.tidemark.api.Timestamps;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.cli.BaseCommand;
+import io.tidemark.cli.option.TimestampConverter;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.maintenance.BackupMaintainer;
+import io.tidemark.restore.maintenance.BackupMaintainer.TruncationPlan;
+import io.tidemark.restore.maintenance.TruncationAudit;
+import io.tidemark.runtime.JsonTimestamp;
+import java.util.OptionalLong;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code backup truncate}. */
+@Command(
+    name = "truncate",
+    description =
+        "Permanently give up the restorable times before a time. Without --yes, only print what would happen.",
+    footer = {
+      "  tidemark backup truncate --storage s3://backups/prod --task payments --before -40d",
+      "  tidemark backup truncate --storage s3://backups/prod --task payments --before -40d --yes"
+    })
+final class BackupTruncateCommand extends BaseCommand {
+  private record DryRunResult(
+      boolean dryRun,
+      @JsonTimestamp long earliestTs,
+      @JsonTimestamp long newEarliestTs,
+      boolean buildsSnapshot,
+      int retiredSnapshotCount,
+      @JsonTimestamp long retiredUntilTs) {}
+
+  @Mixin private BackupOptions backupOptions;
+  @Mixin private MaintenanceOptions maintenanceOptions;
+
+  @Option(
+      names = "--before",
+      required = true,
+      paramLabel = "TS",
+      converter = TimestampConverter.class,
+      description =
+          "The earliest time to keep: "
+              + TimestampConverter.FORMATS
+              + ". It must be older than the task's retention.")
+  private long beforeTs;
+
+  @Option(names = "--yes", description = "Truncate. This cannot be undone.")
+  private boolean isConfirmed;
+
+  @Override
+  protected void execute() {
+    try (ObjectStore store = backupOptions.openStore()) {
+      // The time never selects the incarnation: a typo in it must not truncate a different one.
+      Backup backup = backupOptions.openBackup(store, OptionalLong.empty());
+      BackupMaintainer maintainer = maintenanceOptions.createMaintainer();
+      TruncationPlan plan = maintainer.planTruncation(backup, beforeTs);
+      if (isConfirmed) {
+        TruncationAudit.recordRequest(backup, beforeTs);
+        MaintenanceResult result =
+            MaintenanceResult.collectGarbage(
+                maintainer, maintainer.truncateWindow(backup, beforeTs));
+        printResult(result, result.formatText());
+      } else {
+        printPlan(backup, plan);
+      }
+    }
+  }
+
+  private void printPlan(Backup backup, TruncationPlan plan) {
+    printResult(
+        new DryRunResult(
+            /* dryRun= */ true,
+            backup.getEarliestTs(),
+            plan.earliestTs(),
+            plan.buildsSnapshot(),
+            plan.retiredSnapshotCount(),
+            plan.retiredUntilTs()),
+        """
+        Dry run; add --yes to truncate.
+        Earliest time now:    %s
+        Earliest time after:  %s%s
+        Snapshots to delete:  %d
+        Log to delete up to:  %s"""
+            .formatted(
+                Timestamps.format(backup.getEarliestTs()),
+                Timestamps.format(plan.earliestTs()),
+                plan.buildsSnapshot() ? ", from a new snapshot" : "",
+                plan.retiredSnapshotCount(),
+                Timestamps.format(plan.retiredUntilTs())));
+  }
+}

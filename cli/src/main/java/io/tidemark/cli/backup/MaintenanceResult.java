@@ -1,0 +1,52 @@
+package io.tidemark.cli.backup;
+
+import io.tidemark.api.Timestamps;
+import io.tidemark.archive.proto.Window;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.BackupCatalog.Usage;
+import io.tidemark.restore.maintenance.BackupMaintainer;
+import io.tidemark.runtime.JsonTimestamp;
+
+/**
+ * The state of a backup after a maintenance command.
+ *
+ * @param deletionPending whether replaced objects remain because their grace period has not ended
+ */
+record MaintenanceResult(
+    @JsonTimestamp long earliestTs,
+    @JsonTimestamp long compactedTs,
+    @JsonTimestamp long checkpointTs,
+    int snapshotCount,
+    int compactedLogCount,
+    long deletedObjectCount,
+    long deletedBytes,
+    boolean deletionPending) {
+  /** Deletes the garbage of {@code backup} and describes what remains. */
+  static MaintenanceResult collectGarbage(BackupMaintainer maintainer, Backup backup) {
+    Usage deleted = maintainer.collectGarbage(backup);
+    Backup current = Backup.open(backup.store(), backup.layout(), backup.encryption());
+    Window window = current.window();
+    return new MaintenanceResult(
+        current.getEarliestTs(),
+        current.getCompactedTs(),
+        current.getCheckpointTs(),
+        window.getSnapshotsCount(),
+        window.getCompactedLogsCount(),
+        deleted.objectCount(),
+        deleted.storedBytes(),
+        window.getRetirementsCount() > 0);
+  }
+
+  String formatText() {
+    return "Restorable from %s to %s.%nCompacted up to %s.%nDeleted %,d objects, %,d bytes.%s"
+        .formatted(
+            Timestamps.format(earliestTs),
+            Timestamps.format(checkpointTs),
+            Timestamps.format(compactedTs),
+            deletedObjectCount,
+            deletedBytes,
+            deletionPending
+                ? " After the grace period, the compactor or another run of this command deletes the other replaced objects."
+                : "");
+  }
+}

@@ -1,0 +1,91 @@
+package io.tidemark.restore.maintenance;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.failsafe.Failsafe;
+import dev.failsafe.RetryPolicy;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.format.BlockFileWriter;
+import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.format.SealedFile;
+import io.tidemark.archive.proto.FileReference;
+import io.tidemark.archive.proto.Window;
+import io.tidemark.archive.storage.WriteResult;
+import io.tidemark.archive.window.StoredWindow;
+import io.tidemark.restore.catalog.Backup;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/** The two kinds of write that maintenance makes, each retried for a bounded time. */
+final class BackupWrites {
+  private static final RetryPolicy<Object> RETRY_POLICY =
+      RetryPolicy.builder()
+          .handle(UnavailableException.class)
+          .withMaxAttempts(10)
+          .withBackoff(Duration.ofMillis(20), Duration.ofSeconds(2))
+          .withJitter(0.5)
+          .build();
+
+  private BackupWrites() {}
+
+  static BlockFileWriter createWriter(Backup backup) {
+    return new BlockFileWriter(backup.layout().incarnation(), backup.encryption());
+  }
+
+  /** Stores {@code file} under a unique name and returns its manifest entry. */
+  @CanIgnoreReturnValue
+  static FileReference uploadFile(Backup backup, String name, SealedFile file) {
+    uploadObject(backup, name, file.content());
+    return file.metadata().toReference(name);
+  }
+
+  static void uploadObject(Backup backup, String name, byte[] content) {
+    Failsafe.with(RETRY_POLICY).run(() -> backup.store().putImmutable(name, content));
+  }
+
+  /**
+   * Applies {@code transition} to the stored window atomically, and returns the resulting backup.
+   * After a rejection or an unknown outcome it reads the window back and decides again.
+   */
+  static Backup updateWindow(Backup backup, UnaryOperator<Window> transition) {
+    Failsafe.with(RETRY_POLICY).run(() -> compareAndSetWindow(backup, transition));
+    return reopenBackup(backup);
+  }
+
+  /** Returns the same incarnation with its current checkpoint and window. */
+  static Backup reopenBackup(Backup backup) {
+    return Backup.open(backup.store(), backup.layout(), backup.encryption());
+  }
+
+  private static void compareAndSetWindow(Backup backup, UnaryOperator<Window> transition) {
+    BackupLayout layout = backup.layout();
+    Optional<StoredWindow> stored = StoredWindow.readWindow(backup.store(), layout);
+    Window current =
+        stored
+            .map(StoredWindow::window)
+            .orElseGet(() -> Backup.createInitialWindow(layout, backup.checkpoint()));
+    Window next = transition.apply(current);
+    if (next.equals(current)) {
+      return;
+    }
+    String name = layout.getWindowName();
+    byte[] content = StoredWindow.encodeWindow(layout.incarnation(), next);
+    if (stored.isEmpty() && !current.equals(backup.window())) {
+      // A new window would omit the existing logs and snapshots, and so turn them into garbage.
+      throw new DamagedObjectException(name, "has been deleted");
+    }
+    WriteResult result =
+        stored.isPresent()
+            ? backup.store().replaceObject(name, content, stored.get().etag())
+            : backup.store().createObject(name, content);
+    switch (result) {
+      case WriteResult.Accepted _ -> {}
+      case WriteResult.Rejected _ ->
+          throw new UnavailableException(name + " was changed concurrently");
+      case WriteResult.Unknown(Exception cause) ->
+          throw new UnavailableException(
+              "update of %s has an unknown outcome: %s".formatted(name, cause.getMessage()), cause);
+    }
+  }
+}

@@ -1,0 +1,246 @@
+package io.tidemark.restore.maintenance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.agent.flush.FlushRun;
+import io.tidemark.agent.flush.Segment;
+import io.tidemark.api.Change;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.RegionSet;
+import io.tidemark.api.TaskName;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.ChangeBatch;
+import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.api.feed.Watermark;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.CheckpointCodec;
+import io.tidemark.archive.checkpoint.CheckpointState;
+import io.tidemark.archive.checkpoint.Lifecycle;
+import io.tidemark.archive.checkpoint.Owner;
+import io.tidemark.archive.checkpoint.Publication;
+import io.tidemark.archive.checkpoint.TaskDescriptor;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.format.BlockFileWriter;
+import io.tidemark.archive.format.SealedFile;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectSummary;
+import io.tidemark.archive.storage.WriteResult;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.read.BackupReader;
+import io.tidemark.restore.sort.SortResources;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+
+/**
+ * A backup whose segments the agent's {@link FlushRun} seals, and the record of what was committed.
+ */
+final class AgentWrittenBackup {
+  static final long START_TS = Timestamps.fromInstant(Instant.parse("2027-01-01T00:00:00Z"));
+  private static final int KEY_COUNT = 50;
+
+  /** A sealed segment that is not in storage yet. */
+  record Upload(String name, byte[] content) {}
+
+  /** One group, led by its own node. */
+  final class Group {
+    private final GroupId id;
+    private final FlushRun run;
+    private final List<Change> changelog = new ArrayList<>();
+    RegionSet regions;
+
+    private Group(int number, RegionSet regions) {
+      this.regions = regions;
+      id = new GroupId(number);
+      run =
+          new FlushRun(
+              new FlushRun.Settings(
+                  layout.incarnation(), KeyRanges.ALL, "node-" + number, Integer.MAX_VALUE, 30),
+              number);
+      run.resumeStream(id, new OffsetRange(0, 0));
+    }
+
+    /** Commits a put, or sometimes a delete. */
+    void commitWrite(String key) {
+      byte[] value = new byte[random.nextInt(100)];
+      random.nextBytes(value);
+      var change =
+          new Change(
+              Key.ofUtf8(key), ++nowTs, random.nextInt(4) == 0 ? null : ByteString.copyFrom(value));
+      changelog.add(change);
+      history.add(change);
+    }
+
+    Upload sealSegment() {
+      run.beginFlush(
+          List.of(
+              new Watermark(
+                  id,
+                  changelog.size(),
+                  nowTs,
+                  START_TS,
+                  regions,
+                  List.of(),
+                  List.of(),
+                  List.of())));
+      Segment segment =
+          run.sealSegment(
+              (_, offsets, _) ->
+                  new ChangeBatch(
+                      offsets.first(),
+                      changelog.subList((int) offsets.first(), (int) offsets.last())));
+      return new Upload(segment.getObjectName(layout), segment.encodeObject(createWriter()));
+    }
+  }
+
+  final ObjectStore store;
+  final BackupLayout layout = new BackupLayout(new TaskName("ledger"), IncarnationId.generate());
+  final List<Change> history = new ArrayList<>();
+  final Group lowGroup = new Group(1, RegionSet.of(KeyRange.ofUtf8("", "m")));
+  final Group highGroup = new Group(2, RegionSet.of(KeyRange.ofUtf8("m", "")));
+  final Group emptyGroup = new Group(3, RegionSet.EMPTY);
+
+  private final Encryption encryption;
+  private final TaskDescriptor task;
+  private final Random random = new Random(1);
+  private final Map<GroupId, OffsetRange> publishedStreams = new HashMap<>();
+  private long nowTs = START_TS;
+
+  AgentWrittenBackup(ObjectStore store, Encryption encryption, Optional<Duration> retention) {
+    this.store = store;
+    this.encryption = encryption;
+    task =
+        new TaskDescriptor(
+            layout.task(),
+            layout.incarnation(),
+            "cluster",
+            START_TS,
+            retention,
+            encryption.isEnabled());
+    history.add(new Change(Key.ofUtf8("before-the-task"), START_TS, ByteString.EMPTY));
+    BlockFileWriter writer = createWriter();
+    writer.addChange(history.getFirst());
+    SealedFile file = writer.sealSnapshotFile(START_TS, KeyRanges.ALL);
+    String name = layout.generateSnapshotFileName(START_TS);
+    store.putImmutable(name, file.content());
+    store.putImmutable(
+        layout.getManifestName(START_TS),
+        createWriter()
+            .sealManifest(START_TS, KeyRanges.ALL, List.of(file.metadata().toReference(name)))
+            .content());
+  }
+
+  /** Commits random writes to both groups, flushing and publishing once per simulated second. */
+  void runWorkload(int secondCount, int writesPerGroup) {
+    for (int second = 0; second < secondCount; second++) {
+      for (int index = 0; index < writesPerGroup; index++) {
+        lowGroup.commitWrite("a" + random.nextInt(KEY_COUNT));
+        highGroup.commitWrite("n" + random.nextInt(KEY_COUNT));
+      }
+      flushGroups(lowGroup, highGroup);
+    }
+  }
+
+  /** Advances time by a second, stores a segment of each of {@code groups}, and publishes. */
+  void flushGroups(Group... groups) {
+    advanceTime(Duration.ofSeconds(1));
+    for (Group group : groups) {
+      finishUpload(group.sealSegment());
+      publishedStreams.put(group.id, new OffsetRange(0, group.changelog.size()));
+    }
+    var publication =
+        new Publication(
+            nowTs,
+            layout.getManifestName(START_TS).substring(layout.getRootDirectory().length()),
+            publishedStreams);
+    byte[] content =
+        CheckpointCodec.encodeCheckpoint(
+            new Checkpoint(
+                task,
+                1,
+                Optional.of(new Owner("coordinator", 1)),
+                new Lifecycle(CheckpointState.RUNNING, 0),
+                Optional.of(publication)));
+    String name = layout.getCheckpointName();
+    assertThat(
+            store
+                .getObject(name)
+                .map(old -> store.replaceObject(name, content, old.etag()))
+                .orElseGet(() -> store.createObject(name, content)))
+        .isInstanceOf(WriteResult.Accepted.class);
+  }
+
+  void finishUpload(Upload upload) {
+    store.putImmutable(upload.name(), upload.content());
+  }
+
+  void advanceTime(Duration duration) {
+    nowTs = Timestamps.plus(nowTs, duration);
+  }
+
+  Instant getNow() {
+    return Timestamps.toInstant(nowTs);
+  }
+
+  Backup openBackup() {
+    return Backup.open(store, layout, encryption);
+  }
+
+  List<String> listNames(String directory) {
+    return store.listObjects(directory).map(ObjectSummary::name).toList();
+  }
+
+  /**
+   * Verifies the window, and compares every version and the state at several times with the
+   * history.
+   */
+  void assertWindowIsExact() {
+    Backup backup = openBackup();
+    var reader =
+        new BackupReader(
+            backup,
+            new SortResources(SortResources.forProcess().temporaryDirectory(), 16 << 20, 1));
+    long earliestTs = backup.getEarliestTs();
+    long checkpointTs = backup.getCheckpointTs();
+    reader.verifyInterval(earliestTs, checkpointTs);
+
+    List<Change> versions = new ArrayList<>();
+    reader.exportChanges(earliestTs, checkpointTs, KeyRanges.ALL, versions::add);
+    assertThat(versions)
+        .isEqualTo(
+            history.stream()
+                .filter(
+                    change -> change.commitTs() > earliestTs && change.commitTs() <= checkpointTs)
+                .toList());
+
+    for (long timestamp :
+        List.of(
+            earliestTs, (earliestTs + checkpointTs) / 2, backup.getCompactedTs(), checkpointTs)) {
+      var expected = new TreeMap<Key, Change>();
+      history.stream()
+          .filter(change -> change.commitTs() <= timestamp)
+          .forEach(change -> expected.put(change.key(), change));
+      List<Change> state = new ArrayList<>();
+      reader.exportState(timestamp, KeyRanges.ALL, state::add);
+      assertThat(state)
+          .as("state at %d", timestamp)
+          .isEqualTo(expected.values().stream().filter(change -> change.value() != null).toList());
+    }
+  }
+
+  private BlockFileWriter createWriter() {
+    return new BlockFileWriter(layout.incarnation(), encryption);
+  }
+}

@@ -1,0 +1,240 @@
+package io.tidemark.restore.maintenance;
+
+import static io.tidemark.restore.maintenance.AgentWrittenBackup.START_TS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.Timestamps;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.Keysets;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.maintenance.AgentWrittenBackup.Upload;
+import io.tidemark.restore.sort.SortResources;
+import io.tidemark.runtime.config.MaintenanceConfig;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.assertj.core.api.Assertions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupMaintainerTest {
+  private static final Duration GRACE_PERIOD = Duration.ofMinutes(1);
+
+  @TempDir private Path directory;
+  private AgentWrittenBackup source =
+      new AgentWrittenBackup(new InMemoryObjectStore(), Encryption.NONE, Optional.empty());
+
+  @Test
+  void compactionCutsTheObjectCountHundredfoldOnlyAfterTheGracePeriod() {
+    source.runWorkload(300, 1);
+    BackupMaintainer maintainer = createMaintainer(Duration.ofMinutes(10), GRACE_PERIOD);
+    String checkpointEtag =
+        source.store.getObject(source.layout.getCheckpointName()).orElseThrow().etag();
+    Backup compacted = maintainer.compactLog(source.openBackup());
+    source.advanceTime(Duration.ofDays(1));
+    assertThat(maintainer.collectGarbage(compacted).objectCount())
+        .as("the period starts when the window is read back")
+        .isZero();
+
+    source.advanceTime(GRACE_PERIOD);
+    assertThat(maintainer.collectGarbage(compacted).objectCount()).isEqualTo(600);
+    assertThat(source.listNames("")).hasSize(6);
+    assertThat(source.openBackup().getEarliestTs()).isEqualTo(START_TS);
+    assertThat(source.store.getObject(source.layout.getCheckpointName()).orElseThrow().etag())
+        .isEqualTo(checkpointEtag);
+    source.runWorkload(3, 1);
+    source.assertWindowIsExact();
+  }
+
+  @Test
+  void versionsOfOneKeySpanSeveralFiles() {
+    IntStream.range(0, 10_000).forEach(_ -> source.lowGroup.commitWrite("hot"));
+    source.runWorkload(1, 1);
+    compactWithoutGrace();
+    assertThat(source.listNames(source.layout.getCompactedRootDirectory())).hasSizeGreaterThan(3);
+    source.assertWindowIsExact();
+  }
+
+  @Test
+  void lateSegmentIsKeptUntilCompactionHasReplayedIt() {
+    source.flushGroups(source.lowGroup, source.highGroup, source.emptyGroup);
+    Upload lateUpload = source.emptyGroup.sealSegment();
+    source.runWorkload(3, 2);
+    compactWithoutGrace();
+    source.finishUpload(lateUpload);
+    compactWithoutGrace();
+    assertThat(source.listNames(source.layout.getLogDirectory()))
+        .containsExactly(lateUpload.name());
+
+    // The next report of the group is a delta from the late one, and no proof needs it yet.
+    source.flushGroups(source.lowGroup, source.highGroup, source.emptyGroup);
+    source.runWorkload(1, 2);
+    compactWithoutGrace();
+    assertThat(source.listNames(source.layout.getLogDirectory())).isEmpty();
+
+    source.emptyGroup.regions = source.highGroup.regions;
+    source.emptyGroup.commitWrite("moved");
+    source.flushGroups(source.lowGroup, source.emptyGroup);
+    source.assertWindowIsExact();
+  }
+
+  @Test
+  void deletesOrphanedUploadsButNoForeignObject() {
+    Upload lateUpload = source.emptyGroup.sealSegment();
+    source.runWorkload(3, 2);
+    compactWithoutGrace();
+    source.finishUpload(lateUpload);
+    List<String> orphans =
+        List.of(
+            source.layout.generateSnapshotFileName(START_TS),
+            source.layout.generateCompactedLogDirectory(START_TS, START_TS + 1) + "manifest");
+    List<String> keptNames =
+        List.of(
+            source.layout.getLogDirectory() + ".notes",
+            source.layout.getSnapshotRootDirectory() + "notes/readme",
+            source.layout.generateSnapshotFileName(START_TS + 1));
+    Iterables.concat(orphans, keptNames)
+        .forEach(name -> source.store.putImmutable(name, new byte[1]));
+    source.advanceTime(BackupLayout.MAX_REPORT_CHAIN_SPAN);
+    source.runWorkload(1, 2);
+    compactWithoutGrace();
+
+    assertThat(source.listNames(""))
+        .containsAll(keptNames)
+        .doesNotContainAnyElementsOf(orphans)
+        .doesNotContain(lateUpload.name());
+    source.assertWindowIsExact();
+  }
+
+  @Test
+  void truncationBuildsASnapshotAndGivesUpExactlyTheEarlierTimes() {
+    source.runWorkload(30, 5);
+    long beforeTs = source.history.get(155).commitTs();
+    BackupMaintainer maintainer = createMaintainer(Duration.ofSeconds(5), Duration.ZERO);
+    assertThat(maintainer.planTruncation(source.openBackup(), beforeTs))
+        .isEqualTo(new BackupMaintainer.TruncationPlan(beforeTs, true, 1, beforeTs));
+    Backup truncated = maintainer.truncateWindow(source.openBackup(), beforeTs);
+    maintainer.collectGarbage(truncated);
+
+    assertThat(truncated.getEarliestTs()).isEqualTo(beforeTs);
+    assertThat(truncated.window().getCompactedLogsList()).hasSize(1);
+    assertThat(source.listNames(source.layout.getSnapshotDirectory(START_TS))).isEmpty();
+    assertThat(maintainer.truncateWindow(truncated, START_TS).getEarliestTs()).isEqualTo(beforeTs);
+    source.assertWindowIsExact();
+  }
+
+  @Test
+  void truncationRefusesToPassTheCheckpointOrCutIntoRetention() {
+    source =
+        new AgentWrittenBackup(
+            new InMemoryObjectStore(), Encryption.NONE, Optional.of(Duration.ofSeconds(10)));
+    source.runWorkload(12, 1);
+    List<String> names = source.listNames("");
+    Backup backup = source.openBackup();
+    BackupMaintainer maintainer = createMaintainer(Duration.ofSeconds(5), Duration.ZERO);
+
+    assertThatThrownBy(() -> maintainer.truncateWindow(backup, backup.getCheckpointTs() + 1))
+        .hasMessageContaining("outside the restorable window");
+    assertThatThrownBy(
+            () ->
+                maintainer.truncateWindow(backup, Timestamps.plus(START_TS, Duration.ofSeconds(3))))
+        .hasMessageContaining("has a retention of 10s");
+    assertThat(source.listNames("")).isEqualTo(names);
+  }
+
+  @Test
+  void scheduleKeepsTheRetentionOfAnEncryptedTaskInBoundedStorage() {
+    Path keysetFile = directory.resolve("keyset.json");
+    Keysets.createKeyset(keysetFile);
+    Duration retention = Duration.ofSeconds(20);
+    source =
+        new AgentWrittenBackup(
+            new InMemoryObjectStore(), Encryption.load(keysetFile), Optional.of(retention));
+    BackupMaintainer maintainer = createMaintainer(Duration.ofSeconds(5), Duration.ofSeconds(4));
+    for (int round = 0; round < 50; round++) {
+      source.runWorkload(3, 3);
+      Backup backup =
+          maintainer.runSnapshotSchedule(maintainer.runLogSchedule(source.openBackup()));
+      assertThat(backup.getEarliestTs())
+          .isEqualTo(Math.max(START_TS, Timestamps.minus(backup.getCompactedTs(), retention)));
+      assertThat(source.listNames("")).hasSizeLessThan(60);
+      source.assertWindowIsExact();
+    }
+  }
+
+  @Test
+  void scheduleGivesUpNoTimeWithoutRetention() {
+    BackupMaintainer maintainer = createMaintainer(Duration.ofDays(1), Duration.ZERO);
+    for (int day = 0; day < 3; day++) {
+      source.advanceTime(Duration.ofDays(1));
+      source.runWorkload(2, 3);
+      maintainer.runSnapshotSchedule(maintainer.runLogSchedule(source.openBackup()));
+    }
+    assertThat(source.openBackup().window().getSnapshotsList()).hasSize(4);
+    assertThat(source.openBackup().getEarliestTs()).isEqualTo(START_TS);
+    source.assertWindowIsExact();
+  }
+
+  @Test
+  void snapshotIsBuiltFromSeveralSlices() {
+    IntStream.range(0, 20_000).forEach(index -> source.lowGroup.commitWrite("a" + index));
+    source.runWorkload(1, 1);
+    compactWithoutGrace();
+    Backup backup =
+        new SnapshotBuilder(new SortResources(directory, 64 << 20, 1), 200_000)
+            .addSnapshot(source.openBackup(), source.openBackup().getCompactedTs());
+    assertThat(backup.readSnapshotManifest(backup.window().getSnapshots(1)).getFilesList())
+        .hasSizeGreaterThan(2);
+    source.assertWindowIsExact();
+  }
+
+  @Test
+  void compactionOfADamagedLogChangesNothing() {
+    source.runWorkload(5, 2);
+    source.store.deleteObjects(List.of(source.listNames(source.layout.getLogDirectory()).get(3)));
+    List<String> names = source.listNames("");
+    assertThatThrownBy(this::compactWithoutGrace).isInstanceOf(DamagedBackupException.class);
+    assertThat(source.listNames("")).isEqualTo(names);
+  }
+
+  @Test
+  void lossOrCorruptionOfEveryObjectIsDetectedAndCausesNoFurtherDeletion() {
+    source.runWorkload(9, 3);
+    BackupMaintainer maintainer = createMaintainer(Duration.ofSeconds(5), Duration.ZERO);
+    maintainer.collectGarbage(maintainer.addSnapshot(maintainer.compactLog(source.openBackup())));
+    for (String name : source.listNames("")) {
+      byte[] content = source.store.getObject(name).orElseThrow().content();
+      content[content.length / 3] ^= 1;
+      assertThatThrownBy(source::assertWindowIsExact)
+          .as("corrupt %s", name)
+          .isInstanceOf(DamagedBackupException.class);
+      source.store.deleteObjects(List.of(name));
+      assertThatThrownBy(source::assertWindowIsExact)
+          .as("missing %s", name)
+          .isInstanceOf(DamagedBackupException.class);
+
+      var _ = Assertions.catchThrowable(() -> maintainer.collectGarbage(source.openBackup()));
+      content[content.length / 3] ^= 1;
+      source.store.putImmutable(name, content);
+      source.assertWindowIsExact();
+    }
+  }
+
+  private void compactWithoutGrace() {
+    BackupMaintainer maintainer = createMaintainer(Duration.ofHours(1), Duration.ZERO);
+    maintainer.collectGarbage(maintainer.compactLog(source.openBackup()));
+  }
+
+  private BackupMaintainer createMaintainer(Duration compactionInterval, Duration gracePeriod) {
+    return new BackupMaintainer(
+        new MaintenanceConfig(compactionInterval, Duration.ofDays(1), gracePeriod),
+        new SortResources(directory, 512 << 10, 2),
+        source::getNow);
+  }
+}

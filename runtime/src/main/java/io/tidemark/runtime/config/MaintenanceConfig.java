@@ -1,0 +1,26 @@
+package io.tidemark.runtime.config;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The {@code [maintenance]} section, which the compactor reads.
+ *
+ * @param compactionInterval how often segments are compacted, and the most time that one compacted
+ *     log covers
+ * @param snapshotInterval the time between rolling snapshots; a shorter task retention overrides it
+ * @param gracePeriod how long an object stays after the window has stopped naming it. It should
+ *     exceed the duration of a restore, which otherwise has to start over.
+ */
+public record MaintenanceConfig(
+    Duration compactionInterval, Duration snapshotInterval, Duration gracePeriod) {
+  public MaintenanceConfig {
+    ConfigChecks.checkPositive("compaction_interval", compactionInterval);
+    ConfigChecks.checkPositive("snapshot_interval", snapshotInterval);
+  }
+
+  /** Returns the defaults, for a command that runs without a cluster. */
+  public static MaintenanceConfig loadDefaults() {
+    return ClusterConfig.create("defaults", List.of(), List.of(), List.of()).maintenance();
+  }
+}
