@@ -1,0 +1,67 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.fail;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
+import io.tidemark.simulation.environment.Fault;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Select seeds with {@code -Dsimulation.firstSeed=N -Dsimulation.seedCount=M}. */
+class SimulationTest {
+  private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 0);
+  private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 2000);
+
+  @TempDir Path scratchDirectory;
+
+  @Test
+  void everySeedIsSafeAndRecovers() {
+    LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+        .parallel()
+        .mapToObj(seed -> catchThrowable(() -> runSeed(seed)))
+        .filter(Objects::nonNull)
+        .findAny()
+        .ifPresent(failure -> fail(failure.getMessage(), failure));
+  }
+
+  @Test
+  void seedDeterminesTheRun() {
+    for (long seed = 0; seed < 10; seed++) {
+      assertThat(runSeed(seed).entrySet()).isEqualTo(runSeed(seed).entrySet());
+    }
+  }
+
+  @Test
+  void runsReachEveryFaultAndOutcome() {
+    Multiset<String> totals = TreeMultiset.create();
+    LongStream.range(0, 50).mapToObj(this::runSeed).forEach(totals::addAll);
+
+    assertThat(totals.elementSet())
+        .containsAll(Lists.transform(List.of(Fault.values()), Fault::name))
+        .contains(
+            "commits COMMITTED",
+            "commits PENDING",
+            "commits ROLLED_BACK",
+            "reads",
+            "move aborts",
+            "move finishes",
+            "abandoned runs",
+            "checkpoint writes running",
+            "checkpoint writes paused",
+            "checkpoint writes failed",
+            "checkpoint writes removed",
+            "rejected checkpoint writes");
+  }
+
+  private Multiset<String> runSeed(long seed) {
+    return Simulation.runSeed(seed, scratchDirectory);
+  }
+}

@@ -1,0 +1,172 @@
+package io.tidemark.simulation.backup;
+
+import io.tidemark.agent.flush.FlushRun;
+import io.tidemark.agent.flush.Segment;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.feed.HistoryUnavailableException;
+import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.api.feed.Watermark;
+import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.simulation.cluster.Cluster;
+import io.tidemark.simulation.cluster.Replica;
+import io.tidemark.simulation.environment.Environment;
+import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.CommandResult;
+import io.tidemark.store.proto.CommitCursor;
+import io.tidemark.store.proto.OpenStream;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** The I/O around one {@link FlushRun}, until its process crashes or its task ends. */
+final class AgentRun {
+  private final Environment environment;
+  private final Cluster cluster;
+  private final Agent agent;
+  private final Backup backup;
+  private final FlushRun run;
+  private final Set<GroupId> openGroups = new HashSet<>();
+  private final Map<GroupId, Replica> replicas = new HashMap<>();
+  private final List<Watermark> watermarks = new ArrayList<>();
+
+  /** The groups and uploads that the current flush waits for. Flushes do not overlap. */
+  private int pendingCount;
+
+  private boolean isStopped;
+
+  AgentRun(Environment environment, Cluster cluster, Agent agent, Backup backup) {
+    this.environment = environment;
+    this.cluster = cluster;
+    this.agent = agent;
+    this.backup = backup;
+    TaskSpec spec = backup.getSpec();
+    int maxSegmentBytes = 200 << environment.drawInt(5);
+    int fullReportInterval = 1 + environment.drawInt(10);
+    var settings =
+        new FlushRun.Settings(
+            spec.incarnation(),
+            spec.ranges(),
+            agent.getNode(),
+            maxSegmentBytes,
+            fullReportInterval);
+    run = new FlushRun(settings, /* runId= */ environment.drawInt(Integer.MAX_VALUE));
+  }
+
+  void startFlush(TaskRecord task, List<Replica> ledReplicas) {
+    if (pendingCount > 0) {
+      return;
+    }
+    if (environment.drawChance(0.3)) {
+      openGroups.clear();
+    }
+    watermarks.clear();
+    pendingCount = ledReplicas.size();
+    for (Replica replica : ledReplicas) {
+      replicas.put(replica.getGroup().getId(), replica);
+      if (openGroups.contains(replica.getGroup().getId())) {
+        closeTimestamp(replica);
+      } else {
+        openStream(task, replica);
+      }
+    }
+  }
+
+  void stopRun() {
+    isStopped = true;
+  }
+
+  boolean isStopped() {
+    return isStopped;
+  }
+
+  private void openStream(TaskRecord task, Replica replica) {
+    var request =
+        OpenStream.newBuilder()
+            .setIncarnation(task.getIncarnation().value())
+            .setRegistryVersion(task.registryVersion())
+            .setFloorTs(task.holdTs());
+    callGroup(
+        replica,
+        Command.newBuilder().setOpenStream(request),
+        result -> {
+          GroupId group = replica.getGroup().getId();
+          run.resumeStream(
+              group,
+              new OffsetRange(result.getStream().getFirstOffset(), result.getStream().getCursor()));
+          openGroups.add(group);
+          closeTimestamp(replica);
+        });
+  }
+
+  private void closeTimestamp(Replica replica) {
+    callGroup(
+        replica,
+        Command.newBuilder().setCloseTimestamp(environment.issueTimestamp()),
+        _ -> {
+          watermarks.add(replica.getMachine().readWatermark());
+          finishGroup();
+        });
+  }
+
+  private void callGroup(
+      Replica replica, Command.Builder command, Consumer<CommandResult> callback) {
+    cluster.sendCommand(
+        replica.getGroup(),
+        command,
+        reply -> {
+          try {
+            if (!isStopped) {
+              reply.ifPresentOrElse(callback, this::finishGroup);
+            }
+          } catch (HistoryUnavailableException _) {
+            environment.incrementCounter("abandoned runs");
+            stopRun();
+          }
+        });
+  }
+
+  private void finishGroup() {
+    if (--pendingCount > 0) {
+      return;
+    }
+    run.beginFlush(watermarks);
+    while (run.isFlushing()) {
+      pendingCount++;
+      uploadSegment(
+          run.sealSegment(
+              (group, offsets, maxBytes) ->
+                  replicas.get(group).getMachine().readChanges(offsets, maxBytes)));
+    }
+  }
+
+  private void uploadSegment(Segment segment) {
+    if (!isStopped) {
+      agent.uploadSegment(
+          backup,
+          segment,
+          reply -> reply.ifPresentOrElse(this::acknowledgeUpload, () -> uploadSegment(segment)));
+    }
+  }
+
+  private void acknowledgeUpload(long sequence) {
+    pendingCount--;
+    for (FlushRun.Progress progress : run.acknowledgeUpload(sequence)) {
+      progress.report().ifPresent(agent::sendReport);
+      progress.cursors().forEach(this::commitCursor);
+    }
+  }
+
+  private void commitCursor(GroupId group, long offset) {
+    var request =
+        CommitCursor.newBuilder()
+            .setIncarnation(backup.getSpec().incarnation().value())
+            .setOffset(offset);
+    cluster.sendCommand(
+        replicas.get(group).getGroup(), Command.newBuilder().setCommitCursor(request));
+  }
+}

@@ -1,0 +1,70 @@
+package io.tidemark.simulation.cluster;
+
+import io.tidemark.api.UnavailableException;
+import io.tidemark.simulation.environment.Environment;
+import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.CommandResult;
+import io.tidemark.store.proto.OutgoingMove;
+import io.tidemark.store.proto.ReleaseRegion;
+import java.util.Iterator;
+
+/**
+ * One attempt of an acting leader to complete a move. It ends at its first failure. Attempts
+ * overlap freely, and each cuts the data into pages of its own size.
+ */
+final class MoveAttempt {
+  private final Environment environment;
+  private final Cluster cluster;
+  private final Replica source;
+
+  MoveAttempt(Environment environment, Cluster cluster, Replica source) {
+    this.environment = environment;
+    this.cluster = cluster;
+    this.source = source;
+  }
+
+  void copyPhase(OutgoingMove move) {
+    int pageBytes = 32 << environment.drawInt(8);
+    sendPages(move, source.getMachine().readMoveCommands(move, pageBytes));
+  }
+
+  private void sendPages(OutgoingMove move, Iterator<Command> pages) {
+    try {
+      if (!pages.hasNext()) {
+        endPhase(move);
+        return;
+      }
+    } catch (UnavailableException _) {
+      return;
+    }
+    cluster.sendCommand(
+        cluster.listGroups().get(move.getTargetGroup()),
+        pages.next().toBuilder(),
+        reply -> {
+          if (reply.isPresent()) {
+            sendPages(move, pages);
+          } else if (!move.hasHandoff() && environment.drawChance(0.5)) {
+            environment.incrementCounter("move aborts");
+            cluster.sendCommand(
+                source.getGroup(), Command.newBuilder().setAbortMove(move.getSequence()));
+          }
+        });
+  }
+
+  private void endPhase(OutgoingMove move) {
+    if (move.hasHandoff()) {
+      environment.incrementCounter("move finishes");
+      cluster.sendCommand(
+          source.getGroup(), Command.newBuilder().setFinishMove(move.getSequence()));
+      return;
+    }
+    var release =
+        ReleaseRegion.newBuilder()
+            .setSequence(move.getSequence())
+            .setReleaseTs(environment.issueTimestamp());
+    cluster.sendCommand(
+        source.getGroup(),
+        Command.newBuilder().setReleaseRegion(release),
+        reply -> reply.map(CommandResult::getMove).ifPresent(this::copyPhase));
+  }
+}

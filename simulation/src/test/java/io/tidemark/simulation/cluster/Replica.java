@@ -1,0 +1,63 @@
+package io.tidemark.simulation.cluster;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.tidemark.simulation.environment.InMemoryStorage;
+import io.tidemark.store.GroupStateMachine;
+import io.tidemark.store.proto.CommandBatch;
+import io.tidemark.store.proto.CommandResult;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** One node's copy of a group. It has applied some prefix of the group's log. */
+public final class Replica {
+  private final Group group;
+  private final String node;
+  private GroupStateMachine machine;
+  private int appliedCount;
+
+  Replica(Group group, String node) {
+    this.group = group;
+    this.node = node;
+    machine = new GroupStateMachine(group.getId(), new InMemoryStorage());
+  }
+
+  public Group getGroup() {
+    return group;
+  }
+
+  public String getNode() {
+    return node;
+  }
+
+  public GroupStateMachine getMachine() {
+    return machine;
+  }
+
+  int getAppliedCount() {
+    return appliedCount;
+  }
+
+  List<CommandResult> applyEntry(CommandBatch batch) {
+    appliedCount++;
+    return machine.applyBatch(batch);
+  }
+
+  /** Loses all state, and starts again from a snapshot of {@code source}, which may be itself. */
+  void restartFrom(Replica source, Path scratchDirectory) {
+    try {
+      Path snapshot = Files.createTempDirectory(scratchDirectory, "snapshot");
+      source.machine.saveSnapshot(snapshot);
+      machine.close();
+      machine = new GroupStateMachine(group.getId(), new InMemoryStorage());
+      machine.loadSnapshot(snapshot);
+      appliedCount = source.appliedCount;
+      MoreFiles.deleteRecursively(snapshot, RecursiveDeleteOption.ALLOW_INSECURE);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package io.tidemark.simulation.cluster;
+
+import io.tidemark.api.Key;
+import io.tidemark.simulation.check.CommitHistory;
+import io.tidemark.simulation.environment.Environment;
+import io.tidemark.store.proto.Command;
+
+/** Generates transactions, reads, splits, merges and moves. */
+public final class Workload {
+  private final Environment environment;
+  private final Cluster cluster;
+  private boolean isRunning = true;
+
+  public Workload(Environment environment, Cluster cluster, CommitHistory history) {
+    this.environment = environment;
+    this.cluster = cluster;
+    repeatWhileRunning(
+        100 + environment.drawInt(300),
+        () -> new ClientTransaction(environment, cluster, history).startCommit());
+    repeatWhileRunning(
+        100, () -> cluster.checkRead(drawKey(), environment.drawPastTimestamp(5000)));
+    repeatWhileRunning(200 + environment.drawInt(800), this::changeRegions);
+  }
+
+  public void stopWorkload() {
+    isRunning = false;
+  }
+
+  private void changeRegions() {
+    Key key = drawKey();
+    var command = Command.newBuilder();
+    switch (environment.drawInt(4)) {
+      case 0 -> command.getSplitRegionsBuilder().addSplitKeys(key.toByteString());
+      case 1 ->
+          command.getMergeRegionsBuilder().setBoundaryKey(findRegionStart(key).toByteString());
+      default -> {
+        int target = environment.drawElement(cluster.listGroups()).getId().value();
+        command.getBeginMoveBuilder().setKey(key.toByteString()).setTargetGroup(target);
+        if (environment.drawChance(0.4)) {
+          command.getBeginMoveBuilder().setReleaseTs(environment.issueTimestamp());
+        }
+      }
+    }
+    cluster.sendCommand(cluster.findGroup(key), command);
+  }
+
+  private Key findRegionStart(Key key) {
+    return cluster
+        .findGroup(key)
+        .getLeaderMachine()
+        .findRegion(key)
+        .map(region -> region.range().startKey())
+        .orElse(key);
+  }
+
+  private Key drawKey() {
+    return environment.drawElement(CommitHistory.KEYS);
+  }
+
+  private void repeatWhileRunning(int meanIntervalMillis, Runnable action) {
+    environment.scheduleRepeatedly(
+        meanIntervalMillis,
+        () -> {
+          if (isRunning) {
+            action.run();
+          }
+        });
+  }
+}

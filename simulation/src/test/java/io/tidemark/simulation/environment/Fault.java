@@ -1,0 +1,25 @@
+package io.tidemark.simulation.environment;
+
+/** A kind of fault, with the highest probability at which one opportunity turns into one. */
+public enum Fault {
+  MESSAGE_LOSS(0.05),
+  MESSAGE_DUPLICATION(0.1),
+  MESSAGE_DELAY(0.05),
+  LEADER_CHANGE(0.3),
+  REPLICA_CRASH(0.1),
+  CLIENT_CRASH(0.1),
+  CLIENT_PAUSE(0.1),
+  AGENT_CRASH(0.1),
+  UPLOAD_OUTAGE(0.1),
+  MISROUTED_REPORT(0.3),
+  OWNER_CHANGE(0.3),
+  LATE_STORAGE_WRITE(0.3),
+  LOST_STORAGE_REPLY(0.3),
+  STORAGE_READ_FAILURE(0.3);
+
+  final double maxProbability;
+
+  Fault(double maxProbability) {
+    this.maxProbability = maxProbability;
+  }
+}
