@@ -12,6 +12,7 @@ import io.tidemark.cli.keyset.KeysetCommand;
 import io.tidemark.cli.kv.KvCommand;
 import io.tidemark.cli.server.ServerCommand;
 import io.tidemark.cli.task.TaskCommand;
+import io.tidemark.cli.tls.TlsCommand;
 import io.tidemark.cli.workload.WorkloadCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -37,6 +38,8 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       ClusterCommand.class,
       ServerCommand.class,
+      TlsCommand.class,
+      CompletionCommand.class,
       RestoreCommand.class,
       ExportCommand.class,
       BackupCommand.class,

@@ -15,9 +15,11 @@ import io.tidemark.launcher.process.Minio;
 import io.tidemark.launcher.process.PortReservation;
 import io.tidemark.launcher.process.Ports;
 import io.tidemark.launcher.process.ProcessControl;
+import io.tidemark.launcher.tls.CertificateAuthority;
 import io.tidemark.runtime.Addresses;
 import io.tidemark.runtime.ShutdownSignal;
 import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.rpc.TlsCredentials;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -59,18 +61,20 @@ public final class LocalCluster implements AutoCloseable {
   public static LocalCluster create(Path path, ClusterOptions options) {
     var portReservation = new PortReservation();
     try {
+      var directory = new ClusterDirectory(path);
+      if (options.generatesAuthority()) {
+        options.setAuthority(new CertificateAuthority(directory.getTlsDirectory()));
+      }
       int portCount = ClusterPlanner.countPorts(options) + SPARE_PORT_COUNT;
       int basePort = options.getBasePort().orElseGet(() -> portReservation.reservePorts(portCount));
       var planner = new ClusterPlanner(options, basePort, Machine.detectLocalMachine());
       ClusterPlan plan = planner.createPlan(System.getenv());
-      for (ProcessSpec process : plan.processes()) {
-        Ports.checkFree(process);
-        if (process.role() == ProcessRole.OBJECT_STORE) {
-          Minio.checkInstalled();
-        }
+      plan.processes().forEach(LocalCluster::checkStartable);
+      if (options.generatesAuthority()) {
+        CertificateAuthority.create(directory.getTlsDirectory(), List.of(Addresses.LOOPBACK_HOST));
       }
-      var directory = new ClusterDirectory(path);
-      directory.writeCluster(planner.createConfig(), plan, options.getSplitKeys());
+      Optional.ofNullable(planner.getConfig().tls()).ifPresent(TlsCredentials::forConfig);
+      directory.writeCluster(planner.getConfig(), plan, options.getSplitKeys());
       return new LocalCluster(directory, portReservation);
     } catch (RuntimeException e) {
       portReservation.close();
@@ -152,8 +156,8 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /**
-   * Gives a process an RPC port that the cluster has not used, from its next start on. The
-   * configuration file is unchanged, so peers must learn the address from the member registry.
+   * Gives a process an RPC port that the cluster has not used, from its next start on. If the
+   * configuration file lists the address, processes that start later read the new one.
    */
   public synchronized void changePort(String name) {
     int highestPort =
@@ -166,7 +170,9 @@ public final class LocalCluster implements AutoCloseable {
             .filter(port -> Ports.isFree(getProcess(name).getListenHost(), port))
             .findFirst()
             .orElseThrow();
+    String oldAddress = getProcess(name).getAddress();
     updateProcess(name, process -> process.withPort(newPort));
+    directory.replaceConfiguredAddress(oldAddress, getProcess(name).getAddress());
   }
 
   /** Returns the number of nodes that the cluster was created with, on all machines. */
@@ -257,6 +263,13 @@ public final class LocalCluster implements AutoCloseable {
   public void close() {
     try (portReservation) {
       killCluster();
+    }
+  }
+
+  private static void checkStartable(ProcessSpec process) {
+    Ports.checkFree(process);
+    if (process.role() == ProcessRole.OBJECT_STORE) {
+      Minio.checkInstalled();
     }
   }
 }

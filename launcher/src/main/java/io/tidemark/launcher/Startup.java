@@ -46,7 +46,7 @@ final class Startup {
   private final ChildProcesses children;
   private final Duration stepTimeout;
   private final ProcessControl control;
-  private final HealthProbe probe = new HealthProbe();
+  private final HealthProbe probe;
   private final Map<ProcessSpec, Process> startedProcesses = new LinkedHashMap<>();
 
   Startup(
@@ -54,6 +54,7 @@ final class Startup {
     this.directory = directory;
     this.plan = plan;
     this.config = ClusterConfig.load(directory.getConfigFile());
+    this.probe = new HealthProbe(config.tls());
     this.children = children;
     this.stepTimeout = stepTimeout;
     this.control = new ProcessControl(directory);
@@ -72,11 +73,7 @@ final class Startup {
     dependencies.forEach(this::waitUntilHealthy);
     // Connecting also waits for metadata servers that run on other machines.
     try (MetadataClient metadata =
-        MetadataClient.connect(
-            config.metadataAddresses(),
-            config.clusterId(),
-            MetadataClient.DEFAULT_SESSION_TIMEOUT,
-            stepTimeout)) {
+        MetadataClient.connect(config, MetadataClient.DEFAULT_SESSION_TIMEOUT, stepTimeout)) {
       startStoppedProcesses(plan.processes());
       initializeCluster(metadata.openDocument("initialized", Boolean.class, false));
     }

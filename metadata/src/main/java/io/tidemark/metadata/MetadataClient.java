@@ -15,7 +15,6 @@ import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import io.tidemark.runtime.config.ClusterConfig;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -56,28 +55,24 @@ public final class MetadataClient implements AutoCloseable {
 
   /** Connects a short-lived client, such as a command, which fails quickly if ZooKeeper is down. */
   public static MetadataClient connect(ClusterConfig config) {
-    return connect(
-        config.metadataAddresses(),
-        config.clusterId(),
-        DEFAULT_SESSION_TIMEOUT,
-        CLIENT_CONNECT_TIMEOUT);
+    return connect(config, DEFAULT_SESSION_TIMEOUT, CLIENT_CONNECT_TIMEOUT);
   }
 
   /** Connects a server, which may start before ZooKeeper and therefore waits for it. */
   public static MetadataClient connectServer(ClusterConfig config, Duration sessionTimeout) {
-    return connect(
-        config.metadataAddresses(), config.clusterId(), sessionTimeout, SERVER_CONNECT_TIMEOUT);
+    return connect(config, sessionTimeout, SERVER_CONNECT_TIMEOUT);
   }
 
   /**
-   * Connects to the ZooKeeper servers at {@code addresses}.
+   * Connects to the ZooKeeper servers of {@code config}.
    *
-   * @throws InvalidInputException if they belong to a cluster other than {@code clusterId}
+   * @throws InvalidInputException if they belong to another cluster
    * @throws UnavailableException if they do not answer within about {@code connectTimeout}
    */
   public static MetadataClient connect(
-      List<String> addresses, String clusterId, Duration sessionTimeout, Duration connectTimeout) {
-    var session = new ZooKeeperSession(addresses, sessionTimeout);
+      ClusterConfig config, Duration sessionTimeout, Duration connectTimeout) {
+    String clusterId = config.clusterId();
+    var session = new ZooKeeperSession(config.metadataAddresses(), config.tls(), sessionTimeout);
     try {
       Failsafe.with(
               RetryPolicy.builder()

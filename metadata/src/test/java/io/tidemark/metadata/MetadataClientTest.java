@@ -23,6 +23,7 @@ import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
+import io.tidemark.runtime.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -191,7 +192,7 @@ class MetadataClientTest {
     var listener = new RecordingListener();
     try (var session =
             new ZooKeeperSession(
-                List.of(server.getConnectString()), MetadataClient.ELECTION_SESSION_TIMEOUT);
+                List.of(server.getConnectString()), null, MetadataClient.ELECTION_SESSION_TIMEOUT);
         var _ = new Election(session, "/election").joinElection("only", listener)) {
       listener.awaitTerm(0).resignLeadership();
       Term expiredTerm = listener.awaitTerm(1);
@@ -213,7 +214,10 @@ class MetadataClientTest {
   }
 
   private MetadataClient connectClient(String clusterId) {
-    return MetadataClient.connect(List.of(server.getConnectString()), clusterId, TIMEOUT, TIMEOUT);
+    return MetadataClient.connect(
+        ClusterConfig.create(clusterId, List.of(server.getConnectString()), List.of(), List.of()),
+        TIMEOUT,
+        TIMEOUT);
   }
 
   private static TaskSpec createSpec(String name) {

@@ -7,13 +7,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsParameters;
+import com.sun.net.httpserver.HttpsServer;
 import io.prometheus.metrics.exporter.httpserver.MetricsHandler;
+import io.tidemark.runtime.config.TlsConfig;
+import io.tidemark.runtime.rpc.Role;
+import io.tidemark.runtime.rpc.TlsCredentials;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
 
 /** The HTTP port of a server process: {@code /metrics}, {@code /healthz} and extra handlers. */
 public final class HttpEndpoint implements AutoCloseable {
@@ -33,9 +43,11 @@ public final class HttpEndpoint implements AutoCloseable {
   }
 
   /** Binds {@code listenAddress}. {@code /healthz} answers 503 until {@link #setServing}. */
-  public static HttpEndpoint start(String listenAddress) {
+  public static HttpEndpoint start(String listenAddress, @Nullable TlsConfig tls) {
+    InetSocketAddress address = Addresses.resolveAddress(listenAddress);
     try {
-      return new HttpEndpoint(HttpServer.create(Addresses.resolveAddress(listenAddress), 0));
+      return new HttpEndpoint(
+          tls == null ? HttpServer.create(address, 0) : createHttpsServer(address, tls));
     } catch (IOException e) {
       throw Addresses.createBindError(listenAddress, e);
     }
@@ -78,6 +90,22 @@ public final class HttpEndpoint implements AutoCloseable {
   @Override
   public void close() {
     server.stop(0);
+  }
+
+  private static HttpServer createHttpsServer(InetSocketAddress address, TlsConfig tls)
+      throws IOException {
+    SSLContext context = TlsCredentials.forConfig(tls).createSslContext(Role.READER);
+    HttpsServer server = HttpsServer.create(address, 0);
+    server.setHttpsConfigurator(
+        new HttpsConfigurator(context) {
+          @Override
+          public void configure(HttpsParameters connection) {
+            SSLParameters parameters = context.getDefaultSSLParameters();
+            parameters.setNeedClientAuth(true);
+            connection.setSSLParameters(parameters);
+          }
+        });
+    return server;
   }
 
   private void reportHealth(HttpExchange exchange) throws IOException {

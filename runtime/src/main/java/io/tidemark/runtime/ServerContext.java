@@ -22,13 +22,13 @@ public final class ServerContext implements AutoCloseable {
   private ServerContext(ServerSettings settings, RpcServer rpcServer) {
     this.settings = settings;
     this.rpcServer = rpcServer;
-    this.httpEndpoint = HttpEndpoint.start(settings.httpListenAddress());
+    this.httpEndpoint = HttpEndpoint.start(settings.httpListenAddress(), settings.config().tls());
     this.channelPool = new ChannelPool(settings.config());
   }
 
   /** Binds both ports, so that a port in use is reported before the role changes anything. */
   public static ServerContext open(ServerSettings settings) {
-    RpcServer rpcServer = RpcServer.start(settings.listenAddress());
+    RpcServer rpcServer = RpcServer.start(settings.listenAddress(), settings.config().tls());
     try {
       return new ServerContext(settings, rpcServer);
     } catch (RuntimeException e) {

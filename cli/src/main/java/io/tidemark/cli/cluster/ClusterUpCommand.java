@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
     footer = {
       "  tidemark cluster up --directory ./cluster --nodes 5 --regions 1000",
       "  tidemark cluster up --directory /data/cluster --nodes 30 --cluster-id drill-7 \\",
-      "      --hosts hosts.txt --host \"$(hostname)\" --no-object-store --insecure"
+      "      --hosts hosts.txt --host \"$(hostname)\" --no-object-store --tls-directory ./tls"
     })
 final class ClusterUpCommand extends BaseCommand {
   @Mixin private DirectoryOption directoryOption;

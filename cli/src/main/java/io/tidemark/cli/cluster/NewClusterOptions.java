@@ -6,6 +6,7 @@ import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.HostList;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.SplitKeys;
+import io.tidemark.launcher.tls.CertificateAuthority;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,6 +94,12 @@ final class NewClusterOptions {
   private @Nullable String clusterId;
 
   @Option(
+      names = "--tls-directory",
+      paramLabel = "DIRECTORY",
+      description = "Use mutual TLS with the certificates that 'tls create-ca' wrote there.")
+  private @Nullable Path tlsDirectory;
+
+  @Option(
       names = "--insecure",
       description =
           "Allow --hosts without mutual TLS. Anyone who can connect then has full access.")
@@ -114,6 +121,9 @@ final class NewClusterOptions {
     applyHosts(options);
     if (clusterId != null) {
       options.setClusterId(clusterId);
+    }
+    if (tlsDirectory != null) {
+      options.setAuthority(new CertificateAuthority(tlsDirectory));
     }
     if (basePort != null) {
       options.setBasePort(basePort);

@@ -1,7 +1,5 @@
 package io.tidemark.cli.server;
 
-import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
-import io.tidemark.cli.BaseCommand;
 import io.tidemark.metadata.server.Ensemble;
 import io.tidemark.metadata.server.MetadataServer;
 import io.tidemark.runtime.HttpEndpoint;
@@ -9,7 +7,6 @@ import io.tidemark.runtime.ServerSettings;
 import java.nio.file.Path;
 import java.util.Map;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code server metadata}. */
@@ -21,10 +18,8 @@ import picocli.CommandLine.Option;
       "      --listen host-a:7400 --id 1 \\",
       "      --peer 1=host-a:7402:7403,2=host-b:7402:7403,3=host-c:7402:7403"
     })
-final class MetadataServerCommand extends BaseCommand {
+final class MetadataServerCommand extends ProcessCommand {
   private record BootstrapResult(Path dataDirectory) {}
-
-  @Mixin private ServerOptions serverOptions;
 
   @Option(
       names = "--id",
@@ -50,8 +45,7 @@ final class MetadataServerCommand extends BaseCommand {
   private boolean bootstrap;
 
   @Override
-  protected void execute() throws Exception {
-    ServerSettings settings = serverOptions.loadSettings();
+  void runServer(ServerSettings settings) throws Exception {
     var ensemble = new Ensemble(serverId, peersById);
     if (bootstrap) {
       MetadataServer.bootstrapDirectory(settings.dataDirectory());
@@ -61,9 +55,10 @@ final class MetadataServerCommand extends BaseCommand {
               .formatted(settings.dataDirectory()));
       return;
     }
-    try (HttpEndpoint endpoint = HttpEndpoint.start(settings.httpListenAddress())) {
+    try (HttpEndpoint endpoint =
+        HttpEndpoint.start(settings.httpListenAddress(), settings.config().tls())) {
       var server = new MetadataServer(settings, ensemble);
-      JvmMetrics.builder().register();
+
       endpoint.addHealthCheck("quorum", server::isInQuorum);
       endpoint.setServing(true);
       // ZooKeeper syncs every write before it answers, so SIGTERM needs no handler.

@@ -1,15 +1,15 @@
 package io.tidemark.cli.server;
 
-import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
-import io.tidemark.cli.BaseCommand;
 import io.tidemark.runtime.ServerContext;
+import io.tidemark.runtime.ServerSettings;
 import io.tidemark.runtime.ShutdownSignal;
 import java.nio.file.Files;
-import picocli.CommandLine.Mixin;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The superclass of commands that run a gRPC server role until the process is terminated. */
-public abstract class RoleCommand extends BaseCommand {
-  @Mixin private ServerOptions serverOptions;
+public abstract class RoleCommand extends ProcessCommand {
+  private static final Logger logger = LoggerFactory.getLogger(RoleCommand.class);
 
   /**
    * Starts the role and returns it. It is closed on SIGTERM or SIGINT, while {@code context} still
@@ -18,14 +18,20 @@ public abstract class RoleCommand extends BaseCommand {
   protected abstract AutoCloseable startRole(ServerContext context) throws Exception;
 
   @Override
-  protected final void execute() throws Exception {
+  final void runServer(ServerSettings settings) throws Exception {
     try (var shutdownSignal = new ShutdownSignal();
-        ServerContext context = ServerContext.open(serverOptions.loadSettings())) {
-      JvmMetrics.builder().register();
+        ServerContext context = ServerContext.open(settings)) {
       Files.createDirectories(context.getDataDirectory());
       try (AutoCloseable _ = startRole(context)) {
         context.getHttpEndpoint().setServing(true);
+        logger
+            .atInfo()
+            .addKeyValue("name", context.getName())
+            .addKeyValue("address", context.getAdvertisedAddress())
+            .addKeyValue("http_address", context.getHttpAddress())
+            .log("Serving");
         shutdownSignal.awaitSignal();
+        logger.info("Shutting down");
         context.getHttpEndpoint().setServing(false);
       }
     }

@@ -4,6 +4,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
+import io.tidemark.launcher.tls.CertificateAuthority;
 import io.tidemark.runtime.Addresses;
 import java.nio.file.Path;
 import java.util.EnumMap;
@@ -36,8 +37,10 @@ public final class ClusterOptions {
   HostList hostList = HostList.LOOPBACK;
   String localHost = Addresses.LOOPBACK_HOST;
   @Nullable Path objectStoreDirectory;
+  @Nullable CertificateAuthority authority;
   boolean insecure;
 
+  private boolean generatesAuthority;
   private List<Key> splitKeys = List.of();
   private OptionalInt basePort = OptionalInt.empty();
 
@@ -112,6 +115,18 @@ public final class ClusterOptions {
     return this;
   }
 
+  /** Enables mutual TLS: servers present the node certificate, and commands the admin one. */
+  public ClusterOptions setAuthority(CertificateAuthority certificateAuthority) {
+    authority = certificateAuthority;
+    return this;
+  }
+
+  /** Sets whether a single-machine cluster uses mutual TLS with an authority of its own. */
+  public ClusterOptions setTls(boolean enabled) {
+    generatesAuthority = enabled;
+    return this;
+  }
+
   /** Allows addresses other than loopback without mutual TLS. */
   public ClusterOptions setInsecure(boolean allowed) {
     insecure = allowed;
@@ -137,6 +152,10 @@ public final class ClusterOptions {
 
   public int getProcessCount(ProcessRole role) {
     return processCounts.getOrDefault(role, 0);
+  }
+
+  public boolean generatesAuthority() {
+    return generatesAuthority;
   }
 
   public List<Key> getSplitKeys() {

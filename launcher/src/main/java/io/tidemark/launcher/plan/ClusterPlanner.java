@@ -10,6 +10,8 @@ import io.tidemark.launcher.plan.HostList.Host;
 import io.tidemark.runtime.Addresses;
 import io.tidemark.runtime.ServerSettings;
 import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.config.TlsConfig;
+import io.tidemark.runtime.rpc.Role;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -33,12 +35,14 @@ public final class ClusterPlanner {
   private final Machine machine;
   private final List<Assignment> assignments;
   private final int localNodeCount;
+  private final ClusterConfig config;
 
   public ClusterPlanner(ClusterOptions options, int basePort, Machine machine) {
     this.options = options;
     this.machine = machine;
     this.assignments = assignProcesses(options, basePort);
     this.localNodeCount = (int) listAssignments(NODE).stream().filter(this::isLocal).count();
+    this.config = createConfig();
   }
 
   /** Returns the number of ports that the cluster needs if it runs on one machine. */
@@ -48,12 +52,18 @@ public final class ClusterPlanner {
         .sum();
   }
 
-  public ClusterConfig createConfig() {
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
+  private ClusterConfig createConfig() {
     return ClusterConfig.create(
             options.clusterId,
             listAddresses(METADATA),
             listAddresses(PLACEMENT),
             listAddresses(COORDINATOR))
+        .withTls(
+            options.authority == null ? null : options.authority.getFiles(Role.ADMIN.toString()))
         .withOverrides(machine.selectConfigOverrides(localNodeCount))
         .withOverrides(options.configOverrides);
   }
@@ -124,7 +134,7 @@ public final class ClusterPlanner {
             role == OBJECT_STORE ? listAddresses(OBJECT_STORE) : listServerArguments(assignment),
             role == OBJECT_STORE ? List.of() : machine.selectJvmOptions(role, localNodeCount),
             Map.of());
-    if (!options.insecure) {
+    if (config.tls() == null && !options.insecure) {
       ServerSettings.checkLoopback(
           process.name(), Addresses.formatAddress(process.getListenHost(), process.port()));
     }
@@ -135,6 +145,11 @@ public final class ClusterPlanner {
     List<String> arguments = new ArrayList<>();
     if (options.insecure) {
       arguments.add("--insecure");
+    }
+    if (options.authority != null) {
+      TlsConfig files = options.authority.getFiles(Role.NODE.toString());
+      arguments.add("--set=tls.certificate_file=" + files.certificateFile());
+      arguments.add("--set=tls.key_file=" + files.keyFile());
     }
     if (assignment.role() == METADATA) {
       arguments.add("--id=" + assignment.number());

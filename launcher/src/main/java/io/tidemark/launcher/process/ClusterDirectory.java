@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -73,6 +74,13 @@ public final class ClusterDirectory {
         getPlanFile(), PLAN_MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(plan));
   }
 
+  /** Edits the text of the configuration file, which keeps an operator's comments. */
+  public void replaceConfiguredAddress(String oldAddress, String newAddress) {
+    String text = TextFiles.readText(getConfigFile());
+    TextFiles.writeText(
+        getConfigFile(), text.replaceAll(Pattern.quote(oldAddress) + "\\b", newAddress));
+  }
+
   public List<Key> readSplitKeys() {
     return SplitKeys.readFile(getSplitKeysFile());
   }
@@ -100,6 +108,10 @@ public final class ClusterDirectory {
         ? plan.objectStoreDirectory()
         : getDataRoot()
             .resolve(process.role() == ProcessRole.OBJECT_STORE ? "object-store" : process.name());
+  }
+
+  public Path getTlsDirectory() {
+    return root.resolve("tls");
   }
 
   public Path getLogFile(ProcessSpec process) {

@@ -1,9 +1,11 @@
 package io.tidemark.metadata.server;
 
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.metadata.zookeeper.ZooKeeperTls;
 import io.tidemark.runtime.Addresses;
 import io.tidemark.runtime.ServerSettings;
 import io.tidemark.runtime.TextFiles;
+import io.tidemark.runtime.config.TlsConfig;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -83,8 +85,13 @@ public final class MetadataServer extends QuorumPeerMain {
     InetSocketAddress clientAddress = Addresses.resolveAddress(settings.listenAddress());
     var properties = new Properties();
     properties.setProperty("dataDir", settings.dataDirectory().toString());
-    properties.setProperty("clientPortAddress", clientAddress.getHostString());
-    properties.setProperty("clientPort", Integer.toString(clientAddress.getPort()));
+    TlsConfig tls = settings.config().tls();
+    if (tls != null) {
+      ZooKeeperTls.configureServer(tls, properties);
+    }
+    String portKey = tls == null ? "clientPort" : "secureClientPort";
+    properties.setProperty(portKey + "Address", clientAddress.getHostString());
+    properties.setProperty(portKey, Integer.toString(clientAddress.getPort()));
     properties.setProperty(
         "quorumListenOnAllIPs", Boolean.toString(clientAddress.getAddress().isAnyLocalAddress()));
     ensemble.peersById().forEach((id, peer) -> properties.setProperty("server." + id, peer));
@@ -100,7 +107,6 @@ public final class MetadataServer extends QuorumPeerMain {
 
     // All processes of a cluster can connect from one address at the same time.
     properties.setProperty("maxClientCnxns", "0");
-    properties.setProperty("maxCnxns", "0");
     properties.setProperty("clientPortListenBacklog", "1024");
 
     properties.setProperty("db.autocreate", "false"); // See bootstrapDirectory.

@@ -1,6 +1,7 @@
 package io.tidemark.metadata.zookeeper;
 
 import io.tidemark.api.UnavailableException;
+import io.tidemark.runtime.config.TlsConfig;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -9,7 +10,9 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.framework.state.SessionConnectionStateErrorPolicy;
 import org.apache.curator.retry.RetryUntilElapsed;
+import org.apache.curator.utils.DefaultZookeeperFactory;
 import org.apache.zookeeper.KeeperException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,11 +38,14 @@ public final class ZooKeeperSession implements AutoCloseable {
   private final String connectString;
 
   /** Starts to connect to the {@code host:port} addresses in the background. */
-  public ZooKeeperSession(List<String> addresses, Duration sessionTimeout) {
+  public ZooKeeperSession(
+      List<String> addresses, @Nullable TlsConfig tls, Duration sessionTimeout) {
     connectString = String.join(",", addresses);
     curator =
         CuratorFrameworkFactory.builder()
             .connectString(connectString)
+            .zookeeperFactory(
+                tls == null ? new DefaultZookeeperFactory() : ZooKeeperTls.createClientFactory(tls))
             .namespace("tidemark")
             .sessionTimeoutMs(Math.toIntExact(sessionTimeout.toMillis()))
             .connectionTimeoutMs(CONNECTION_TIMEOUT_MILLIS)

@@ -68,9 +68,7 @@ public record ClusterConfig(
   public ClusterConfig withOverrides(Map<String, String> overrides) {
     return overrides.isEmpty()
         ? this
-        : TomlDocument.fromValue(this)
-            .merge(TomlDocument.fromDottedKeys(overrides))
-            .bindTo(ClusterConfig.class, "--set");
+        : TomlDocument.fromValue(this).override(overrides).bindTo(ClusterConfig.class, "--set");
   }
 
   public ClusterConfig withTls(@Nullable TlsConfig newTls) {

@@ -3,6 +3,7 @@ package io.tidemark.runtime.config;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.base.Splitter;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.runtime.Json;
 import io.tidemark.runtime.TextFiles;
@@ -23,6 +24,8 @@ final class TomlDocument {
           .changeDefaultPropertyInclusion(
               inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
           .build();
+
+  private static final Splitter LIST_SPLITTER = Splitter.on(',').trimResults().omitEmptyStrings();
 
   private final ObjectNode root;
 
@@ -49,10 +52,12 @@ final class TomlDocument {
     return new TomlDocument(MAPPER.valueToTree(recordOrMap));
   }
 
-  static TomlDocument fromDottedKeys(Map<String, String> values) {
-    var document = new TomlDocument(MAPPER.createObjectNode());
+  /** Returns this document with values replaced by dotted key. Commas separate list elements. */
+  TomlDocument override(Map<String, String> values) {
+    TomlDocument document = this;
     for (Map.Entry<String, String> entry : values.entrySet()) {
-      Object nested = entry.getValue();
+      boolean isList = root.at("/" + entry.getKey().replace('.', '/')).isArray();
+      Object nested = isList ? LIST_SPLITTER.splitToList(entry.getValue()) : entry.getValue();
       for (String name : List.of(entry.getKey().split("\\.", -1)).reversed()) {
         nested = Map.of(name, nested);
       }

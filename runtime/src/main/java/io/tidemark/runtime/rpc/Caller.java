@@ -1,8 +1,14 @@
 package io.tidemark.runtime.rpc;
 
 import io.grpc.Context;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.Arrays;
+import java.util.List;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
 
-/** The authenticated identity of the peer that made a request. */
+/** The authenticated identity of a peer. */
 public record Caller(String name, Role role) {
   /** The caller in a cluster without TLS, where every request is permitted. */
   static final Caller ANONYMOUS = new Caller("anonymous", Role.NODE);
@@ -12,5 +18,39 @@ public record Caller(String name, Role role) {
   /** Returns the caller of the RPC that the current thread is handling. */
   public static Caller getCurrent() {
     return CONTEXT_KEY.get();
+  }
+
+  /** Reads the name from the subject's common name, and the role from its organizational unit. */
+  static Caller fromCertificate(X509Certificate certificate) throws CertificateException {
+    String subject = certificate.getSubjectX500Principal().getName();
+    List<String> names = listAttributes(subject, "CN");
+    List<String> units = listAttributes(subject, "OU");
+    List<Role> roles =
+        Arrays.stream(Role.values()).filter(role -> units.contains(role.toString())).toList();
+    if (names.size() != 1 || roles.size() != 1) {
+      throw new CertificateException(
+          "certificate subject must have one CN, and exactly one of %s as an OU: '%s'"
+              .formatted(Arrays.toString(Role.values()), subject));
+    }
+    return new Caller(names.getFirst(), roles.getFirst());
+  }
+
+  /** Returns the message for refusing {@code operation} to this caller. */
+  public String describeRefusal(String operation, Role requiredRole) {
+    return "%s requires the role %s, but the certificate of '%s' has the role %s"
+        .formatted(operation, requiredRole, name, role);
+  }
+
+  private static List<String> listAttributes(String subject, String type)
+      throws CertificateException {
+    try {
+      return new LdapName(subject)
+          .getRdns().stream()
+              .filter(attribute -> attribute.getType().equals(type))
+              .map(attribute -> attribute.getValue().toString())
+              .toList();
+    } catch (InvalidNameException e) {
+      throw new CertificateException("malformed certificate subject: '" + subject + "'", e);
+    }
   }
 }

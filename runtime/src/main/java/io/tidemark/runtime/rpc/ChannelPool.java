@@ -8,7 +8,6 @@ import io.grpc.ChannelCredentials;
 import io.grpc.ConnectivityState;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
-import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
@@ -37,7 +36,9 @@ public final class ChannelPool implements AutoCloseable {
 
   public ChannelPool(ClusterConfig config) {
     credentials =
-        config.tls() == null ? InsecureChannelCredentials.create() : TlsChannelCredentials.create();
+        config.tls() == null
+            ? InsecureChannelCredentials.create()
+            : TlsCredentials.forConfig(config.tls()).createChannelCredentials();
     reconnectTask =
         PeriodicTask.start("rpc-reconnect", RECONNECT_INTERVAL, this::reconnectFailedChannels);
   }

@@ -1,5 +1,7 @@
 package io.tidemark.runtime.rpc;
 
+import java.util.Locale;
+
 /** The permissions of a caller. Each role includes all roles declared before it. */
 public enum Role {
   /** Reads status, metrics and routing, but no stored values. */
@@ -13,5 +15,11 @@ public enum Role {
 
   public boolean includes(Role requiredRole) {
     return compareTo(requiredRole) >= 0;
+  }
+
+  /** Returns the name of the role in certificates. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
   }
 }

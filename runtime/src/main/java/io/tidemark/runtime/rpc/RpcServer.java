@@ -6,10 +6,12 @@ import io.grpc.BindableService;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
+import io.grpc.ServerCredentials;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.tidemark.runtime.Addresses;
+import io.tidemark.runtime.config.TlsConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -29,12 +31,20 @@ public final class RpcServer implements AutoCloseable {
     this.methods = methods;
   }
 
-  /** Binds {@code listenAddress}. Calls fail with UNAVAILABLE until their service is added. */
+  /** Binds {@code listenAddress} without TLS. */
   public static RpcServer start(String listenAddress) {
+    return start(listenAddress, null);
+  }
+
+  /** Binds {@code listenAddress}. Calls fail with UNAVAILABLE until their service is added. */
+  public static RpcServer start(String listenAddress, @Nullable TlsConfig tls) {
+    ServerCredentials credentials =
+        tls == null
+            ? InsecureServerCredentials.create()
+            : TlsCredentials.forConfig(tls).createServerCredentials();
     var methods = new MethodRegistry();
     Server server =
-        NettyServerBuilder.forAddress(
-                Addresses.resolveAddress(listenAddress), InsecureServerCredentials.create())
+        NettyServerBuilder.forAddress(Addresses.resolveAddress(listenAddress), credentials)
             .channelType(NioServerSocketChannel.class)
             .bossEventLoopGroup(Transport.EVENT_LOOPS)
             .workerEventLoopGroup(Transport.EVENT_LOOPS)

@@ -53,6 +53,15 @@ class ClusterConfigTest {
   }
 
   @Test
+  void overridesListWithCommaSeparatedValue() {
+    assertThat(
+            MINIMAL_CONFIG
+                .withOverrides(Map.of("metadata_addresses", "a:1, b:2"))
+                .metadataAddresses())
+        .containsExactly("a:1", "b:2");
+  }
+
+  @Test
   void resolvesTlsPathsAgainstConfigDirectory() throws IOException {
     String section = "[tls]\nca_file='ca.pem'\ncertificate_file='a/b.pem'\nkey_file='/b.key'\n";
     assertThat(loadText(MINIMAL_TEXT + section).tls())

@@ -1,0 +1,52 @@
+package io.tidemark.cli.logging;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.spi.Configurator;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.spi.ContextAwareBase;
+import org.slf4j.LoggerFactory;
+import org.slf4j.bridge.SLF4JBridgeHandler;
+
+/**
+ * Configures Logback in code, which starts faster than parsing XML. The variables {@code
+ * TIDEMARK_LOG_LEVEL} and {@code TIDEMARK_LIBRARY_LOG_LEVEL} override the default levels.
+ */
+public final class Logging extends ContextAwareBase implements Configurator {
+  /** Applies the settings for commands, which report a library's failure as their own error. */
+  @Override
+  public ExecutionStatus configure(LoggerContext loggerContext) {
+    SLF4JBridgeHandler.removeHandlersForRootLogger();
+    SLF4JBridgeHandler.install();
+    applySettings(loggerContext, LogFormat.TEXT, Level.WARN, Level.OFF);
+    return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+  }
+
+  /** Replaces the settings for commands with those for servers. */
+  public static void configureServer(LogFormat format) {
+    applySettings(
+        (LoggerContext) LoggerFactory.getILoggerFactory(), format, Level.INFO, Level.WARN);
+    Thread.setDefaultUncaughtExceptionHandler(
+        (_, failure) ->
+            LoggerFactory.getLogger(Logging.class).error("Uncaught exception", failure));
+  }
+
+  private static void applySettings(
+      LoggerContext loggerContext, LogFormat format, Level level, Level libraryLevel) {
+    var appender = new ConsoleAppender<ILoggingEvent>();
+    appender.setContext(loggerContext);
+    appender.setTarget("System.err");
+    appender.setEncoder(format.createEncoder());
+    appender.start();
+
+    Logger root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
+    root.detachAndStopAllAppenders();
+    root.addAppender(appender);
+    root.setLevel(Level.toLevel(System.getenv("TIDEMARK_LIBRARY_LOG_LEVEL"), libraryLevel));
+    loggerContext
+        .getLogger("io.tidemark")
+        .setLevel(Level.toLevel(System.getenv("TIDEMARK_LOG_LEVEL"), level));
+  }
+}
