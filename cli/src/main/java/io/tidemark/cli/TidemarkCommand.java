@@ -7,6 +7,7 @@ import io.tidemark.cli.backup.ExportCommand;
 import io.tidemark.cli.backup.RestoreCommand;
 import io.tidemark.cli.bench.BenchCommand;
 import io.tidemark.cli.bench.DemoCommand;
+import io.tidemark.cli.chaos.ChaosCommand;
 import io.tidemark.cli.cluster.ClusterCommand;
 import io.tidemark.cli.keyset.KeysetCommand;
 import io.tidemark.cli.kv.KvCommand;
@@ -46,6 +47,7 @@ import picocli.CommandLine.ScopeType;
       KeysetCommand.class,
       KvCommand.class,
       WorkloadCommand.class,
+      ChaosCommand.class,
       TaskCommand.class,
       BenchCommand.class,
     })

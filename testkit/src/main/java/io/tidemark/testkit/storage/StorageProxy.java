@@ -3,16 +3,20 @@ package io.tidemark.testkit.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Striped;
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -27,8 +31,7 @@ import java.util.function.Consumer;
  * its sender or any reader does. The order of their events is therefore the server's order.
  */
 public final class StorageProxy implements AutoCloseable {
-  /** The status of a write that the server never answered, and that may have taken effect. */
-  public static final int NO_RESPONSE_STATUS = 502;
+  private static final Duration RESEND_INTERVAL = Duration.ofMillis(200);
 
   static {
     // Nagle's algorithm would add 40 ms to each response that has a body.
@@ -132,14 +135,37 @@ public final class StorageProxy implements AutoCloseable {
   private HttpResponse<byte[]> forwardWrite(StorageRequest request)
       throws IOException, InterruptedException {
     long forwardedNanos = System.nanoTime();
-    int status = NO_RESPONSE_STATUS;
+    Optional<HttpResponse<byte[]>> response = trySend(request);
+    int status = response.isPresent() ? response.get().statusCode() : resolveOutcome(request);
+    var write = new StorageWrite(request, status, forwardedNanos, System.nanoTime());
+    listeners.forEach(listener -> listener.accept(write));
+    return response.orElseThrow(() -> new IOException("the object store is unavailable"));
+  }
+
+  /** Waits for a server that failed during a write, then reads a PUT back or repeats a delete. */
+  private int resolveOutcome(StorageRequest write) throws InterruptedException {
+    var probe =
+        write.isPut()
+            ? new StorageRequest(write.source(), "GET", write.uri(), new Headers(), new byte[0])
+            : write;
+    while (true) {
+      Optional<HttpResponse<byte[]>> response = trySend(probe);
+      if (response.isPresent()) {
+        return !write.isPut() || Arrays.equals(response.get().body(), write.body())
+            ? response.get().statusCode()
+            : HttpURLConnection.HTTP_BAD_GATEWAY;
+      }
+      Thread.sleep(RESEND_INTERVAL);
+    }
+  }
+
+  private Optional<HttpResponse<byte[]>> trySend(StorageRequest request)
+      throws InterruptedException {
     try {
-      HttpResponse<byte[]> response = upstream.sendRequest(request);
-      status = response.statusCode();
-      return response;
-    } finally {
-      var write = new StorageWrite(request, status, forwardedNanos, System.nanoTime());
-      listeners.forEach(listener -> listener.accept(write));
+      return Optional.of(upstream.sendRequest(request))
+          .filter(response -> response.statusCode() < 500);
+    } catch (IOException e) {
+      return Optional.empty();
     }
   }
 

@@ -1,0 +1,114 @@
+package io.tidemark.cli.chaos;
+
+import static java.util.stream.Collectors.joining;
+
+import io.tidemark.api.TidemarkException;
+import io.tidemark.cli.BaseCommand;
+import io.tidemark.cli.bench.WorkingDirectoryOption;
+import io.tidemark.cli.option.ConfigOverrideOption;
+import io.tidemark.cli.workload.SeedOption;
+import io.tidemark.launcher.plan.ClusterOptions;
+import io.tidemark.testkit.chaos.ChaosOptions;
+import io.tidemark.testkit.chaos.ChaosResult;
+import io.tidemark.testkit.chaos.ChaosRun;
+import io.tidemark.testkit.fault.FaultKind;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code chaos}. */
+@Command(
+    name = "chaos",
+    description = {
+      "Check the guarantees on a new local cluster under load, churn and random faults.",
+      "Records every transaction, storage write and task command, then checks each publish against the objects that existed at that moment. Exits with status 1 on a violation."
+    },
+    footer = {
+      "  tidemark chaos --duration 10m --seed 7",
+      "  tidemark chaos --faults pause,storage-late-writes --directory ./run"
+    })
+public final class ChaosCommand extends BaseCommand {
+  @Option(
+      names = "--duration",
+      paramLabel = "DURATION",
+      description = "How long to inject faults. Default: 5m.")
+  private Duration duration = Duration.ofMinutes(5);
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "KIND",
+      description =
+          "Default: all of ${COMPLETION-CANDIDATES}. clock-skew needs faketime, and full-disk needs prlimit.")
+  private List<FaultKind> faultKinds = List.of(FaultKind.values());
+
+  @Option(names = "--nodes", paramLabel = "N", description = "Storage nodes. Default: 5.")
+  private int nodeCount = 5;
+
+  @Option(names = "--regions", paramLabel = "N", description = "Initial regions. Default: 1000.")
+  private int regionCount = 1000;
+
+  @Option(names = "--rate", paramLabel = "N", description = "Writes per second. Default: 1000.")
+  private int writesPerSecond = 1000;
+
+  @Option(
+      names = "--churn-per-minute",
+      paramLabel = "N",
+      description = "Splits, merges and moves per minute. Default: 600.")
+  private int churnPerMinute = 600;
+
+  @Option(names = "--encrypt", description = "Encrypt the backups.")
+  private boolean encrypted;
+
+  @Option(names = "--tls", description = "Use mutual TLS.")
+  private boolean tls;
+
+  @Mixin private SeedOption seed;
+  @Mixin private ConfigOverrideOption overrides;
+  @Mixin private WorkingDirectoryOption workingDirectory;
+
+  @Override
+  protected void execute() throws IOException, InterruptedException {
+    printProgress("Seed: " + seed.getSeed());
+    ChaosResult result = workingDirectory.runInDirectory(this::runFaults);
+    printResult(
+        result,
+        "%s%n%s%nChecks: %s"
+            .formatted(
+                result.ledger().formatSummary(),
+                result.churn().formatSummary(),
+                result.checkCounts()));
+    if (!result.violations().isEmpty()) {
+      throw new TidemarkException(
+          result.violations().stream()
+              .map(violation -> violation.guarantee() + ": " + violation.description())
+              .collect(joining("\n", "guarantees were violated:\n", "")));
+    }
+    printProgress("No violation.");
+  }
+
+  private ChaosResult runFaults(Path directory) throws IOException, InterruptedException {
+    ClusterOptions cluster =
+        new ClusterOptions()
+            .setNodeCount(nodeCount)
+            .setTls(tls)
+            .setRegionCount(regionCount)
+            .addConfigOverrides(ChaosOptions.SHORT_INTERVALS)
+            .addConfigOverrides(overrides.getOverrides());
+    var options =
+        new ChaosOptions(
+            directory,
+            cluster,
+            writesPerSecond,
+            churnPerMinute,
+            faultKinds,
+            encrypted,
+            duration,
+            seed.getSeed());
+    return new ChaosRun(options, this::printProgress).runAndCheck();
+  }
+}

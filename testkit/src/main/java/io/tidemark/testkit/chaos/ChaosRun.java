@@ -1,0 +1,190 @@
+package io.tidemark.testkit.chaos;
+
+import static io.tidemark.testkit.checker.Guarantee.BOUNDED_LAG;
+import static java.util.stream.Collectors.toMap;
+
+import com.google.common.base.Stopwatch;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.TaskName;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.archive.encryption.Keysets;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.S3Settings;
+import io.tidemark.client.KeyValue;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.coordinator.client.TaskAdminClient;
+import io.tidemark.launcher.LocalCluster;
+import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.testkit.chaos.ChaosResult.Round;
+import io.tidemark.testkit.checker.Findings;
+import io.tidemark.testkit.checker.HistoryChecker;
+import io.tidemark.testkit.fault.Fault;
+import io.tidemark.testkit.fault.FaultCluster;
+import io.tidemark.testkit.fault.FaultInjector;
+import io.tidemark.testkit.recording.LifecycleEvent.Bounds;
+import io.tidemark.testkit.recording.LifecycleEvent.Task;
+import io.tidemark.testkit.recording.Recorder;
+import io.tidemark.testkit.recording.Recording;
+import io.tidemark.testkit.workload.ChurnOptions;
+import io.tidemark.testkit.workload.ChurnResult;
+import io.tidemark.testkit.workload.ChurnWorkload;
+import io.tidemark.testkit.workload.LedgerOptions;
+import io.tidemark.testkit.workload.LedgerResult;
+import io.tidemark.testkit.workload.LedgerWorkload;
+import io.tidemark.testkit.workload.StressOptions;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+
+/** One fault run: starts a cluster, records it under load and faults, and checks the recording. */
+public final class ChaosRun {
+  private static final String MAIN_TASK = "main";
+  private static final Duration RETENTION = Duration.ofSeconds(45);
+  private static final StressOptions STRESS =
+      new StressOptions(Duration.ofSeconds(20), Duration.ofSeconds(3), Duration.ofSeconds(60));
+
+  private final ChaosOptions options;
+  private final Consumer<String> progress;
+  private final Recording recording;
+  private final Random random;
+  private final Findings findings = new Findings();
+  private final List<Round> rounds = new ArrayList<>();
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+
+  private record LoadResult(
+      LedgerResult ledger, ChurnResult churn, long finalTs, Map<Key, ByteString> finalState) {}
+
+  public ChaosRun(ChaosOptions options, Consumer<String> progress) {
+    this.options = options;
+    this.progress = progress;
+    this.recording = new Recording(options.directory().resolve("recording"));
+    this.random = new Random(options.seed());
+  }
+
+  public ChaosResult runAndCheck() throws IOException, InterruptedException {
+    LocalCluster cluster = LocalCluster.create(options.directory(), options.cluster());
+    try (var faultCluster = FaultCluster.attachProxies(cluster);
+        ObjectStore store = cluster.openStorage()) {
+      LoadResult load = recordRun(faultCluster);
+      progress.accept("Checking the recording in " + recording.directory());
+      var checker = new HistoryChecker(recording, findings);
+      checker.checkSourceState(load.finalState(), load.finalTs());
+      checker.checkRecording(store, /* sampleCount= */ 3, random);
+      return new ChaosResult(
+          rounds, load.ledger(), load.churn(), findings.getCheckCounts(), findings.getViolations());
+    } catch (ExecutionException e) {
+      throw new TidemarkException("the fault run failed: " + e.getCause(), e);
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  private LoadResult recordRun(FaultCluster faultCluster)
+      throws IOException, InterruptedException, ExecutionException {
+    LocalCluster cluster = faultCluster.cluster();
+    ClusterConfig config = cluster.loadConfig();
+    Duration maxDuration = options.duration().plusHours(1);
+    var ledgerOptions =
+        LedgerOptions.of(options.writesPerSecond(), maxDuration, options.seed()).withStress(STRESS);
+    var churn =
+        new ChurnWorkload(
+            config, new ChurnOptions(options.churnPerMinute(), maxDuration, options.seed()));
+    cluster.startCluster();
+    try (var recorder = new Recorder(recording, cluster.getStorageUrl());
+        var client = TidemarkClient.connect(config);
+        var admin =
+            TaskAdminClient.connect(config, S3Settings.fromEnvironment(cluster.getEnvironment()))) {
+      faultCluster.storage().addListener(recorder::recordStorageWrite);
+      if (options.encrypted()) {
+        Keysets.createKeyset(recording.getKeysetFile());
+      }
+      var tasks =
+          new TaskDriver(admin, cluster.getStorageUrl(), recording.findKeysetFile(), recorder);
+      Task task =
+          tasks.startTask(
+              MAIN_TASK,
+              List.of(new Bounds("", "")),
+              taskOptions -> taskOptions.withRetention(RETENTION));
+      var monitor = new RecoveryMonitor(task);
+      faultCluster.storage().addListener(monitor::observeWrite);
+
+      var ledger = new LedgerWorkload(config, ledgerOptions, recorder::recordTransaction);
+      Future<LedgerResult> ledgerResult = executor.submit(ledger::runPayments);
+      Future<ChurnResult> churnResult = executor.submit(churn::runChurn);
+      Future<?> taskCycles =
+          executor.submit(
+              () -> {
+                tasks.cycleTask(new Random(options.seed()), () -> !ledgerResult.isDone());
+                return null;
+              });
+      runRounds(faultCluster, monitor, ledger);
+      ledger.requestStop();
+      churn.requestStop();
+      churnResult.get();
+      taskCycles.get();
+
+      long finalTs =
+          admin.waitForCheckpoint(
+              new TaskName(MAIN_TASK), OptionalLong.empty(), RecoveryMonitor.RECOVERY_TIMEOUT);
+      var finalState =
+          client.openSnapshot().scan(KeyRanges.ALL).collect(toMap(KeyValue::key, KeyValue::value));
+      return new LoadResult(ledgerResult.get(), churnResult.get(), finalTs, finalState);
+    }
+  }
+
+  private void runRounds(FaultCluster faultCluster, RecoveryMonitor monitor, LedgerWorkload ledger)
+      throws InterruptedException, ExecutionException {
+    LocalCluster cluster = faultCluster.cluster();
+    var planner = new FaultPlanner(options.faultKinds(), cluster.listProcesses(), random);
+    Instant endTime = Instant.now().plus(options.duration());
+    // The first round has no faults: it waits for the first checkpoint.
+    for (List<Fault> faults = List.of();
+        Instant.now().isBefore(endTime) && findings.getViolations().isEmpty();
+        faults = planner.planRound()) {
+      progress.accept(Instant.now() + " " + faults);
+      injectFaults(faultCluster, faults);
+      var stopwatch = Stopwatch.createStarted();
+      findings.checkCondition(
+          BOUNDED_LAG,
+          monitor.waitUntilRecovered(ledger::getCommittedCount),
+          "no recovery within %s after %s",
+          RecoveryMonitor.RECOVERY_TIMEOUT,
+          faults);
+      var round =
+          new Round(faults, monitor.takeMaxLagSeconds(), stopwatch.elapsed().toMillis() / 1e3);
+      rounds.add(round);
+      progress.accept(
+          "  maximum lag %.1f s, recovery %.1f s"
+              .formatted(round.maxLagSeconds(), round.recoverySeconds()));
+      cluster.listProcesses().forEach(process -> cluster.waitUntilHealthy(process.name()));
+    }
+  }
+
+  private void injectFaults(FaultCluster faultCluster, List<Fault> faults)
+      throws InterruptedException, ExecutionException {
+    List<Future<?>> injections = new ArrayList<>();
+    for (Fault fault : faults) {
+      injections.add(
+          executor.submit(
+              () -> {
+                new FaultInjector(faultCluster, fault).injectFault();
+                return null;
+              }));
+    }
+    for (Future<?> injection : injections) {
+      injection.get();
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.tidemark.testkit.chaos;
+
+import io.tidemark.api.TaskName;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.Timestamps;
+import io.tidemark.coordinator.client.TaskAdminClient;
+import io.tidemark.coordinator.client.TaskOptions;
+import io.tidemark.testkit.recording.LifecycleEvent;
+import io.tidemark.testkit.recording.LifecycleEvent.Action;
+import io.tidemark.testkit.recording.LifecycleEvent.Bounds;
+import io.tidemark.testkit.recording.LifecycleEvent.Task;
+import io.tidemark.testkit.recording.Recorder;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends task commands and records their acknowledgements. */
+public record TaskDriver(
+    TaskAdminClient admin, String storageUrl, Optional<Path> keysetFile, Recorder recorder) {
+  private static final Logger logger = LoggerFactory.getLogger(TaskDriver.class);
+
+  /** Outlasts any round of faults, so that every command has a definite outcome. */
+  private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(4);
+
+  public Task startTask(String name, List<Bounds> ranges, UnaryOperator<TaskOptions> customizer) {
+    TaskOptions options =
+        TaskOptions.of(new TaskName(name), storageUrl).withRanges(Bounds.toKeyRanges(ranges));
+    long invokedNanos = System.nanoTime();
+    var reference =
+        admin.startTask(
+            customizer.apply(keysetFile.map(options::withEncryptionKeyset).orElse(options)),
+            COMMAND_TIMEOUT);
+    var task = new Task(name, reference.getIncarnation(), reference.getStartTs(), ranges);
+    recorder.recordLifecycleEvent(
+        new LifecycleEvent(Action.START, task, invokedNanos, System.nanoTime()));
+    return task;
+  }
+
+  /** Starts, pauses, resumes and removes one name, with varying ranges and start times. */
+  void cycleTask(Random random, BooleanSupplier isRunning) throws InterruptedException {
+    var name = new TaskName("cycled");
+    while (isRunning.getAsBoolean()) {
+      sleepRandomly(random);
+      List<Bounds> ranges =
+          List.of(
+              new Bounds("", "a/" + random.nextInt(10, 50)),
+              new Bounds("a/" + random.nextInt(30, 99), ""));
+      long startTs = Timestamps.fromInstant(Instant.now().minusMillis(random.nextInt(10_000)));
+      Task task;
+      try {
+        task = startTask(name.value(), ranges, options -> options.withStartTs(startTs));
+      } catch (TidemarkException e) {
+        logger.info("Task start was refused: {}", e.getMessage());
+        continue;
+      }
+      sleepRandomly(random);
+      if (random.nextBoolean()) {
+        changeTask(Action.PAUSE, task, () -> admin.pauseTask(name, COMMAND_TIMEOUT));
+        sleepRandomly(random);
+        if (random.nextInt(4) > 0) {
+          changeTask(Action.RESUME, task, () -> admin.resumeTask(name, COMMAND_TIMEOUT));
+        }
+      }
+      sleepRandomly(random);
+      changeTask(Action.REMOVE, task, () -> admin.removeTask(name, COMMAND_TIMEOUT));
+    }
+  }
+
+  private void changeTask(Action action, Task task, Runnable command) {
+    long invokedNanos = System.nanoTime();
+    command.run();
+    recorder.recordLifecycleEvent(
+        new LifecycleEvent(action, task, invokedNanos, System.nanoTime()));
+  }
+
+  private static void sleepRandomly(Random random) throws InterruptedException {
+    Thread.sleep(random.nextInt(6000));
+  }
+}

@@ -1,0 +1,189 @@
+package io.tidemark.testkit.checker;
+
+import static com.google.common.io.RecursiveDeleteOption.ALLOW_INSECURE;
+import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.Change;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.format.BlockFileReader;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.testkit.history.Outcome;
+import io.tidemark.testkit.history.TransactionRecord;
+import io.tidemark.testkit.recording.LifecycleEvent;
+import io.tidemark.testkit.recording.LifecycleEvent.Task;
+import io.tidemark.testkit.recording.Recording;
+import io.tidemark.testkit.recording.StorageEvent;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+
+/** Checks a complete recording of a run that began with an empty store. */
+public final class HistoryChecker {
+  private static final String WINDOW_NAME = "window";
+
+  private final Recording recording;
+  private final Findings findings;
+  private final Encryption encryption;
+  private final List<StorageEvent> events;
+  private final List<TransactionRecord> committed;
+  private final CommitModel model;
+  private final StateChecker stateChecker;
+
+  public HistoryChecker(Recording recording, Findings findings) throws IOException {
+    this.recording = recording;
+    this.findings = findings;
+    this.encryption = recording.loadEncryption();
+    this.events =
+        recording.readStorageEvents().stream()
+            .filter(StorageEvent::wasAccepted)
+            .sorted(comparingLong(HistoryChecker::getEffectiveNanos))
+            .toList();
+    this.committed = listCommittedTransactions();
+    this.model = new CommitModel(committed);
+    this.stateChecker = new StateChecker(model, encryption, findings);
+  }
+
+  /**
+   * Checks every transaction and every publish. For each incarnation it also exports {@code
+   * finalStore}, and the bucket as it stood at {@code sampleCount} random publishes.
+   */
+  public void checkRecording(ObjectStore finalStore, int sampleCount, Random random)
+      throws IOException {
+    new TransactionChecker(committed, model, findings).checkTransactions();
+    for (Task task : listTasks()) {
+      List<StorageEvent> taskEvents = listEvents(task);
+      List<CheckpointWrite> writes = replayEvents(task, taskEvents);
+      var commands =
+          recording.readLifecycleEvents().stream()
+              .filter(command -> command.task().equals(task))
+              .toList();
+      new PublishChecker(task, commands, findings).checkWrites(writes);
+
+      List<CheckpointWrite> publishes =
+          writes.stream().filter(write -> write.checkpointTs() > 0).toList();
+      if (!publishes.isEmpty()) {
+        stateChecker.checkBackup(finalStore, task, random);
+        for (int index : random.ints(sampleCount, 0, publishes.size()).distinct().toArray()) {
+          checkPastBucket(
+              task,
+              taskEvents.subList(0, taskEvents.indexOf(publishes.get(index).event()) + 1),
+              random);
+        }
+      }
+    }
+  }
+
+  /** Checks a scan of the whole source store at {@code timestamp}. */
+  public void checkSourceState(Map<Key, ByteString> state, long timestamp) {
+    stateChecker.checkState(
+        Guarantee.DURABLE_COMMIT, "the source store", state, KeyRanges.ALL, timestamp);
+  }
+
+  /** Takes the strictest order: data appears as late, and everything else as early, as possible. */
+  private static long getEffectiveNanos(StorageEvent event) {
+    return putsData(event) ? event.answeredNanos() : event.forwardedNanos();
+  }
+
+  private static boolean putsData(StorageEvent event) {
+    return event.bodyFile() != null
+        && !event.putsObject(CheckpointWrite.OBJECT_NAME)
+        && !event.putsObject(WINDOW_NAME);
+  }
+
+  /** A transaction with an unknown outcome must be present whole if any of its writes is stored. */
+  private List<TransactionRecord> listCommittedTransactions() throws IOException {
+    Set<TransactionRecord> transactions = new LinkedHashSet<>();
+    Map<Change, TransactionRecord> unknownByWrite = new HashMap<>();
+    for (TransactionRecord transaction : recording.readTransactions()) {
+      if (transaction.outcome() == Outcome.COMMITTED) {
+        transactions.add(transaction);
+      } else {
+        transaction
+            .commitTs()
+            .ifPresent(
+                commitTs ->
+                    transaction
+                        .listWrites()
+                        .forEach(
+                            write ->
+                                unknownByWrite.put(
+                                    new Change(write.key(), commitTs, write.value()),
+                                    transaction)));
+      }
+    }
+    listTasks().stream()
+        .flatMap(task -> listEvents(task).stream())
+        .filter(HistoryChecker::putsData)
+        .flatMap(event -> openBody(event, encryption).readChanges().stream())
+        .map(unknownByWrite::get)
+        .filter(Objects::nonNull)
+        .forEach(transactions::add);
+    return List.copyOf(transactions);
+  }
+
+  private List<CheckpointWrite> replayEvents(Task task, List<StorageEvent> taskEvents) {
+    var durabilityChecker = new DurabilityChecker(task, model, findings);
+    List<CheckpointWrite> writes = new ArrayList<>();
+    for (StorageEvent event : taskEvents) {
+      if (event.putsObject(CheckpointWrite.OBJECT_NAME)) {
+        writes.add(CheckpointWrite.parseEvent(recording, event));
+        durabilityChecker.publishCheckpoint(writes.getLast().checkpointTs());
+      } else if (event.putsObject(WINDOW_NAME)) {
+        durabilityChecker.truncateWindow(
+            openBody(event, Encryption.NONE).getFooter().getWindow().getEarliestTs());
+      } else if (putsData(event)) {
+        durabilityChecker.putObject(event.objectName(), openBody(event, encryption).readChanges());
+      } else {
+        durabilityChecker.deleteObject(event.objectName());
+      }
+    }
+    return writes;
+  }
+
+  private void checkPastBucket(Task task, List<StorageEvent> pastEvents, Random random)
+      throws IOException {
+    Path bucket = Files.createTempDirectory(recording.directory(), "bucket");
+    for (StorageEvent event : pastEvents) {
+      Path object = bucket.resolve(event.objectName());
+      Files.deleteIfExists(object);
+      if (event.bodyFile() != null) {
+        MoreFiles.createParentDirectories(object);
+        Files.createLink(object, recording.getBodyFile(event));
+      }
+    }
+    try (ObjectStore store = ObjectStores.open(bucket.toUri().toString())) {
+      stateChecker.checkBackup(store, task, random);
+    }
+    MoreFiles.deleteRecursively(bucket, ALLOW_INSECURE);
+  }
+
+  private BlockFileReader openBody(StorageEvent put, Encryption bodyEncryption) {
+    try (ObjectStore bodies = ObjectStores.open(recording.getBodyDirectory().toUri().toString())) {
+      return BlockFileReader.download(bodies, requireNonNull(put.bodyFile()), bodyEncryption);
+    }
+  }
+
+  private List<Task> listTasks() {
+    return recording.readLifecycleEvents().stream().map(LifecycleEvent::task).distinct().toList();
+  }
+
+  private List<StorageEvent> listEvents(Task task) {
+    return events.stream()
+        .filter(event -> event.objectName().startsWith(task.toDirectory()))
+        .toList();
+  }
+}

@@ -1,0 +1,52 @@
+package io.tidemark.testkit.fault;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.base.CaseFormat;
+
+/** The faults that {@link FaultInjector} can inject. */
+public enum FaultKind {
+  KILL(Layer.PROCESS),
+  PAUSE(Layer.PROCESS),
+  EMPTY_DISK(Layer.PROCESS),
+  OLD_DISK(Layer.PROCESS),
+  FULL_DISK(Layer.PROCESS),
+  NEW_PORT(Layer.PROCESS),
+  CLOCK_SKEW(Layer.PROCESS),
+  KILL_CLUSTER(Layer.PROCESS),
+  ROLLING_RESTART(Layer.PROCESS),
+  ISOLATE(Layer.NETWORK),
+  ISOLATE_FROM_PEERS(Layer.NETWORK),
+  ONE_WAY_PARTITION(Layer.NETWORK),
+  RANDOM_PARTITION(Layer.NETWORK),
+  SILENT_STREAM(Layer.NETWORK),
+  STORAGE_SLOW(Layer.STORAGE),
+  STORAGE_DOWN(Layer.STORAGE),
+  STORAGE_ERRORS(Layer.STORAGE),
+  STORAGE_LOST_REPLIES(Layer.STORAGE),
+  STORAGE_LATE_WRITES(Layer.STORAGE),
+  STORAGE_SHORT_PAGES(Layer.STORAGE),
+  NODE_UPLOADS_BLOCKED(Layer.STORAGE);
+
+  /** What a fault acts on. Faults of different layers may be injected at the same time. */
+  public enum Layer {
+    PROCESS,
+    NETWORK,
+    STORAGE
+  }
+
+  private final Layer layer;
+
+  FaultKind(Layer layer) {
+    this.layer = layer;
+  }
+
+  public Layer getLayer() {
+    return layer;
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return CaseFormat.UPPER_UNDERSCORE.to(CaseFormat.LOWER_HYPHEN, name());
+  }
+}

@@ -1,0 +1,109 @@
+package io.tidemark.testkit.fault;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.api.TidemarkException;
+import io.tidemark.launcher.LocalCluster;
+import io.tidemark.launcher.plan.ProcessRole;
+import io.tidemark.launcher.plan.ProcessSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.io.file.PathUtils;
+
+/** Faults of processes and their disks. Each lasts for {@code duration} and leaves all running. */
+record ProcessFaults(LocalCluster cluster, Duration duration) {
+  void killProcess(String name) throws InterruptedException {
+    cluster.killProcess(name);
+    Thread.sleep(duration);
+    cluster.startProcess(name);
+  }
+
+  void pauseProcess(String name) throws InterruptedException {
+    cluster.pauseProcess(name);
+    Thread.sleep(duration);
+    cluster.resumeProcess(name);
+  }
+
+  void restartWithEmptyDisk(String name) throws IOException {
+    cluster.killProcess(name);
+    PathUtils.cleanDirectory(cluster.getDataDirectory(name));
+    cluster.startProcess(name);
+  }
+
+  void restartWithOldDisk(String name) throws IOException, InterruptedException {
+    Path directory = cluster.getDataDirectory(name);
+    Path oldCopy = directory.resolveSibling(name + ".old");
+    cluster.killProcess(name);
+    PathUtils.copyDirectory(directory, oldCopy);
+    cluster.startProcess(name);
+    Thread.sleep(duration);
+    cluster.killProcess(name);
+    PathUtils.deleteDirectory(directory);
+    Files.move(oldCopy, directory);
+    cluster.startProcess(name);
+  }
+
+  /** Fails every file write of the process, then restarts it as its supervisor would. */
+  void fillDisk(String name) throws IOException, InterruptedException {
+    runProgram("prlimit", "--pid=" + cluster.findHandle(name).orElseThrow().pid(), "--fsize=0");
+    Thread.sleep(duration);
+    restartProcess(cluster.getProcess(name));
+  }
+
+  void restartOnNewPort(String name) {
+    cluster.killProcess(name);
+    cluster.changePort(name);
+    cluster.startProcess(name);
+  }
+
+  void skewClock(String name, int skewSeconds) throws IOException, InterruptedException {
+    ProcessSpec process = cluster.getProcess(name);
+    restartProcess(
+        process.withEnvironment(
+            Map.of(
+                "LD_PRELOAD",
+                runProgram("faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"),
+                "FAKETIME",
+                "%+d".formatted(skewSeconds),
+                "FAKETIME_DONT_FAKE_MONOTONIC",
+                "1",
+                "FAKETIME_FORCE_MONOTONIC_FIX",
+                "0")));
+    Thread.sleep(duration);
+    restartProcess(process);
+  }
+
+  void killCluster() {
+    cluster.killCluster();
+    cluster.startCluster();
+  }
+
+  void restartEachProcess() {
+    for (ProcessSpec process : cluster.listProcesses()) {
+      if (process.role() != ProcessRole.OBJECT_STORE) {
+        cluster.stopProcess(process.name());
+        cluster.startProcess(process.name());
+        cluster.waitUntilHealthy(process.name());
+      }
+    }
+  }
+
+  private void restartProcess(ProcessSpec process) {
+    cluster.killProcess(process.name());
+    cluster.updateProcess(process.name(), _ -> process);
+    cluster.startProcess(process.name());
+  }
+
+  private static String runProgram(String... command) throws IOException, InterruptedException {
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
+    if (process.waitFor() != 0) {
+      throw new TidemarkException(List.of(command) + " failed: " + output);
+    }
+    return output;
+  }
+}

@@ -1,0 +1,36 @@
+package io.tidemark.testkit.recording;
+
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import java.util.List;
+
+/** An acknowledged task command. Times are on the clock of {@link StorageEvent}. */
+public record LifecycleEvent(Action action, Task task, long invokedNanos, long acknowledgedNanos) {
+  /** The command that was acknowledged. */
+  public enum Action {
+    START,
+    PAUSE,
+    RESUME,
+    REMOVE
+  }
+
+  /** A range with UTF-8 bounds. An empty {@code endKey} is unbounded. */
+  public record Bounds(String startKey, String endKey) {
+    public static KeyRanges toKeyRanges(List<Bounds> bounds) {
+      return new KeyRanges(
+          bounds.stream().map(range -> KeyRange.ofUtf8(range.startKey, range.endKey)).toList());
+    }
+  }
+
+  /** One incarnation, as the operator who started it knows it. */
+  public record Task(String name, String incarnation, long startTs, List<Bounds> ranges) {
+    /** Returns the prefix of the incarnation's objects. */
+    public String toDirectory() {
+      return name + "/" + incarnation + "/";
+    }
+
+    public KeyRanges toKeyRanges() {
+      return Bounds.toKeyRanges(ranges);
+    }
+  }
+}
