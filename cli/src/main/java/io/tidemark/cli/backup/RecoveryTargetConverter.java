@@ -5,7 +5,7 @@ import io.tidemark.restore.read.RecoveryTarget;
 import picocli.CommandLine.ITypeConverter;
 
 /** Converts the value of {@code --to}. */
-final class RecoveryTargetConverter implements ITypeConverter<RecoveryTarget> {
+public final class RecoveryTargetConverter implements ITypeConverter<RecoveryTarget> {
   static final String DESCRIPTION =
       "'latest' for the checkpoint, 'latest-provable' for a damaged or partly copied backup, or "
           + TimestampConverter.FORMATS

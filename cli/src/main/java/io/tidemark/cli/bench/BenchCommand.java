@@ -8,5 +8,7 @@ import picocli.CommandLine.Command;
     description = "Run self-contained benchmarks that check their own answers.",
     subcommands = {
       LagCommand.class,
+      RestoreBenchmarkCommand.class,
+      GenerateBackupCommand.class,
     })
 public final class BenchCommand {}

@@ -13,10 +13,16 @@ public record Posting(int account, long amount, AccountState previousState) {
   /** Each posting whose sequence is a multiple of this deletes an entry instead of adding one. */
   private static final int DELETE_PERIOD = 4;
 
+  /** Returns the account's state after the transaction that started at {@code startTs}. */
+  public AccountState computeState(long startTs) {
+    return new AccountState(
+        previousState.balance() + amount, previousState.sequence() + 1, startTs);
+  }
+
   /** Returns the writes of this posting in the transaction that started at {@code startTs}. */
   public List<Write> listWrites(long startTs) {
-    int sequence = previousState.sequence() + 1;
-    var state = new AccountState(previousState.balance() + amount, sequence, startTs);
+    AccountState state = computeState(startTs);
+    int sequence = state.sequence();
     var balanceWrite =
         new Write(
             LedgerKeys.getBalanceKey(account),

@@ -7,19 +7,13 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
+import io.tidemark.testkit.bench.MetricsScraper;
 import java.lang.management.ManagementFactory;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -32,7 +26,6 @@ record UsageCounters(
   private static final String AGENT_PREFIX = "tidemark_agent_";
   private static final Pattern STAGE_SUM =
       Pattern.compile("flush_stage_seconds_sum(\\{stage=\"(.*)\"})");
-  private static final Duration SCRAPE_TIMEOUT = Duration.ofSeconds(30);
 
   static UsageCounters readCounters(LocalCluster cluster) {
     Map<String, Double> cpuSeconds = new TreeMap<>();
@@ -44,7 +37,10 @@ record UsageCounters(
               .orElseThrow(() -> new TidemarkException(process.name() + " has exited"));
       cpuSeconds.merge(process.role().toString(), getCpuSeconds(handle), Double::sum);
     }
-    return new UsageCounters(System.nanoTime(), cpuSeconds, scrapeAgents(cluster));
+    return new UsageCounters(
+        System.nanoTime(),
+        cpuSeconds,
+        MetricsScraper.sumSamples(cluster.listProcesses(ProcessRole.NODE), AGENT_PREFIX));
   }
 
   ResourceUsage computeUsageSince(UsageCounters start, Duration flushInterval, int nodeCount) {
@@ -91,24 +87,5 @@ record UsageCounters(
 
   private static double getCpuSeconds(ProcessHandle process) {
     return process.info().totalCpuDuration().orElseThrow().toNanos() / 1e9;
-  }
-
-  private static Map<String, Double> scrapeAgents(LocalCluster cluster) {
-    try (var http = HttpClient.newHttpClient()) {
-      List<CompletableFuture<HttpResponse<String>>> responses =
-          cluster.listProcesses(ProcessRole.NODE).stream()
-              .map(node -> URI.create("http://" + node.getHttpAddress() + "/metrics"))
-              .map(uri -> HttpRequest.newBuilder(uri).timeout(SCRAPE_TIMEOUT).build())
-              .map(request -> http.sendAsync(request, HttpResponse.BodyHandlers.ofString()))
-              .toList();
-      return responses.stream()
-          .flatMap(response -> response.join().body().lines())
-          .filter(line -> line.startsWith(AGENT_PREFIX))
-          .collect(
-              Collectors.toMap(
-                  line -> line.substring(AGENT_PREFIX.length(), line.lastIndexOf(' ')),
-                  line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))),
-                  Double::sum));
-    }
   }
 }

@@ -1,0 +1,87 @@
+package io.tidemark.cli.bench;
+
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.TaskName;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.cli.BaseCommand;
+import io.tidemark.cli.backup.StorageOption;
+import io.tidemark.cli.workload.SeedOption;
+import io.tidemark.restore.catalog.BackupCatalog;
+import io.tidemark.runtime.JsonTimestamp;
+import io.tidemark.testkit.restore.LedgerBackupGenerator;
+import io.tidemark.testkit.workload.LoadProfile;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code bench generate-backup}. */
+@Command(
+    name = "generate-backup",
+    description =
+        "Write, without a cluster, the backup that the ledger workload would produce: a large input for 'bench restore'.",
+    footer = {
+      "  tidemark bench generate-backup --storage file:///data/bench --task ledger \\",
+      "      --nodes 300 --regions 600000 --rate 400000 --duration 250s"
+    })
+final class GenerateBackupCommand extends BaseCommand {
+  private record Result(
+      String incarnation, @JsonTimestamp long checkpointTs, long recordCount, String checksum) {}
+
+  @Mixin private StorageOption storage;
+
+  @Option(
+      names = "--task",
+      required = true,
+      paramLabel = "NAME",
+      description = "A task name that the storage does not have yet.")
+  private TaskName task;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "The segments per flush interval of 2s. Default: 300.")
+  private int nodeCount = 300;
+
+  @Option(
+      names = "--regions",
+      paramLabel = "R",
+      description = "The regions that the footers report. Default: 600000.")
+  private int regionCount = 600_000;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "WRITES_PER_S",
+      description = "The simulated write rate. Default: 400000.")
+  private int rate = 400_000;
+
+  @Option(
+      names = "--duration",
+      required = true,
+      paramLabel = "DURATION",
+      description = "The simulated time.")
+  private Duration duration;
+
+  @Mixin private SeedOption seed;
+
+  @Override
+  protected void execute() {
+    var load = new LoadProfile(rate, Duration.ZERO, duration, /* stepFactor= */ 1);
+    var generator = new LedgerBackupGenerator(nodeCount, regionCount, load, seed.getSeed());
+    try (ObjectStore store = storage.openStore()) {
+      // Otherwise a later restore of that task could select the synthetic incarnation.
+      if (!new BackupCatalog(store).listIncarnations(task).isEmpty()) {
+        throw new InvalidInputException(
+            "storage already has a backup of task '%s'".formatted(task));
+      }
+      LedgerBackupGenerator.Result backup = generator.generateBackup(store, task);
+      printResult(
+          new Result(
+              backup.layout().incarnation().value(),
+              backup.checkpointTs(),
+              backup.recordCount(),
+              backup.checksum().toString()),
+          "Wrote %,d records.%nChecksum: %s".formatted(backup.recordCount(), backup.checksum()));
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package io.tidemark.testkit.restore;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.Change;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.RegionSet;
+import io.tidemark.api.TaskName;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.FlushReport;
+import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.api.feed.StreamFlush;
+import io.tidemark.api.feed.Watermark;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.CheckpointCodec;
+import io.tidemark.archive.checkpoint.Owner;
+import io.tidemark.archive.checkpoint.Publication;
+import io.tidemark.archive.checkpoint.TaskDescriptor;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.format.BlockFileWriter;
+import io.tidemark.archive.format.SealedFile;
+import io.tidemark.archive.proto.SegmentFooter;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.coverage.ReportCodec;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Writes a backup of an initially empty key space without a cluster, in the formats of the agents
+ * and the coordinator. Different groups may write concurrently.
+ */
+public final class SyntheticBackupWriter {
+  private static final int FULL_REPORT_PERIOD = 30;
+
+  private final ObjectStore store;
+  private final BackupLayout layout;
+  private final long startTs;
+  private final List<RegionSet> regionsByGroup;
+  private final Map<GroupId, FlushReport> lastReports = new ConcurrentHashMap<>();
+
+  /** Starts a new incarnation of {@code task}. The regions must partition the key space. */
+  public SyntheticBackupWriter(
+      ObjectStore store, TaskName task, long startTs, List<RegionSet> regionsByGroup) {
+    this.store = store;
+    this.layout = new BackupLayout(task, IncarnationId.generate());
+    this.startTs = startTs;
+    this.regionsByGroup = regionsByGroup;
+  }
+
+  /**
+   * Uploads the next segment of a group, which holds {@code changes} and closes {@code closedTs}.
+   */
+  public void writeSegment(int groupIndex, Stream<Change> changes, long closedTs) {
+    var group = new GroupId(groupIndex + 1);
+    List<Change> sorted = changes.sorted(Change.STORAGE_ORDER).toList();
+    FlushReport parent = lastReports.get(group);
+    long firstOffset = parent == null ? 0 : getOffsets(parent).last();
+    var watermark =
+        new Watermark(
+            group,
+            firstOffset + sorted.size(),
+            closedTs,
+            startTs,
+            regionsByGroup.get(groupIndex),
+            List.of(),
+            List.of(),
+            List.of());
+    var report =
+        new FlushReport(
+            layout.incarnation(),
+            "node-" + group,
+            group.value(),
+            parent == null ? 0 : parent.sequence() + 1,
+            List.of(new StreamFlush(0, watermark)));
+    var footer =
+        SegmentFooter.newBuilder()
+            .setReport(
+                ReportCodec.encodeReport(
+                    report, report.sequence() % FULL_REPORT_PERIOD == 0 ? null : parent));
+    footer
+        .addIntervalsBuilder()
+        .setGroup(group.value())
+        .setFirstOffset(firstOffset)
+        .setLastOffset(watermark.offset());
+    BlockFileWriter writer = createWriter();
+    sorted.forEach(writer::addChange);
+    store.putImmutable(
+        layout.getSegmentName(
+            Timestamps.toInstant(closedTs), report.node(), report.runId(), report.sequence()),
+        writer.sealSegment(footer.build()).content());
+    lastReports.put(group, report);
+  }
+
+  /** Writes the empty base snapshot and the checkpoint, which every group must have closed. */
+  @CanIgnoreReturnValue
+  public BackupLayout publishCheckpoint(long checkpointTs) {
+    String fileName = layout.generateSnapshotFileName(startTs);
+    SealedFile file = createWriter().sealSnapshotFile(startTs, KeyRanges.ALL);
+    store.putImmutable(fileName, file.content());
+    String manifestName = layout.getManifestName(startTs);
+    store.putImmutable(
+        manifestName,
+        createWriter()
+            .sealManifest(startTs, KeyRanges.ALL, List.of(file.metadata().toReference(fileName)))
+            .content());
+    var initial =
+        Checkpoint.createInitial(
+            new TaskDescriptor(
+                layout.task(),
+                layout.incarnation(),
+                "synthetic",
+                startTs,
+                Optional.empty(),
+                /* encrypted= */ false));
+    var publication =
+        new Publication(
+            checkpointTs,
+            manifestName.substring(layout.getRootDirectory().length()),
+            lastReports.entrySet().stream()
+                .collect(
+                    Collectors.toMap(Map.Entry::getKey, entry -> getOffsets(entry.getValue()))));
+    var published =
+        new Checkpoint(
+            initial.task(),
+            1,
+            Optional.of(new Owner("synthetic", 1)),
+            initial.lifecycle(),
+            Optional.of(publication));
+    store.putImmutable(layout.getCheckpointName(), CheckpointCodec.encodeCheckpoint(published));
+    return layout;
+  }
+
+  private BlockFileWriter createWriter() {
+    return new BlockFileWriter(layout.incarnation(), Encryption.NONE);
+  }
+
+  private static OffsetRange getOffsets(FlushReport report) {
+    return report.streams().getFirst().getOffsets();
+  }
+}
