@@ -16,6 +16,7 @@
 
   <modules>
     <module>api</module>
+    <module>feed-contract</module>
     <module>runtime</module>
     <module>coverage</module>
     <module>archive</module>

@@ -16,6 +16,7 @@ import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.runtime.PeriodicTask;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.rpc.Role;
+import java.io.Closeable;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -55,7 +56,7 @@ public final class BackupAgent implements AutoCloseable {
   }
 
   /** Starts an agent for a store, and serves its API on the RPC port of {@code context}. */
-  public static AutoCloseable start(
+  public static Closeable start(
       ServerContext context,
       TaskRegistry registry,
       ChangeFeed feed,

@@ -9,8 +9,10 @@ import io.tidemark.cli.bench.BenchCommand;
 import io.tidemark.cli.bench.DemoCommand;
 import io.tidemark.cli.chaos.ChaosCommand;
 import io.tidemark.cli.cluster.ClusterCommand;
+import io.tidemark.cli.group.GroupCommand;
 import io.tidemark.cli.keyset.KeysetCommand;
 import io.tidemark.cli.kv.KvCommand;
+import io.tidemark.cli.region.RegionCommand;
 import io.tidemark.cli.server.ServerCommand;
 import io.tidemark.cli.task.TaskCommand;
 import io.tidemark.cli.tls.TlsCommand;
@@ -46,6 +48,8 @@ import picocli.CommandLine.ScopeType;
       BackupCommand.class,
       KeysetCommand.class,
       KvCommand.class,
+      RegionCommand.class,
+      GroupCommand.class,
       WorkloadCommand.class,
       ChaosCommand.class,
       TaskCommand.class,

@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
     description = "Run one server process in the foreground.",
     subcommands = {
       PlacementServerCommand.class,
+      NodeServerCommand.class,
       MetadataServerCommand.class,
       CompactorServerCommand.class,
       CoordinatorServerCommand.class,

@@ -139,14 +139,15 @@ public final class ClusterAdmin {
    * Makes {@code targetNode} the leader of {@code group}.
    *
    * @param targetNode if empty, the preferred leader, or another replica if that one already leads
+   * @return the name of the new leader
    */
   @CanIgnoreReturnValue
-  public boolean transferLeader(GroupId group, Optional<String> targetNode) {
+  public String transferLeader(GroupId group, Optional<String> targetNode) {
     var request = TransferLeaderRequest.newBuilder().setGroup(group.value());
     targetNode.ifPresent(request::setTargetNode);
     return caller
         .changeGroup(group, createDeadline(), stub -> stub.transferLeader(request.build()))
-        .getChanged();
+        .getLeader();
   }
 
   /** Sets the Raft membership of {@code group}. The group table must list all of {@code nodes}. */

@@ -67,7 +67,8 @@ final class RegionChurner {
   }
 
   boolean transferLeader(RandomGenerator random) {
-    return admin.transferLeader(chooseElement(groups, random), Optional.empty());
+    admin.transferLeader(chooseElement(groups, random), Optional.empty());
+    return true;
   }
 
   private synchronized void addSampleKey(Key key, RandomGenerator random) {

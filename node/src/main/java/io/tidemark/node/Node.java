@@ -1,0 +1,200 @@
+package io.tidemark.node;
+
+import com.google.common.io.Closer;
+import io.grpc.Channel;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.topology.Member;
+import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.node.admin.GroupAdministrator;
+import io.tidemark.node.admin.NodeAdminService;
+import io.tidemark.node.admin.RegionAdministrator;
+import io.tidemark.node.bootstrap.ClusterInitializer;
+import io.tidemark.node.feed.StoreFeed;
+import io.tidemark.node.feed.TimestampCloser;
+import io.tidemark.node.group.HostedGroup;
+import io.tidemark.node.group.HostedGroups;
+import io.tidemark.node.group.ReplicaSupervisor;
+import io.tidemark.node.kv.KvService;
+import io.tidemark.node.maintenance.NodeMaintenance;
+import io.tidemark.node.move.MoveTargetClient;
+import io.tidemark.node.move.MoveTargetService;
+import io.tidemark.node.move.RegionMover;
+import io.tidemark.node.peer.LeaderCaller;
+import io.tidemark.placement.HeartbeatSender;
+import io.tidemark.placement.LedGroup;
+import io.tidemark.replication.RaftReplicaHost;
+import io.tidemark.replication.Replica;
+import io.tidemark.replication.ReplicaHost;
+import io.tidemark.runtime.PeriodicTask;
+import io.tidemark.runtime.ServerContext;
+import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.rpc.Role;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** A storage server. This class starts its parts in dependency order, and stops them in reverse. */
+public final class Node implements Closeable {
+  private static final Duration MOVE_RESUME_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration HANDOFF_TIMEOUT = Duration.ofSeconds(3);
+
+  private final ServerContext context;
+  private final ClusterConfig config;
+  private final MetadataClient metadata;
+  private final Closer parts;
+  private final TidemarkClient client;
+  private final HostedGroups groups;
+  private final StoreFeed feed;
+
+  private Node(
+      ServerContext context, MetadataClient metadata, Map<String, String> labels, Closer parts)
+      throws IOException {
+    this.context = context;
+    this.config = context.getConfig();
+    this.metadata = metadata;
+    this.parts = parts;
+    String name = context.getName();
+    NodeDirectory directory =
+        parts.register(
+            NodeDirectory.lockDirectory(context.getDataDirectory(), config.clusterId(), name));
+    client = TidemarkClient.connect(config, context.getChannelPool());
+    parts.register(client::close);
+
+    ReplicaHost replicaHost = startReplicaHost(directory);
+    var supervisor =
+        new ReplicaSupervisor(
+            name,
+            metadata.getGroupTable(),
+            replicaHost,
+            directory.getStoreDirectory(),
+            config.store());
+    parts.register(supervisor::close);
+    groups = supervisor.getGroups();
+
+    var closer = new TimestampCloser(client, config.store());
+    feed = new StoreFeed(groups, closer);
+    var maintenance =
+        new NodeMaintenance(context, metadata, groups, closer, client::fetchTimestamp);
+    parts.register(maintenance::close);
+    startKvService();
+    startAdminServices(startHeartbeats());
+
+    var member = new Member(name, MemberRole.NODE, context.getAdvertisedAddress(), labels);
+    parts.register(metadata.getMembership().registerMember(member)::close);
+    parts.register(() -> replicaHost.transferAllLeaderships(HANDOFF_TIMEOUT));
+  }
+
+  /**
+   * Starts a node and registers it. Its replicas recover in the background.
+   *
+   * @param labels the node's failure domains; see {@link Member#labels}
+   */
+  public static Node start(
+      ServerContext context, MetadataClient metadata, Map<String, String> labels)
+      throws IOException {
+    Closer parts = Closer.create();
+    try {
+      return new Node(context, metadata, labels, parts);
+    } catch (IOException | RuntimeException e) {
+      parts.close();
+      throw e;
+    }
+  }
+
+  public StoreFeed getFeed() {
+    return feed;
+  }
+
+  public HostedGroups getGroups() {
+    return groups;
+  }
+
+  /** Hands the led groups to other replicas, and stops. */
+  @Override
+  public void close() throws IOException {
+    parts.close();
+  }
+
+  private ReplicaHost startReplicaHost(NodeDirectory directory) {
+    var replicaHost =
+        new RaftReplicaHost(
+            context.getName(), directory.getRaftDirectory(), config.store(), this::findChannel);
+    parts.register(replicaHost::close);
+    context.getRpcServer().addDirectService(replicaHost.getService(), Role.NODE);
+    return replicaHost;
+  }
+
+  private void startKvService() {
+    var service = new KvService(groups);
+    parts.register(service::close);
+    context.getRpcServer().addDirectService(service, Role.CLIENT);
+  }
+
+  private HeartbeatSender startHeartbeats() {
+    var heartbeats =
+        new HeartbeatSender(
+            context.getName(),
+            context.getAdvertisedAddress(),
+            config.placementAddresses(),
+            context.getChannelPool(),
+            this::describeLedGroups);
+    parts.register(heartbeats::close);
+    groups.addLeadershipListener(heartbeats::requestHeartbeat);
+    return heartbeats;
+  }
+
+  private void startAdminServices(HeartbeatSender heartbeats) {
+    var caller = new LeaderCaller(metadata.getGroupTable(), this::findChannel);
+    var service =
+        new NodeAdminService(
+            new ClusterInitializer(metadata, caller, config.store().groupsPerNode()),
+            new RegionAdministrator(groups, startMover(caller), heartbeats::requestHeartbeat),
+            new GroupAdministrator(context.getName(), groups, metadata.getGroupTable()));
+    context.getRpcServer().addService(service, Role.ADMIN, NodeAdminService.METHOD_ROLES);
+    context
+        .getRpcServer()
+        .addService(new MoveTargetService(groups, heartbeats::requestHeartbeat), Role.NODE);
+  }
+
+  private RegionMover startMover(LeaderCaller caller) {
+    var targetClient = new MoveTargetClient(caller, config.store().electionTimeout());
+    var mover = new RegionMover(targetClient, client::fetchTimestamp);
+    parts.register(mover::close);
+    PeriodicTask resumeTask =
+        PeriodicTask.start(
+            "resume-moves", MOVE_RESUME_INTERVAL, () -> groups.forEachLedGroup(mover::resumeMoves));
+    parts.register(resumeTask::close);
+    groups.addLeadershipListener(resumeTask::requestRun);
+    return mover;
+  }
+
+  private List<LedGroup> describeLedGroups() {
+    List<LedGroup> ledGroups = new ArrayList<>();
+    for (HostedGroup group : groups.listGroups()) {
+      Replica<?> replica = group.getReplica();
+      replica
+          .findLeaderTerm()
+          .ifPresent(
+              term ->
+                  ledGroups.add(
+                      new LedGroup(
+                          group.getId(),
+                          term,
+                          replica.getMembers(),
+                          group.getStore().getRegions())));
+    }
+    return ledGroups;
+  }
+
+  private Optional<Channel> findChannel(String node) {
+    return metadata
+        .getMembership()
+        .findCachedMember(node)
+        .map(member -> context.getChannelPool().getChannel(member.address()));
+  }
+}

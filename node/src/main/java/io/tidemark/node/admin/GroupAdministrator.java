@@ -1,0 +1,114 @@
+package io.tidemark.node.admin;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.ChangeReplicasRequest;
+import io.tidemark.api.proto.DescribeGroupRequest;
+import io.tidemark.api.proto.DescribeGroupResponse;
+import io.tidemark.api.proto.GroupAdminResponse;
+import io.tidemark.api.proto.TransferLeaderRequest;
+import io.tidemark.metadata.topology.GroupAssignment;
+import io.tidemark.metadata.topology.GroupTable;
+import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.node.group.HostedGroup;
+import io.tidemark.node.group.HostedGroups;
+import io.tidemark.replication.Replica;
+import io.tidemark.runtime.Futures;
+import io.tidemark.store.GroupStateMachine;
+import io.tidemark.store.GroupStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+
+/** Describes the groups that this node leads, and changes their leaders and members. */
+public final class GroupAdministrator {
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(60);
+
+  /** The change continues after this time, and the caller repeats the request to wait for it. */
+  private static final Duration MEMBERSHIP_TIMEOUT = Duration.ofMinutes(10);
+
+  private final String nodeName;
+  private final HostedGroups groups;
+  private final Document<GroupTable> groupTable;
+
+  public GroupAdministrator(String nodeName, HostedGroups groups, Document<GroupTable> groupTable) {
+    this.nodeName = nodeName;
+    this.groups = groups;
+    this.groupTable = groupTable;
+  }
+
+  GroupAdminResponse transferLeader(TransferLeaderRequest request) {
+    Replica<?> replica = groups.getLedGroup(new GroupId(request.getGroup())).getReplica();
+    String target = request.hasTargetNode() ? request.getTargetNode() : chooseSuccessor(replica);
+    if (!replica.getMembers().contains(target)) {
+      throw new InvalidInputException(
+          "node '%s' is not a replica of group %s, whose replicas are %s"
+              .formatted(target, replica.getGroup(), replica.getMembers()));
+    }
+    boolean isChange = !target.equals(nodeName);
+    if (isChange) {
+      Futures.awaitResult(
+          replica.transferLeadership(target),
+          TRANSFER_TIMEOUT,
+          "the leader transfer of group " + replica.getGroup());
+    }
+    return GroupAdminResponse.newBuilder().setChanged(isChange).setLeader(target).build();
+  }
+
+  GroupAdminResponse changeReplicas(ChangeReplicasRequest request) {
+    Replica<?> replica = groups.getLedGroup(new GroupId(request.getGroup())).getReplica();
+    boolean isChange = !Set.copyOf(replica.getMembers()).equals(Set.copyOf(request.getNodesList()));
+    Futures.awaitResult(
+        replica.changeMembers(request.getNodesList()),
+        MEMBERSHIP_TIMEOUT,
+        "the membership change of group " + replica.getGroup());
+    return GroupAdminResponse.newBuilder().setChanged(isChange).build();
+  }
+
+  DescribeGroupResponse describeGroup(DescribeGroupRequest request) {
+    HostedGroup group = groups.getGroup(new GroupId(request.getGroup()));
+    group.awaitReadBarrier();
+    GroupStateMachine store = group.getStore();
+    GroupStatus status = store.getStatus();
+    DescribeGroupResponse.Builder response =
+        DescribeGroupResponse.newBuilder()
+            .addAllReplicas(group.getReplica().getMembers())
+            .setRegionCount(status.regionCount())
+            .setClosedTs(status.closedTs())
+            .setRetentionTs(status.retentionTs())
+            .setChangelogFirstOffset(status.changelogOffsets().first())
+            .setChangelogNextOffset(status.changelogOffsets().last())
+            .setLockCount(status.lockCount())
+            .addAllRecentlyWrittenKeys(group.listRecentKeys());
+    store
+        .listStreams()
+        .forEach(stream -> response.putStreamCursors(stream.getIncarnation(), stream.getCursor()));
+    if (request.hasRegionRange()) {
+      store
+          .getRegions()
+          .findOverlapping(KeyRange.fromMessage(request.getRegionRange()))
+          .forEach(region -> response.addRegions(region.toMessage()));
+    }
+    return response.build();
+  }
+
+  private String chooseSuccessor(Replica<?> replica) {
+    if (replica.getMembers().size() == 1) {
+      throw new InvalidInputException("group %s has one replica".formatted(replica.getGroup()));
+    }
+    List<String> candidates =
+        replica.listCaughtUpMembers().stream().filter(node -> !node.equals(nodeName)).toList();
+    if (candidates.isEmpty()) {
+      throw new UnavailableException(
+          "group %s has no caught-up follower".formatted(replica.getGroup()));
+    }
+    return groupTable
+        .getCachedValue()
+        .findGroup(replica.getGroup())
+        .map(GroupAssignment::preferredLeader)
+        .filter(candidates::contains)
+        .orElse(candidates.getFirst());
+  }
+}

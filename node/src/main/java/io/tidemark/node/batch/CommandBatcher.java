@@ -1,0 +1,239 @@
+package io.tidemark.node.batch;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.snapshots.Unit;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.CommandBatch;
+import io.tidemark.store.proto.CommandResult;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Combines the commands of one group into Raft entries, because replication costs CPU per entry
+ * rather than per command. Thread-safe; no method blocks.
+ *
+ * <p>A submission is proposed only after it has arrived. Its completion is therefore also a read
+ * barrier: this replica has applied everything that was committed before the submission.
+ */
+public final class CommandBatcher implements AutoCloseable {
+  /** An entry is proposed without delay at this size. Only a single submission can exceed it. */
+  public static final int TARGET_ENTRY_BYTES = 1 << 20;
+
+  /** While this many entries are uncommitted, commands accumulate into a larger entry. */
+  static final int MAX_ENTRIES_IN_FLIGHT = 4;
+
+  private static final int SUBMISSION_OVERHEAD_BYTES = 64;
+
+  private static final Counter COMMANDS =
+      Counter.builder()
+          .name("tidemark_node_proposed_commands_total")
+          .help("Commands that this node has proposed as a leader.")
+          .register();
+  private static final Histogram ENTRY_SECONDS =
+      Histogram.builder()
+          .name("tidemark_node_entry_seconds")
+          .help("Time from proposing a Raft entry or read barrier until it is applied.")
+          .classicOnly()
+          .classicExponentialUpperBounds(0.001, 2, 13)
+          .register();
+
+  /** Replicates one entry. It reports failure through its result and never throws. */
+  @FunctionalInterface
+  public interface Replicator {
+    /** Returns one result per command. For an empty batch it acts as a read barrier. */
+    CompletableFuture<List<CommandResult>> replicateBatch(CommandBatch batch);
+  }
+
+  private record Submission(
+      List<Command> commands,
+      Urgency urgency,
+      long byteCount,
+      CompletableFuture<List<CommandResult>> results) {}
+
+  private final Replicator replicator;
+  private final long maxOutstandingBytes;
+  private final ScheduledExecutorService proposer;
+  private final Executor completionExecutor;
+
+  // The remaining fields are guarded by this.
+  private final EntryPacer pacer;
+  private final Queue<Submission> queue = new ArrayDeque<>();
+  private long queuedBytes;
+  private int queuedImmediateCount;
+  private long outstandingBytes;
+  private int entriesInFlight;
+  private @Nullable Future<?> scheduledProposal;
+  private boolean isProposalDelayed;
+  private boolean isClosed;
+
+  /**
+   * Creates a batcher.
+   *
+   * @param interval the time between entries under load
+   * @param maxOutstandingBytes the limit on submissions that are queued or in flight
+   */
+  public CommandBatcher(
+      Replicator replicator,
+      Duration interval,
+      long maxOutstandingBytes,
+      BatchExecutors executors) {
+    this.replicator = replicator;
+    this.maxOutstandingBytes = maxOutstandingBytes;
+    proposer = executors.getProposer();
+    completionExecutor = executors.createCompletionExecutor();
+    pacer = new EntryPacer(interval, System.nanoTime());
+  }
+
+  /**
+   * Queues {@code commands} for one entry, and returns their results in order. The future fails
+   * with {@link OverloadedException} at the limit on outstanding bytes. Immediate submissions have
+   * twice that limit, so that clients cannot starve the checkpoint.
+   */
+  public CompletableFuture<List<CommandResult>> submitCommands(
+      List<Command> commands, Urgency urgency) {
+    long byteCount = SUBMISSION_OVERHEAD_BYTES;
+    for (Command command : commands) {
+      byteCount += command.getSerializedSize();
+    }
+    return enqueueSubmission(
+        new Submission(commands, urgency, byteCount, new CompletableFuture<>()));
+  }
+
+  /**
+   * Returns the sequential executor on which submissions complete. One task completes all
+   * submissions of an entry, so a task that a completion adds runs after all of them.
+   */
+  public Executor getCompletionExecutor() {
+    return completionExecutor;
+  }
+
+  /** Fails the queued submissions and all later ones. Those in flight end with the replica. */
+  @Override
+  public void close() {
+    List<Submission> abandoned;
+    synchronized (this) {
+      isClosed = true;
+      abandoned = List.copyOf(queue);
+      queue.clear();
+    }
+    failSubmissions(abandoned, createClosedException());
+  }
+
+  private synchronized CompletableFuture<List<CommandResult>> enqueueSubmission(
+      Submission submission) {
+    if (isClosed) {
+      return CompletableFuture.failedFuture(createClosedException());
+    }
+    boolean isImmediate = submission.urgency() == Urgency.IMMEDIATE;
+    long limit = isImmediate ? 2 * maxOutstandingBytes : maxOutstandingBytes;
+    if (outstandingBytes >= limit) {
+      return CompletableFuture.failedFuture(
+          new OverloadedException(
+              "the group has %d bytes of outstanding commands; the limit is %d bytes"
+                  .formatted(outstandingBytes, limit)));
+    }
+    queue.add(submission);
+    queuedBytes += submission.byteCount();
+    outstandingBytes += submission.byteCount();
+    queuedImmediateCount += isImmediate ? 1 : 0;
+    scheduleProposal();
+    return submission.results();
+  }
+
+  private void scheduleProposal() {
+    if (queue.isEmpty() || entriesInFlight >= MAX_ENTRIES_IN_FLIGHT) {
+      return;
+    }
+    boolean isUrgent = queuedImmediateCount > 0 || queuedBytes >= TARGET_ENTRY_BYTES;
+    if (scheduledProposal != null) {
+      if (!isUrgent || !isProposalDelayed) {
+        return;
+      }
+      scheduledProposal.cancel(false);
+    }
+    long delayNanos = isUrgent ? 0 : pacer.getDelayNanos(System.nanoTime());
+    isProposalDelayed = delayNanos > 0;
+    scheduledProposal = proposer.schedule(this::proposeEntry, delayNanos, NANOSECONDS);
+  }
+
+  /** Runs on the single proposer thread, which keeps the entries in order. */
+  private void proposeEntry() {
+    List<Submission> submissions = takeSubmissions();
+    if (submissions.isEmpty()) {
+      return;
+    }
+    CommandBatch.Builder batch = CommandBatch.newBuilder();
+    submissions.forEach(submission -> submission.commands().forEach(batch::addCommands));
+    COMMANDS.inc(batch.getCommandsCount());
+    long startNanos = System.nanoTime();
+    replicator
+        .replicateBatch(batch.build())
+        .whenCompleteAsync(
+            (results, failure) -> {
+              releaseEntry(submissions);
+              if (failure == null) {
+                ENTRY_SECONDS.observe(Unit.nanosToSeconds(System.nanoTime() - startNanos));
+                completeSubmissions(submissions, results);
+              } else {
+                failSubmissions(submissions, failure);
+              }
+            },
+            completionExecutor);
+  }
+
+  private synchronized List<Submission> takeSubmissions() {
+    scheduledProposal = null;
+    if (queue.isEmpty() || entriesInFlight >= MAX_ENTRIES_IN_FLIGHT) {
+      return List.of();
+    }
+    List<Submission> submissions = new ArrayList<>();
+    long entryBytes = 0;
+    do {
+      Submission submission = queue.remove();
+      submissions.add(submission);
+      entryBytes += submission.byteCount();
+      queuedImmediateCount -= submission.urgency() == Urgency.IMMEDIATE ? 1 : 0;
+    } while (!queue.isEmpty() && entryBytes + queue.element().byteCount() <= TARGET_ENTRY_BYTES);
+    queuedBytes -= entryBytes;
+    entriesInFlight++;
+    pacer.recordEntry(System.nanoTime());
+    scheduleProposal();
+    return submissions;
+  }
+
+  private synchronized void releaseEntry(List<Submission> submissions) {
+    submissions.forEach(submission -> outstandingBytes -= submission.byteCount());
+    entriesInFlight--;
+    scheduleProposal();
+  }
+
+  private static void completeSubmissions(
+      List<Submission> submissions, List<CommandResult> results) {
+    int startIndex = 0;
+    for (Submission submission : submissions) {
+      int endIndex = startIndex + submission.commands().size();
+      submission.results().complete(results.subList(startIndex, endIndex));
+      startIndex = endIndex;
+    }
+  }
+
+  private static void failSubmissions(List<Submission> submissions, Throwable failure) {
+    submissions.forEach(submission -> submission.results().completeExceptionally(failure));
+  }
+
+  private static UnavailableException createClosedException() {
+    return new UnavailableException("the replica has stopped");
+  }
+}

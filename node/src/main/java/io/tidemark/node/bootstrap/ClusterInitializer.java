@@ -1,0 +1,139 @@
+package io.tidemark.node.bootstrap;
+
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import dev.failsafe.Failsafe;
+import dev.failsafe.RetryPolicy;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Limits;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.InitializeGroupRequest;
+import io.tidemark.api.proto.NodeAdminGrpc;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.topology.GroupAssignment;
+import io.tidemark.metadata.topology.GroupTable;
+import io.tidemark.metadata.topology.Member;
+import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.node.peer.LeaderCaller;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/**
+ * Creates the group table and gives each group its first regions. Every step is idempotent, so any
+ * node can finish an attempt that another began. Thread-safe.
+ */
+public final class ClusterInitializer {
+  private static final Duration STEP_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration MEMBER_POLL_INTERVAL = Duration.ofMillis(50);
+  private static final int MAX_CONCURRENT_GROUPS = 16;
+
+  private final MetadataClient metadata;
+  private final LeaderCaller caller;
+  private final int groupsPerNode;
+  private final Document<BootstrapState> state;
+
+  public ClusterInitializer(MetadataClient metadata, LeaderCaller caller, int groupsPerNode) {
+    this.metadata = metadata;
+    this.caller = caller;
+    this.groupsPerNode = groupsPerNode;
+    state = metadata.openDocument("bootstrap", BootstrapState.class, BootstrapState.NOT_STARTED);
+  }
+
+  /**
+   * Initializes the cluster, unless that has been done, and waits until every group serves.
+   *
+   * @param nodeCount the number of registered nodes to wait for
+   * @param splitKeys the region boundaries, in any order
+   * @return the number of groups
+   */
+  public int initializeCluster(int nodeCount, List<ByteString> splitKeys) {
+    if (nodeCount <= 0) {
+      throw new InvalidInputException("node_count must be positive: " + nodeCount);
+    }
+    splitKeys.forEach(key -> Limits.checkKeySize(key.size()));
+    if (state.readValue().complete()) {
+      return awaitExistingGroups();
+    }
+    List<Member> nodes = awaitNodes(nodeCount);
+    int groupCount = nodeCount * groupsPerNode;
+    List<ByteString> sortedKeys =
+        ImmutableSortedSet.copyOf(ByteString.unsignedLexicographicalComparator(), splitKeys)
+            .asList();
+    String digest = computeDigest(groupCount, sortedKeys);
+    if (state.updateValue(current -> current.pinLayout(digest)).complete()) {
+      return awaitExistingGroups();
+    }
+    GroupTable plannedTable = InitialLayout.assignReplicas(nodes, groupCount);
+    GroupTable table =
+        metadata
+            .getGroupTable()
+            .updateValue(current -> current.groups().isEmpty() ? plannedTable : current);
+    initializeGroups(
+        table.groups().subList(0, groupCount),
+        index -> InitialLayout.selectRegions(sortedKeys, index, groupCount));
+    state.updateValue(BootstrapState::markComplete);
+    return groupCount;
+  }
+
+  /** A request without regions changes nothing, and succeeds once the group commits an entry. */
+  private int awaitExistingGroups() {
+    return initializeGroups(metadata.getGroupTable().readValue().groups(), _ -> List.of()).size();
+  }
+
+  private List<Member> awaitNodes(int nodeCount) {
+    RetryPolicy<List<Member>> policy =
+        RetryPolicy.<List<Member>>builder()
+            .handleResultIf(nodes -> nodes.size() < nodeCount)
+            .withDelay(MEMBER_POLL_INTERVAL)
+            .withMaxRetries(-1)
+            .withMaxDuration(STEP_TIMEOUT)
+            .build();
+    List<Member> nodes =
+        Failsafe.with(policy).get(() -> metadata.getMembership().getCachedMembers(MemberRole.NODE));
+    if (nodes.size() < nodeCount) {
+      throw new UnavailableException(
+          "only %d of %d nodes have registered".formatted(nodes.size(), nodeCount));
+    }
+    return nodes;
+  }
+
+  private List<GroupId> initializeGroups(
+      List<GroupAssignment> groups, IntFunction<List<KeyRange>> regionsByIndex) {
+    return IntStream.range(0, groups.size())
+        .boxed()
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_CONCURRENT_GROUPS,
+                index -> initializeGroup(groups.get(index).group(), regionsByIndex.apply(index))))
+        .toList();
+  }
+
+  private GroupId initializeGroup(GroupId group, List<KeyRange> regions) {
+    InitializeGroupRequest.Builder request =
+        InitializeGroupRequest.newBuilder().setGroup(group.value());
+    regions.forEach(region -> request.addRegions(region.toMessage()));
+    caller.callLeader(
+        group,
+        STEP_TIMEOUT,
+        channel ->
+            NodeAdminGrpc.newBlockingStub(channel)
+                .withDeadlineAfter(CALL_TIMEOUT)
+                .initializeGroup(request.build()));
+    return group;
+  }
+
+  private static String computeDigest(int groupCount, List<ByteString> sortedKeys) {
+    Hasher hasher = Hashing.sha256().newHasher().putInt(groupCount);
+    sortedKeys.forEach(key -> hasher.putInt(key.size()).putBytes(key.toByteArray()));
+    return hasher.hash().toString();
+  }
+}

@@ -1,0 +1,86 @@
+package io.tidemark.node.feed;
+
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.feed.ChangeBatch;
+import io.tidemark.api.feed.ChangeFeed;
+import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.api.feed.SnapshotPage;
+import io.tidemark.api.feed.SnapshotSource;
+import io.tidemark.api.feed.Watermark;
+import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.group.HostedGroup;
+import io.tidemark.node.group.HostedGroups;
+import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.CommitCursor;
+import io.tidemark.store.proto.OpenStream;
+import io.tidemark.store.proto.StreamState;
+import java.util.Set;
+
+/** Exposes the changelogs and the data of a node's groups to its backup agent. */
+public final class StoreFeed implements ChangeFeed, SnapshotSource {
+  private final HostedGroups groups;
+  private final TimestampCloser closer;
+
+  public StoreFeed(HostedGroups groups, TimestampCloser closer) {
+    this.groups = groups;
+    this.closer = closer;
+  }
+
+  @Override
+  public Set<GroupId> listLedGroups() {
+    return groups.listLedGroups().stream().map(HostedGroup::getId).collect(toUnmodifiableSet());
+  }
+
+  @Override
+  public void addLeadershipListener(Runnable listener) {
+    groups.addLeadershipListener(listener);
+  }
+
+  @Override
+  public OffsetRange openStream(
+      GroupId group, IncarnationId incarnation, long registryVersion, long floorTs) {
+    var request =
+        OpenStream.newBuilder()
+            .setIncarnation(incarnation.value())
+            .setRegistryVersion(registryVersion)
+            .setFloorTs(floorTs);
+    StreamState stream =
+        groups
+            .getGroup(group)
+            .executeCommand(Command.newBuilder().setOpenStream(request), Urgency.IMMEDIATE)
+            .getStream();
+    return new OffsetRange(stream.getFirstOffset(), stream.getCursor());
+  }
+
+  @Override
+  public Watermark closeTimestamp(GroupId group) {
+    return closer.closeTimestamp(groups.getLedGroup(group));
+  }
+
+  @Override
+  public ChangeBatch readChanges(GroupId group, OffsetRange offsets, int maxBytes) {
+    return groups.getGroup(group).getStore().readChanges(offsets, maxBytes);
+  }
+
+  @Override
+  public void commitCursor(GroupId group, IncarnationId incarnation, long offset) {
+    var request = CommitCursor.newBuilder().setIncarnation(incarnation.value()).setOffset(offset);
+    groups
+        .getGroup(group)
+        .executeCommand(Command.newBuilder().setCommitCursor(request), Urgency.PACED);
+  }
+
+  @Override
+  public long estimateBacklogBytes(GroupId group, long offset) {
+    return groups.getGroup(group).getStore().estimateBacklogBytes(offset);
+  }
+
+  @Override
+  public SnapshotPage scanSnapshot(GroupId group, KeyRanges ranges, long snapshotTs, int maxBytes) {
+    return groups.getGroup(group).getStore().scanSnapshot(ranges, snapshotTs, maxBytes);
+  }
+}

@@ -1,0 +1,125 @@
+package io.tidemark.node.feed;
+
+import static com.google.common.util.concurrent.Uninterruptibles.joinUninterruptibly;
+
+import io.prometheus.metrics.core.datapoints.Timer;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.snapshots.Unit;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.RegionWatermark;
+import io.tidemark.api.feed.Watermark;
+import io.tidemark.api.proto.LockInfo;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.group.HostedGroup;
+import io.tidemark.runtime.config.StoreConfig;
+import io.tidemark.store.proto.Command;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Produces watermarks that are as close to the present as the group's locks allow. Thread-safe. */
+public final class TimestampCloser {
+  private static final Logger logger = LoggerFactory.getLogger(TimestampCloser.class);
+
+  /** A client is very unlikely to be committing a transaction that is this old. */
+  private static final Duration ABANDONED_LOCK_AGE = Duration.ofSeconds(10);
+
+  private static final Duration PUSH_TIMEOUT = Duration.ofSeconds(2);
+  private static final int MAX_TRANSACTIONS_PER_PUSH = 2048;
+
+  private static final Counter PUSHED_TRANSACTIONS =
+      Counter.builder()
+          .name("tidemark_node_lock_pushes_total")
+          .help("Transactions whose old locks this node has tried to resolve or push.")
+          .register();
+  private static final Histogram STAGE_SECONDS =
+      createHistogram("tidemark_node_close_stage_seconds")
+          .help("Time of each stage of closing a timestamp.")
+          .labelNames("stage")
+          .register();
+  private static final Histogram LOCK_LAG_SECONDS =
+      createHistogram("tidemark_node_lock_lag_seconds")
+          .help("How far locks hold a group's lowest watermark below its closed timestamp.")
+          .register();
+
+  private final TidemarkClient client;
+  private final StoreConfig config;
+
+  public TimestampCloser(TidemarkClient client, StoreConfig config) {
+    this.client = client;
+    this.config = config;
+  }
+
+  /** Resolves the locks of dead clients, which otherwise stay until a flush or a read. */
+  public void resolveAbandonedLocks(HostedGroup group) {
+    if (group.getStore().getStatus().lockCount() > 0) {
+      long currentTs = client.fetchTimestamp();
+      pushLocks(group, listOldLocks(group, currentTs, ABANDONED_LOCK_AGE), currentTs);
+    }
+  }
+
+  /** Resolves old locks under a deadline, closes a fresh timestamp and reads the watermark. */
+  Watermark closeTimestamp(HostedGroup group) {
+    long currentTs = timeStage("timestamp", client::fetchTimestamp);
+    List<LockInfo> oldLocks = listOldLocks(group, currentTs, config.lockPushAge());
+    if (!oldLocks.isEmpty()) {
+      awaitLockPush(group, oldLocks, currentTs);
+    }
+    Command.Builder command = Command.newBuilder().setCloseTimestamp(currentTs);
+    timeStage("replicate", () -> group.executeCommand(command, Urgency.IMMEDIATE));
+    Watermark watermark = timeStage("watermark", group.getStore()::readWatermark);
+    recordLockLag(watermark);
+    return watermark;
+  }
+
+  /**
+   * Waits briefly for {@code locks} to be pushed. A slow push continues in the background, and
+   * benefits the next watermark. An unresolved lock only keeps its own region's watermark low.
+   */
+  private void awaitLockPush(HostedGroup group, List<LockInfo> locks, long currentTs) {
+    // A push takes one entry in the primary's group and one in this group.
+    Duration timeout = config.lockPushTimeout().plus(config.batchInterval().multipliedBy(2));
+    try (Timer _ = STAGE_SECONDS.labelValues("lock_push").startTimer()) {
+      joinUninterruptibly(
+          Thread.startVirtualThread(() -> pushLocks(group, locks, currentTs)), timeout);
+    }
+  }
+
+  private void pushLocks(HostedGroup group, List<LockInfo> locks, long currentTs) {
+    PUSHED_TRANSACTIONS.inc(locks.size());
+    try {
+      client.getLockResolver().pushLocks(group.getId(), locks, currentTs, PUSH_TIMEOUT);
+    } catch (TidemarkException e) {
+      logger.warn("Cannot push the locks of group {}: {}", group.getId(), e.getMessage());
+    }
+  }
+
+  private static List<LockInfo> listOldLocks(HostedGroup group, long currentTs, Duration age) {
+    List<LockInfo> locks = group.getStore().listBlockingLocks(Timestamps.minus(currentTs, age));
+    return locks.subList(0, Math.min(locks.size(), MAX_TRANSACTIONS_PER_PUSH));
+  }
+
+  private static void recordLockLag(Watermark watermark) {
+    long lowestTs =
+        watermark.lockedRegions().stream()
+            .mapToLong(RegionWatermark::resolvedTs)
+            .reduce(watermark.closedTs(), Math::min);
+    LOCK_LAG_SECONDS.observe(
+        Unit.millisToSeconds(Timestamps.toMillis(watermark.closedTs() - lowestTs)));
+  }
+
+  private static <T> T timeStage(String stage, Supplier<T> action) {
+    try (Timer _ = STAGE_SECONDS.labelValues(stage).startTimer()) {
+      return action.get();
+    }
+  }
+
+  private static Histogram.Builder createHistogram(String name) {
+    return Histogram.builder().name(name).classicOnly().classicExponentialUpperBounds(0.001, 2, 14);
+  }
+}

@@ -1,0 +1,147 @@
+package io.tidemark.node.group;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.feed.HistoryUnavailableException;
+import io.tidemark.node.batch.BatchExecutors;
+import io.tidemark.node.batch.CommandBatcher;
+import io.tidemark.node.batch.Urgency;
+import io.tidemark.replication.NotLeaderException;
+import io.tidemark.replication.Replica;
+import io.tidemark.runtime.Futures;
+import io.tidemark.store.GroupStateMachine;
+import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.CommandBatch;
+import io.tidemark.store.proto.CommandResult;
+import io.tidemark.store.proto.Rejection;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** This node's replica of one group: its store, its Raft member and its batcher. Thread-safe. */
+public final class HostedGroup {
+  /** A leader without a quorum fails its commands sooner. This bounds a stalled local disk. */
+  private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final long MAX_OUTSTANDING_BYTES =
+      Math.min(64L << 20, Runtime.getRuntime().maxMemory() / 32);
+
+  private final GroupStateMachine store;
+  private final RecentKeys recentKeys;
+  private final Replica<List<CommandResult>> replica;
+  private final CommandBatcher batcher;
+
+  HostedGroup(
+      GroupStateMachine store,
+      RecentKeys recentKeys,
+      Replica<List<CommandResult>> replica,
+      Duration batchInterval,
+      BatchExecutors executors) {
+    this.store = store;
+    this.recentKeys = recentKeys;
+    this.replica = replica;
+    batcher =
+        new CommandBatcher(this::replicateBatch, batchInterval, MAX_OUTSTANDING_BYTES, executors);
+  }
+
+  public GroupId getId() {
+    return replica.getGroup();
+  }
+
+  /** Returns the applied state, for reading. It can be stale, even on a leader. */
+  public GroupStateMachine getStore() {
+    return store;
+  }
+
+  public Replica<?> getReplica() {
+    return replica;
+  }
+
+  public CommandBatcher getBatcher() {
+    return batcher;
+  }
+
+  /** Returns a sample of the keys that were written last, which shows where the group is busy. */
+  public List<ByteString> listRecentKeys() {
+    return recentKeys.listKeys();
+  }
+
+  public boolean isLeader() {
+    return replica.isLeader();
+  }
+
+  /** Throws {@link NotLeaderException} unless this node believes that it leads the group. */
+  public void checkLeader() {
+    if (!isLeader()) {
+      throw new NotLeaderException(getId(), replica.findLeader().orElse(null));
+    }
+  }
+
+  /** Returns the region that contains {@code key}, or throws {@link KeyNotHeldException}. */
+  public KeyRange getRegionRange(Key key) {
+    return store
+        .findRegion(key)
+        .orElseThrow(
+            () ->
+                new KeyNotHeldException("group %s does not hold key '%s'".formatted(getId(), key)))
+        .range();
+  }
+
+  /**
+   * Replicates {@code command}, and blocks until this replica has applied it.
+   *
+   * @throws NotLeaderException if this node does not lead the group
+   * @throws KeyNotHeldException if the group does not hold a key of the command
+   * @throws UnavailableException if the outcome is unknown, or a move or restore is in the way
+   * @throws InvalidInputException if the store rejects the command for its contents
+   */
+  @CanIgnoreReturnValue
+  public CommandResult executeCommand(Command.Builder command, Urgency urgency) {
+    CommandResult result = awaitResults(List.of(command.build()), urgency).getFirst();
+    if (result.hasRejection()) {
+      throw toException(result.getRejection());
+    }
+    return result;
+  }
+
+  /** Blocks until this leader has applied everything that was committed before the call. */
+  public void awaitReadBarrier() {
+    awaitResults(List.of(), Urgency.PACED);
+  }
+
+  /** Stops the replica and keeps its Raft files. */
+  void stopReplica() {
+    batcher.close();
+    replica.close();
+    store.close();
+  }
+
+  @CanIgnoreReturnValue
+  private List<CommandResult> awaitResults(List<Command> commands, Urgency urgency) {
+    checkLeader();
+    return Futures.awaitResult(
+        batcher.submitCommands(commands, urgency), COMMAND_TIMEOUT, "an entry of group " + getId());
+  }
+
+  private CompletableFuture<List<CommandResult>> replicateBatch(CommandBatch batch) {
+    return batch.getCommandsCount() == 0
+        ? replica.awaitReadBarrier().thenApply(_ -> List.of())
+        : replica.proposeEntry(batch.toByteString());
+  }
+
+  private static TidemarkException toException(Rejection rejection) {
+    String message = rejection.getMessage();
+    return switch (rejection.getReason()) {
+      case WRONG_GROUP -> new KeyNotHeldException(message);
+      case CONFLICT -> new UnavailableException(message);
+      case HISTORY_UNAVAILABLE -> new HistoryUnavailableException(message);
+      case INVALID_ARGUMENT, NOT_EMPTY, UNRECOGNIZED -> new InvalidInputException(message);
+    };
+  }
+}

@@ -1,0 +1,77 @@
+package io.tidemark.node.group;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.replication.NotLeaderException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The running replicas of a node, which {@link ReplicaSupervisor} maintains. Thread-safe. */
+public final class HostedGroups {
+  private static final Logger logger = LoggerFactory.getLogger(HostedGroups.class);
+
+  private final Map<GroupId, HostedGroup> groups = new ConcurrentHashMap<>();
+  private final List<Runnable> leadershipListeners = new CopyOnWriteArrayList<>();
+
+  public Optional<HostedGroup> findGroup(GroupId id) {
+    return Optional.ofNullable(groups.get(id));
+  }
+
+  /** Returns the replica of group {@code id}, or throws {@link NotLeaderException} without one. */
+  public HostedGroup getGroup(GroupId id) {
+    return findGroup(id).orElseThrow(() -> new NotLeaderException(id, null));
+  }
+
+  /** Returns the replica of group {@code id} if it leads, or throws {@link NotLeaderException}. */
+  public HostedGroup getLedGroup(GroupId id) {
+    HostedGroup group = getGroup(id);
+    group.checkLeader();
+    return group;
+  }
+
+  public List<HostedGroup> listGroups() {
+    return List.copyOf(groups.values());
+  }
+
+  public List<HostedGroup> listLedGroups() {
+    return groups.values().stream().filter(HostedGroup::isLeader).toList();
+  }
+
+  /** Runs periodic work on each led group. An unavailable group does not affect the others. */
+  public void forEachLedGroup(Consumer<HostedGroup> action) {
+    for (HostedGroup group : listLedGroups()) {
+      try {
+        action.accept(group);
+      } catch (UnavailableException e) {
+        logger.debug("Skipped group {}: {}", group.getId(), e.getMessage());
+      }
+    }
+  }
+
+  /** Runs {@code listener}, which must not block, whenever this node starts to lead a group. */
+  public void addLeadershipListener(Runnable listener) {
+    leadershipListeners.add(listener);
+  }
+
+  void notifyLeadershipGained() {
+    leadershipListeners.forEach(Runnable::run);
+  }
+
+  void addGroup(HostedGroup group) {
+    groups.put(group.getId(), group);
+    // A replica can win an election before it is listed here.
+    if (group.isLeader()) {
+      notifyLeadershipGained();
+    }
+  }
+
+  Optional<HostedGroup> removeGroup(GroupId id) {
+    return Optional.ofNullable(groups.remove(id));
+  }
+}

@@ -1,0 +1,67 @@
+package io.tidemark.node.group;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.metadata.topology.GroupAssignment;
+import io.tidemark.node.batch.BatchExecutors;
+import io.tidemark.replication.Replica;
+import io.tidemark.replication.ReplicaHost;
+import io.tidemark.replication.ReplicaListener;
+import io.tidemark.runtime.config.StoreConfig;
+import io.tidemark.store.GroupStateMachine;
+import io.tidemark.store.StoreResources;
+import io.tidemark.store.proto.CommandResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Starts replicas, and owns the memory and threads that they share. */
+final class ReplicaFactory implements AutoCloseable {
+  private final ReplicaHost replicaHost;
+  private final Path storeDirectory;
+  private final StoreConfig config;
+  private final StoreResources resources;
+  private final BatchExecutors executors = new BatchExecutors();
+
+  ReplicaFactory(ReplicaHost replicaHost, Path storeDirectory, StoreConfig config) {
+    this.replicaHost = replicaHost;
+    this.storeDirectory = storeDirectory;
+    this.config = config;
+    long defaultBytes = Runtime.getRuntime().maxMemory() / 4;
+    resources =
+        new StoreResources(
+            requireNonNullElse(config.blockCacheBytes(), defaultBytes),
+            requireNonNullElse(config.writeBufferBytes(), defaultBytes));
+  }
+
+  /** Starts a replica with an empty store, which Raft fills from its snapshot and log. */
+  HostedGroup startReplica(GroupAssignment assignment, ReplicaListener listener)
+      throws IOException {
+    GroupId id = assignment.group();
+    List<String> members =
+        Stream.concat(Stream.of(assignment.preferredLeader()), assignment.replicas().stream())
+            .distinct()
+            .toList();
+    GroupStateMachine store =
+        GroupStateMachine.open(id, storeDirectory.resolve(id.toString()), resources);
+    var recentKeys = new RecentKeys();
+    try {
+      Replica<List<CommandResult>> replica =
+          replicaHost.startReplica(
+              id, members, new StateMachineAdapter(store, recentKeys), listener);
+      return new HostedGroup(store, recentKeys, replica, config.batchInterval(), executors);
+    } catch (RuntimeException e) {
+      store.close();
+      throw e;
+    }
+  }
+
+  /** Releases the shared resources. The caller has stopped every replica. */
+  @Override
+  public void close() {
+    executors.close();
+    resources.close();
+  }
+}

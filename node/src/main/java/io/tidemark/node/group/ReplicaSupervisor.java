@@ -1,0 +1,142 @@
+package io.tidemark.node.group;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.tidemark.api.GroupId;
+import io.tidemark.metadata.topology.GroupAssignment;
+import io.tidemark.metadata.topology.GroupTable;
+import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.replication.ReplicaHost;
+import io.tidemark.replication.ReplicaListener;
+import io.tidemark.runtime.PeriodicTask;
+import io.tidemark.runtime.config.StoreConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the node's replicas in line with the group table: starts the assigned ones, restarts failed
+ * ones, and deletes those that have been assigned elsewhere.
+ */
+public final class ReplicaSupervisor implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(ReplicaSupervisor.class);
+
+  /** Also the delay between attempts to start a replica that fails, as on a full disk. */
+  private static final Duration RECONCILE_INTERVAL = Duration.ofSeconds(2);
+
+  private static final Counter FAILURES =
+      Counter.builder()
+          .name("tidemark_node_replica_failures_total")
+          .help("Replicas that failed to start, or stopped after a disk or state machine error.")
+          .register();
+
+  private final String nodeName;
+  private final Document<GroupTable> groupTable;
+  private final ReplicaHost replicaHost;
+  private final ReplicaFactory factory;
+  private final HostedGroups groups = new HostedGroups();
+  private final Set<GroupId> failedGroups = ConcurrentHashMap.newKeySet();
+  private final PeriodicTask reconcileTask;
+  private boolean isClosed;
+
+  /** Starts supervising. {@code storeDirectory} holds only state that Raft can rebuild. */
+  public ReplicaSupervisor(
+      String nodeName,
+      Document<GroupTable> groupTable,
+      ReplicaHost replicaHost,
+      Path storeDirectory,
+      StoreConfig config) {
+    this.nodeName = nodeName;
+    this.groupTable = groupTable;
+    this.replicaHost = replicaHost;
+    factory = new ReplicaFactory(replicaHost, storeDirectory, config);
+    reconcileTask =
+        PeriodicTask.start("replica-supervisor", RECONCILE_INTERVAL, this::reconcileReplicas);
+    groupTable.addListener(reconcileTask::requestRun);
+    reconcileTask.requestRun();
+  }
+
+  public HostedGroups getGroups() {
+    return groups;
+  }
+
+  @Override
+  public void close() {
+    synchronized (this) {
+      isClosed = true;
+      groups.listGroups().forEach(group -> stopReplica(group.getId()));
+    }
+    reconcileTask.close();
+    factory.close();
+  }
+
+  private synchronized void reconcileReplicas() {
+    if (isClosed) {
+      return;
+    }
+    for (GroupId id : Set.copyOf(failedGroups)) {
+      stopReplica(id);
+      failedGroups.remove(id);
+    }
+    GroupTable table = groupTable.getCachedValue();
+    for (GroupAssignment assignment : table.listGroupsOn(nodeName)) {
+      if (groups.findGroup(assignment.group()).isEmpty()) {
+        startReplica(assignment);
+      }
+    }
+    for (GroupId id : replicaHost.listStoredGroups()) {
+      // A deletion cannot be undone, so the cached table is not enough to decide it.
+      if (isAssignedElsewhere(table, id) && isAssignedElsewhere(groupTable.readValue(), id)) {
+        stopReplica(id);
+        replicaHost.deleteReplica(id);
+        logger.info("Deleted the replica of group {}, which is assigned to other nodes", id);
+      }
+    }
+  }
+
+  /** Returns false for a group that the table lacks: lost metadata must not destroy data. */
+  private boolean isAssignedElsewhere(GroupTable table, GroupId id) {
+    return table.findGroup(id).filter(group -> !group.replicas().contains(nodeName)).isPresent();
+  }
+
+  private void startReplica(GroupAssignment assignment) {
+    try {
+      groups.addGroup(factory.startReplica(assignment, new Listener(assignment.group())));
+    } catch (IOException | RuntimeException e) {
+      FAILURES.inc();
+      logger.error("Cannot start the replica of group {}; retrying", assignment.group(), e);
+    }
+  }
+
+  private void stopReplica(GroupId id) {
+    groups.removeGroup(id).ifPresent(HostedGroup::stopReplica);
+  }
+
+  private final class Listener implements ReplicaListener {
+    private final GroupId id;
+
+    Listener(GroupId id) {
+      this.id = id;
+    }
+
+    @Override
+    public void onLeadershipGained(long term) {
+      groups.notifyLeadershipGained();
+    }
+
+    @Override
+    public void onLeadershipLost() {
+      // Nothing is kept per term: a leader's work ends when its next command fails.
+    }
+
+    @Override
+    public void onFailure(Throwable cause) {
+      FAILURES.inc();
+      logger.error("The replica of group {} failed and will restart", id, cause);
+      failedGroups.add(id);
+    }
+  }
+}

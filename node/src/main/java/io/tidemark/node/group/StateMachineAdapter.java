@@ -1,0 +1,45 @@
+package io.tidemark.node.group;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.tidemark.replication.CommittedEntry;
+import io.tidemark.replication.ReplicatedStateMachine;
+import io.tidemark.store.GroupStateMachine;
+import io.tidemark.store.proto.CommandBatch;
+import io.tidemark.store.proto.CommandResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Lets Raft drive a {@link GroupStateMachine}. Each entry is a serialized {@link CommandBatch}. */
+final class StateMachineAdapter implements ReplicatedStateMachine<List<CommandResult>> {
+  private final GroupStateMachine store;
+  private final RecentKeys recentKeys;
+
+  StateMachineAdapter(GroupStateMachine store, RecentKeys recentKeys) {
+    this.store = store;
+    this.recentKeys = recentKeys;
+  }
+
+  @Override
+  public List<CommandResult> applyEntry(CommittedEntry entry) {
+    try {
+      CommandBatch batch = CommandBatch.parseFrom(entry.data());
+      recentKeys.sampleBatch(batch);
+      return store.applyBatch(batch);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("malformed Raft entry: index=" + entry.index(), e);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> saveSnapshot(Path directory) throws IOException {
+    store.saveSnapshot(directory);
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public void loadSnapshot(Path directory) throws IOException {
+    store.loadSnapshot(directory);
+  }
+}

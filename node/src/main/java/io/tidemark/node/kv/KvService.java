@@ -1,0 +1,45 @@
+package io.tidemark.node.kv;
+
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.tidemark.api.proto.KvGrpc;
+import io.tidemark.api.proto.KvRequestBatch;
+import io.tidemark.api.proto.KvResponseBatch;
+import io.tidemark.node.group.HostedGroups;
+
+/** Serves the streams of clients. Its handlers never block, so it runs on the event loop. */
+public final class KvService extends KvGrpc.KvImplBase implements AutoCloseable {
+  private final OperationDispatcher dispatcher;
+
+  public KvService(HostedGroups groups) {
+    dispatcher = new OperationDispatcher(groups);
+  }
+
+  @Override
+  public StreamObserver<KvRequestBatch> execute(StreamObserver<KvResponseBatch> responses) {
+    var session = new KvSession((ServerCallStreamObserver<KvResponseBatch>) responses);
+    session.startReceiving();
+    return new StreamObserver<>() {
+      @Override
+      public void onNext(KvRequestBatch batch) {
+        session.recordRequests(batch.getOperationsCount());
+        dispatcher.dispatchOperations(batch.getOperationsList(), session);
+      }
+
+      @Override
+      public void onError(Throwable failure) {
+        session.cancelSession();
+      }
+
+      @Override
+      public void onCompleted() {
+        session.finishRequests();
+      }
+    };
+  }
+
+  @Override
+  public void close() {
+    dispatcher.close();
+  }
+}

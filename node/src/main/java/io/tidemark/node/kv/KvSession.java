@@ -1,0 +1,124 @@
+package io.tidemark.node.kv;
+
+import io.grpc.stub.ServerCallStreamObserver;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.tidemark.api.proto.KvResponseBatch;
+import io.tidemark.api.proto.KvResult;
+import java.util.List;
+
+/**
+ * The flow control and response batching of one client stream. Thread-safe.
+ *
+ * <p>The session stops receiving while the client has too many unanswered operations or does not
+ * read its responses, so one client can use only a bounded amount of the node's memory.
+ */
+final class KvSession {
+  static final int MAX_UNANSWERED_OPERATIONS = 16_384;
+  static final int TARGET_RESPONSE_BYTES = 1 << 20;
+  static final long MAX_UNSENT_BYTES = Math.min(64L << 20, Runtime.getRuntime().maxMemory() / 16);
+
+  private static final Counter OPERATIONS =
+      Counter.builder()
+          .name("tidemark_node_kv_operations_total")
+          .help("Key-value operations received from clients.")
+          .register();
+  private static final Counter ERRORS =
+      Counter.builder()
+          .name("tidemark_node_kv_errors_total")
+          .help("Key-value operations that were answered with an error.")
+          .labelNames("code")
+          .register();
+
+  private final ServerCallStreamObserver<KvResponseBatch> call;
+
+  // The remaining fields are guarded by this.
+  private KvResponseBatch.Builder response = KvResponseBatch.newBuilder();
+  private int responseBytes;
+  private long bytesSinceReady;
+  private int unansweredCount;
+  private boolean isReceiving;
+  private boolean hasFinishedRequests;
+  private boolean isClosed;
+
+  KvSession(ServerCallStreamObserver<KvResponseBatch> call) {
+    this.call = call;
+  }
+
+  /** Takes over the flow control of the call. gRPC allows this only in the call's handler. */
+  synchronized void startReceiving() {
+    call.disableAutoRequest();
+    call.setOnReadyHandler(this::updateCall);
+    call.setOnCancelHandler(this::cancelSession);
+    updateCall();
+  }
+
+  /** Records a received message, each of whose operations gets exactly one result. */
+  synchronized void recordRequests(int operationCount) {
+    OPERATIONS.inc(operationCount);
+    unansweredCount += operationCount;
+    isReceiving = false;
+    updateCall();
+  }
+
+  /** Buffers {@code results} until {@link #flushResults}, or until a message is full. */
+  synchronized void addResults(List<KvResult> results) {
+    results.forEach(this::addResult);
+  }
+
+  synchronized void addResult(KvResult result) {
+    if (result.hasError()) {
+      ERRORS.labelValues(result.getError().getCode().name()).inc();
+    }
+    response.addResults(result);
+    responseBytes += result.getSerializedSize();
+    if (responseBytes >= TARGET_RESPONSE_BYTES) {
+      flushResults();
+    }
+  }
+
+  synchronized void flushResults() {
+    if (response.getResultsCount() == 0) {
+      return;
+    }
+    if (!isClosed) {
+      call.onNext(response.build());
+    }
+    unansweredCount -= response.getResultsCount();
+    bytesSinceReady += responseBytes;
+    response = KvResponseBatch.newBuilder();
+    responseBytes = 0;
+    updateCall();
+  }
+
+  /** Returns whether there is room for the result of a read, which a small request can inflate. */
+  synchronized boolean canAcceptReadResult() {
+    return !isClosed && bytesSinceReady < MAX_UNSENT_BYTES;
+  }
+
+  /** Ends the call once every operation has been answered. */
+  synchronized void finishRequests() {
+    hasFinishedRequests = true;
+    updateCall();
+  }
+
+  /** Discards all further results. Operations that were submitted still take effect. */
+  synchronized void cancelSession() {
+    isClosed = true;
+  }
+
+  private synchronized void updateCall() {
+    if (isClosed) {
+      return;
+    }
+    if (hasFinishedRequests && unansweredCount == 0) {
+      isClosed = true;
+      call.onCompleted();
+    } else if (call.isReady()) {
+      bytesSinceReady = 0;
+      if (!isReceiving && unansweredCount < MAX_UNANSWERED_OPERATIONS) {
+        isReceiving = true;
+        call.request(1);
+      }
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package io.tidemark.node.kv;
+
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.KvOperation;
+import io.tidemark.node.batch.CommandBatcher;
+import io.tidemark.node.batch.OverloadedException;
+import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.group.HostedGroup;
+import io.tidemark.node.group.HostedGroups;
+import io.tidemark.replication.Replica;
+import io.tidemark.store.GroupStateMachine;
+import io.tidemark.store.proto.CommandResult;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * Executes client operations on the groups that this node leads. Thread-safe.
+ *
+ * <p>Writes become commands in the group's next Raft entry. Reads stay out of the log, and run once
+ * that entry has been applied: it proves that the node still led the group after they arrived.
+ */
+final class OperationDispatcher implements AutoCloseable {
+  static final int MAX_OPERATION_BYTES = Replica.MAX_ENTRY_BYTES / 2;
+
+  private final HostedGroups groups;
+
+  /** Keeps scans from delaying commits. The flow control of the sessions bounds its queue. */
+  private final ExecutorService scanExecutor =
+      Executors.newFixedThreadPool(
+          Math.max(2, Runtime.getRuntime().availableProcessors() / 2),
+          Thread.ofPlatform().name("kv-scan-", 0).daemon().factory());
+
+  OperationDispatcher(HostedGroups groups) {
+    this.groups = groups;
+  }
+
+  /** Starts {@code operations} without blocking. Each one's result goes to {@code session}. */
+  void dispatchOperations(List<KvOperation> operations, KvSession session) {
+    for (GroupOperations partition : GroupOperations.partitionOperations(operations)) {
+      try {
+        submitPartition(partition, session);
+      } catch (TidemarkException e) {
+        session.addResults(KvErrors.createResults(partition.getOperations(), e));
+        session.flushResults();
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    scanExecutor.shutdownNow();
+  }
+
+  private void submitPartition(GroupOperations partition, KvSession session) {
+    if (partition.getByteCount() > MAX_OPERATION_BYTES) {
+      throw new InvalidInputException(
+          "operation has %d bytes; the limit is %d bytes"
+              .formatted(partition.getByteCount(), MAX_OPERATION_BYTES));
+    }
+    HostedGroup group = groups.getLedGroup(partition.getGroup());
+    CommandBatcher batcher = group.getBatcher();
+    Executor executor = batcher.getCompletionExecutor();
+    batcher
+        .submitCommands(partition.getCommands(), Urgency.PACED)
+        .whenCompleteAsync(
+            (results, failure) -> {
+              // The flush runs after the entry's other completions: one message per entry.
+              executor.execute(session::flushResults);
+              if (failure == null) {
+                finishPartition(group.getStore(), partition, results, session);
+              } else {
+                session.addResults(KvErrors.createResults(partition.getOperations(), failure));
+              }
+            },
+            executor);
+  }
+
+  private void finishPartition(
+      GroupStateMachine store,
+      GroupOperations partition,
+      List<CommandResult> writeResults,
+      KvSession session) {
+    writeResults.forEach(result -> session.addResult(result.getKv()));
+    for (KvOperation operation : partition.getOperations()) {
+      if (operation.hasGet()) {
+        executeRead(store, operation, session);
+      } else if (GroupStateMachine.isRead(operation)) {
+        scanExecutor.execute(
+            () -> {
+              executeRead(store, operation, session);
+              session.flushResults();
+            });
+      }
+    }
+  }
+
+  private static void executeRead(GroupStateMachine store, KvOperation read, KvSession session) {
+    try {
+      if (!session.canAcceptReadResult()) {
+        throw new OverloadedException(
+            "the stream has over %d bytes of unsent results".formatted(KvSession.MAX_UNSENT_BYTES));
+      }
+      session.addResult(store.executeRead(read));
+    } catch (RuntimeException e) {
+      session.addResults(KvErrors.createResults(List.of(read), e));
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package io.tidemark.node.maintenance;
+
+import io.tidemark.api.Key;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.feed.TimestampCloser;
+import io.tidemark.node.group.HostedGroup;
+import io.tidemark.node.group.HostedGroups;
+import io.tidemark.runtime.PeriodicTask;
+import io.tidemark.runtime.ServerContext;
+import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.SplitRegions;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** Schedules a node's periodic work. Each job has its own thread, so one cannot delay another. */
+public final class NodeMaintenance implements AutoCloseable {
+  private static final Duration SHORT_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration LONG_INTERVAL = Duration.ofSeconds(30);
+
+  private final HostedGroups groups;
+  private final MetadataClient metadata;
+  private final long maxRegionBytes;
+  private final List<PeriodicTask> tasks;
+
+  /** Starts the jobs. */
+  public NodeMaintenance(
+      ServerContext context,
+      MetadataClient metadata,
+      HostedGroups groups,
+      TimestampCloser closer,
+      LongSupplier timestampSource) {
+    this.groups = groups;
+    this.metadata = metadata;
+    maxRegionBytes = context.getConfig().store().maxRegionBytes();
+    var limiter = new BacklogLimiter(context, metadata.getTaskRegistry(), timestampSource);
+    tasks =
+        List.of(
+            PeriodicTask.start(
+                "retention", SHORT_INTERVAL, () -> groups.forEachLedGroup(this::advanceRetention)),
+            PeriodicTask.start(
+                "split-by-size",
+                SHORT_INTERVAL,
+                () -> groups.forEachLedGroup(this::splitLargeRegions)),
+            PeriodicTask.start(
+                "abandoned-locks",
+                SHORT_INTERVAL,
+                () -> groups.forEachLedGroup(closer::resolveAbandonedLocks)),
+            PeriodicTask.start(
+                "backlog-limit", SHORT_INTERVAL, () -> limiter.enforceLimit(groups.listGroups())),
+            PeriodicTask.start(
+                "group-gauges", SHORT_INTERVAL, () -> GroupGauges.updateGauges(groups)),
+            PeriodicTask.start("garbage-collection", LONG_INTERVAL, this::collectGarbage),
+            PeriodicTask.start("metadata-refresh", LONG_INTERVAL, this::refreshMetadata));
+  }
+
+  @Override
+  public void close() {
+    tasks.forEach(PeriodicTask::close);
+  }
+
+  private void advanceRetention(HostedGroup group) {
+    RetentionPropagator.advanceRetention(group, metadata.getTaskRegistry().getCachedState());
+  }
+
+  private void splitLargeRegions(HostedGroup group) {
+    List<Key> splitKeys = group.getStore().findSplitKeys(maxRegionBytes);
+    if (!splitKeys.isEmpty()) {
+      SplitRegions.Builder split = SplitRegions.newBuilder();
+      splitKeys.forEach(key -> split.addSplitKeys(key.toByteString()));
+      group.executeCommand(Command.newBuilder().setSplitRegions(split), Urgency.PACED);
+    }
+  }
+
+  private void collectGarbage() {
+    groups.listGroups().forEach(group -> group.getStore().collectGarbage());
+  }
+
+  /** Watches are hints. A read also updates the cached value, in case a notification was lost. */
+  private void refreshMetadata() {
+    metadata.getGroupTable().readValue();
+    metadata.getTaskRegistry().readState();
+  }
+}

@@ -1,0 +1,82 @@
+package io.tidemark.node.move;
+
+import io.prometheus.metrics.core.datapoints.Timer;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.group.HostedGroup;
+import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.OutgoingMove;
+import io.tidemark.store.proto.ReleaseRegion;
+import java.util.Iterator;
+import java.util.function.LongSupplier;
+
+/**
+ * Takes one move from its recorded state to its end: pre-copy, release, install, cleanup.
+ *
+ * <p>Every step is idempotent, so a new leader starts again from the state in the source group, and
+ * a deposed leader's driver does no harm. A move can be aborted until the release. After it, no
+ * group serves the region, and the move can only be completed.
+ */
+final class MoveDriver {
+  static final int PAGE_BYTES = 512 << 10;
+
+  private static final Counter MOVES =
+      Counter.builder()
+          .name("tidemark_node_moves_total")
+          .help("Outgoing region moves that this node has ended.")
+          .labelNames("outcome")
+          .register();
+  private static final Histogram HANDOFF_SECONDS =
+      Histogram.builder()
+          .name("tidemark_node_move_handoff_seconds")
+          .help("Time to install a released region in its target group.")
+          .classicOnly()
+          .classicExponentialUpperBounds(0.001, 2, 14)
+          .register();
+
+  private final HostedGroup source;
+  private final MoveTargetClient targetClient;
+  private final LongSupplier timestampSource;
+
+  MoveDriver(HostedGroup source, MoveTargetClient targetClient, LongSupplier timestampSource) {
+    this.source = source;
+    this.targetClient = targetClient;
+    this.timestampSource = timestampSource;
+  }
+
+  /** Returns once the target serves the region and the source has erased its copy. */
+  void completeMove(OutgoingMove move) {
+    OutgoingMove released = move.hasHandoff() ? move : precopyAndRelease(move);
+    Timer handoffTimer = HANDOFF_SECONDS.startTimer();
+    sendPages(released);
+    handoffTimer.observeDuration();
+    source.executeCommand(Command.newBuilder().setFinishMove(move.getSequence()), Urgency.PACED);
+    MOVES.labelValues("completed").inc();
+  }
+
+  private OutgoingMove precopyAndRelease(OutgoingMove move) {
+    ReleaseRegion.Builder release = ReleaseRegion.newBuilder().setSequence(move.getSequence());
+    try {
+      sendPages(move);
+      release.setReleaseTs(timestampSource.getAsLong());
+    } catch (TidemarkException e) {
+      source.executeCommand(Command.newBuilder().setAbortMove(move.getSequence()), Urgency.PACED);
+      MOVES.labelValues("aborted").inc();
+      throw e;
+    }
+    return source
+        .executeCommand(Command.newBuilder().setReleaseRegion(release), Urgency.IMMEDIATE)
+        .getMove();
+  }
+
+  private void sendPages(OutgoingMove move) {
+    var target = new GroupId(move.getTargetGroup());
+    Iterator<Command> commands = source.getStore().readMoveCommands(move, PAGE_BYTES);
+    while (commands.hasNext()) {
+      targetClient.importPage(target, commands.next().getImportMovePage());
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package io.tidemark.node.move;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.node.peer.LeaderCaller;
+import io.tidemark.node.proto.ImportPageRequest;
+import io.tidemark.node.proto.MoveTargetGrpc;
+import io.tidemark.store.proto.MovePage;
+import java.time.Duration;
+
+/** Calls {@link MoveTargetService} on a group's leader, retrying through an election. */
+public final class MoveTargetClient {
+  private final LeaderCaller caller;
+  private final Duration attemptTimeout;
+
+  /** Creates a client that gives up on a silent leader once its group can have elected another. */
+  public MoveTargetClient(LeaderCaller caller, Duration electionTimeout) {
+    this.caller = caller;
+    attemptTimeout = electionTimeout.plusSeconds(1);
+  }
+
+  /** Throws unless {@code target} exists and this node can reach its leader. */
+  void checkReachable(GroupId target) {
+    sendRequest(ImportPageRequest.newBuilder().setGroup(target.value()).build());
+  }
+
+  /** Returns once {@code target} has applied {@code page}. */
+  void importPage(GroupId target, MovePage page) {
+    sendRequest(ImportPageRequest.newBuilder().setGroup(target.value()).setPage(page).build());
+  }
+
+  private void sendRequest(ImportPageRequest request) {
+    caller.callLeader(
+        new GroupId(request.getGroup()),
+        attemptTimeout.multipliedBy(2),
+        channel ->
+            MoveTargetGrpc.newBlockingStub(channel)
+                .withDeadlineAfter(attemptTimeout)
+                .importPage(request));
+  }
+}

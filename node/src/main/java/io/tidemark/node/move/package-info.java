@@ -1,0 +1,5 @@
+/** Moves of regions between groups. */
+@NullMarked
+package io.tidemark.node.move;
+
+import org.jspecify.annotations.NullMarked;

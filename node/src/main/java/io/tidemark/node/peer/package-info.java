@@ -1,0 +1,5 @@
+/** Calls from one node to another. */
+@NullMarked
+package io.tidemark.node.peer;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,231 @@
+package io.tidemark.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.Closer;
+import com.google.protobuf.ByteString;
+import io.grpc.Channel;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.TaskName;
+import io.tidemark.api.proto.InitializeClusterRequest;
+import io.tidemark.api.proto.NodeAdminGrpc;
+import io.tidemark.client.CommitResult;
+import io.tidemark.client.KeyValue;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.admin.ClusterAdmin;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.node.group.HostedGroup;
+import io.tidemark.placement.PlacementServer;
+import io.tidemark.runtime.Addresses;
+import io.tidemark.runtime.ServerContext;
+import io.tidemark.runtime.ServerSettings;
+import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.rpc.ChannelPool;
+import io.tidemark.runtime.rpc.RpcErrors;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.curator.test.InstanceSpec;
+import org.apache.curator.test.TestingServer;
+import org.awaitility.core.ConditionFactory;
+
+/** ZooKeeper, a placement server and three nodes in this JVM, on loopback ports. */
+public final class InProcessCluster implements AutoCloseable {
+  public static final Duration TIMEOUT = Duration.ofSeconds(90);
+  public static final List<String> NODE_NAMES = List.of("node-1", "node-2", "node-3");
+  public static final List<GroupId> GROUPS =
+      List.of(new GroupId(1), new GroupId(2), new GroupId(3));
+
+  private record RunningNode(ServerContext context, MetadataClient metadata, Node node) {}
+
+  private final Path directory;
+  private final Closer resources = Closer.create();
+  private final Map<String, RunningNode> nodes = new ConcurrentHashMap<>();
+  private final ClusterConfig config;
+  private final MetadataClient metadata;
+  private final ChannelPool channels;
+  private final TidemarkClient client;
+
+  /** Starts a cluster whose regions start at "", "h" and "p", in groups 1, 2 and 3. */
+  public InProcessCluster(Path directory, Map<String, String> overrides) throws Exception {
+    this.directory = directory;
+    List<String> metadataAddresses = List.of(startZooKeeper());
+    String placementAddress =
+        startPlacement(ClusterConfig.create("test", metadataAddresses, List.of(), List.of()));
+    config =
+        ClusterConfig.create("test", metadataAddresses, List.of(placementAddress), List.of())
+            .withOverrides(overrides);
+    metadata = MetadataClient.connect(config);
+    resources.register(metadata::close);
+    channels = new ChannelPool(config);
+    resources.register(channels::close);
+    for (String name : NODE_NAMES) {
+      startNode(name);
+      resources.register(() -> stopNode(name));
+    }
+    client = TidemarkClient.connect(config, channels);
+    resources.register(client::close);
+    initializeCluster("p", "h");
+  }
+
+  public TidemarkClient getClient() {
+    return client;
+  }
+
+  public ClusterAdmin getAdmin() {
+    return client.getAdmin();
+  }
+
+  public MetadataClient getMetadata() {
+    return metadata;
+  }
+
+  public List<Node> listNodes() {
+    return nodes.values().stream().map(RunningNode::node).toList();
+  }
+
+  public Node getNode(String name) {
+    return nodes.get(name).node();
+  }
+
+  public Channel getChannel(String name) {
+    return channels.getChannel(nodes.get(name).context().getAdvertisedAddress());
+  }
+
+  public void initializeCluster(String... splitKeys) {
+    var request = InitializeClusterRequest.newBuilder().setNodeCount(NODE_NAMES.size());
+    Stream.of(splitKeys).map(ByteString::copyFromUtf8).forEach(request::addSplitKeys);
+    RpcErrors.call(
+        () ->
+            NodeAdminGrpc.newBlockingStub(getChannel(NODE_NAMES.getFirst()))
+                .withWaitForReady()
+                .withDeadlineAfter(TIMEOUT)
+                .initializeCluster(request.build()));
+  }
+
+  public void startNode(String name) throws IOException {
+    ServerContext context = openContext(name, config);
+    MetadataClient nodeMetadata = MetadataClient.connect(config);
+    nodes.put(
+        name, new RunningNode(context, nodeMetadata, Node.start(context, nodeMetadata, Map.of())));
+  }
+
+  public void stopNode(String name) throws IOException {
+    RunningNode running = nodes.remove(name);
+    if (running != null) {
+      running.node().close();
+      running.metadata().close();
+      running.context().close();
+    }
+  }
+
+  /** Returns the name of the node that leads {@code group}, once there is one. */
+  public String awaitLeader(GroupId group) {
+    return waitUpToTimeout()
+        .until(
+            () ->
+                nodes.keySet().stream()
+                    .filter(name -> getNode(name).getFeed().listLedGroups().contains(group))
+                    .findAny(),
+            Optional::isPresent)
+        .orElseThrow();
+  }
+
+  public HostedGroup awaitLeaderReplica(GroupId group) {
+    return getNode(awaitLeader(group)).getGroups().getGroup(group);
+  }
+
+  /** Commits {@code values} in one transaction. */
+  public void putValues(Map<Key, ByteString> values) {
+    assertThat(client.runTransaction(transaction -> values.forEach(transaction::put)))
+        .isInstanceOf(CommitResult.Committed.class);
+  }
+
+  public Map<Key, ByteString> scanPrefix(String prefix) {
+    return client
+        .openSnapshot()
+        .scan(KeyRanges.of(KeyRange.ofPrefix(Key.ofUtf8(prefix))))
+        .collect(Collectors.toMap(KeyValue::key, KeyValue::value));
+  }
+
+  /** Registers a task for all keys that starts now. No agent or coordinator serves it. */
+  public TaskRecord registerTask() {
+    IncarnationId incarnation = IncarnationId.generate();
+    var spec =
+        new TaskSpec(
+            new TaskName(incarnation.value()),
+            incarnation,
+            directory.toUri().toString(),
+            client.fetchTimestamp(),
+            KeyRanges.ALL,
+            Duration.ofSeconds(2),
+            null,
+            null);
+    return metadata.getTaskRegistry().registerTask(spec).findTask(incarnation).orElseThrow();
+  }
+
+  /** Returns {@code count} keys under {@code prefix}, with incompressible values. */
+  public static Map<Key, ByteString> createValues(String prefix, int count, int valueBytes) {
+    var random = new Random(prefix.hashCode());
+    Map<Key, ByteString> values = new HashMap<>();
+    for (int index = 0; index < count; index++) {
+      byte[] value = new byte[valueBytes];
+      random.nextBytes(value);
+      values.put(Key.ofUtf8("%s%05d".formatted(prefix, index)), ByteString.copyFrom(value));
+    }
+    return values;
+  }
+
+  public static ConditionFactory waitUpToTimeout() {
+    return await().atMost(TIMEOUT).pollDelay(Duration.ZERO).pollInterval(Duration.ofMillis(50));
+  }
+
+  @Override
+  public void close() throws IOException {
+    resources.close();
+  }
+
+  private String startZooKeeper() throws Exception {
+    String host = Addresses.LOOPBACK_HOST;
+    var spec =
+        new InstanceSpec(
+            directory.resolve("metadata").toFile(),
+            -1,
+            -1,
+            -1,
+            false,
+            -1,
+            -1,
+            -1,
+            Map.of("clientPortAddress", host),
+            host);
+    return resources.register(new TestingServer(spec, /* start= */ true)).getConnectString();
+  }
+
+  private String startPlacement(ClusterConfig placementConfig) {
+    ServerContext context = openContext("placement-1", placementConfig);
+    resources.register(context::close);
+    resources.register(new PlacementServer(context)::close);
+    return context.getAdvertisedAddress();
+  }
+
+  private ServerContext openContext(String name, ClusterConfig serverConfig) {
+    return ServerContext.open(
+        ServerSettings.onLoopback(name, serverConfig, directory.resolve(name)));
+  }
+}

@@ -1,0 +1,157 @@
+package io.tidemark.node.batch;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.KvOperation;
+import io.tidemark.api.proto.KvResult;
+import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.CommandBatch;
+import io.tidemark.store.proto.CommandResult;
+import io.tidemark.store.proto.IngestFile;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CommandBatcherTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private record Proposal(CommandBatch batch, CompletableFuture<List<CommandResult>> results) {
+    /** Answers each command with its own ID. */
+    void commitEntry() {
+      results.complete(
+          batch.getCommandsList().stream()
+              .map(command -> createResult(command.getKv().getId()))
+              .toList());
+    }
+  }
+
+  private final BlockingQueue<Proposal> proposals = new LinkedBlockingQueue<>();
+  private final BatchExecutors executors = new BatchExecutors();
+
+  /** After the initial burst, the long interval holds paced commands for the rest of a test. */
+  private final CommandBatcher batcher =
+      new CommandBatcher(
+          this::recordProposal, Duration.ofDays(1), CommandBatcher.TARGET_ENTRY_BYTES, executors);
+
+  @BeforeEach
+  void exhaustBurst() throws InterruptedException {
+    for (int count = 0; count < EntryPacer.BURST_ENTRY_COUNT; count++) {
+      var barrier = submitCommands(Urgency.PACED);
+      takeProposal().commitEntry();
+      assertThat(barrier).succeedsWithin(TIMEOUT);
+    }
+  }
+
+  @AfterEach
+  void closeBatcher() {
+    batcher.close();
+    executors.close();
+  }
+
+  @Test
+  void proposesWaitingCommandsWithImmediateOne() throws InterruptedException {
+    var first = submitCommands(Urgency.PACED, 1, 2);
+    var barrier = submitCommands(Urgency.PACED);
+    var second = submitCommands(Urgency.IMMEDIATE, 3);
+
+    takeProposal().commitEntry();
+
+    assertThat(first).succeedsWithin(TIMEOUT).isEqualTo(List.of(createResult(1), createResult(2)));
+    assertThat(barrier).succeedsWithin(TIMEOUT).isEqualTo(List.of());
+    assertThat(second).succeedsWithin(TIMEOUT).isEqualTo(List.of(createResult(3)));
+  }
+
+  @Test
+  void neverCompletesBarrierWithEarlierEntry() throws InterruptedException {
+    var write = submitCommands(Urgency.IMMEDIATE, 1);
+    Proposal earlier = takeProposal();
+    var barrier = submitCommands(Urgency.PACED);
+
+    earlier.commitEntry();
+
+    assertThat(write).succeedsWithin(TIMEOUT);
+    assertThat(barrier).isNotDone();
+  }
+
+  @Test
+  void accumulatesCommandsWhileTooManyEntriesAreInFlight() throws InterruptedException {
+    List<Proposal> inFlight = new ArrayList<>();
+    while (inFlight.size() < CommandBatcher.MAX_ENTRIES_IN_FLIGHT) {
+      assertThat(submitCommands(Urgency.IMMEDIATE, 0)).isNotDone();
+      inFlight.add(takeProposal());
+    }
+    var waiting =
+        CompletableFuture.allOf(
+            submitCommands(Urgency.IMMEDIATE, 1), submitCommands(Urgency.IMMEDIATE, 2));
+
+    inFlight.getFirst().commitEntry();
+    takeProposal().commitEntry();
+
+    assertThat(waiting).succeedsWithin(TIMEOUT);
+  }
+
+  @Test
+  void refusesOnlyPacedCommandsAtByteLimit() throws InterruptedException {
+    var file =
+        IngestFile.newBuilder()
+            .setContents(ByteString.copyFrom(new byte[CommandBatcher.TARGET_ENTRY_BYTES]));
+    var large =
+        batcher.submitCommands(
+            List.of(Command.newBuilder().setIngestFile(file).build()), Urgency.PACED);
+    Proposal largeProposal = takeProposal();
+
+    assertThat(submitCommands(Urgency.PACED, 1).exceptionNow())
+        .isInstanceOf(OverloadedException.class);
+    var immediate = submitCommands(Urgency.IMMEDIATE, 2);
+    takeProposal().commitEntry();
+    assertThat(immediate).succeedsWithin(TIMEOUT);
+
+    largeProposal.results().completeExceptionally(new UnavailableException("no quorum"));
+    assertThat(large).failsWithin(TIMEOUT).withThrowableThat().withMessageContaining("no quorum");
+    assertThat(submitCommands(Urgency.PACED, 3)).isNotDone();
+  }
+
+  @Test
+  void failsQueuedAndLaterCommandsOnClose() {
+    var queued = submitCommands(Urgency.PACED, 1);
+
+    batcher.close();
+
+    assertThat(queued.exceptionNow()).isInstanceOf(UnavailableException.class);
+    assertThat(submitCommands(Urgency.IMMEDIATE, 2).exceptionNow())
+        .isInstanceOf(UnavailableException.class);
+  }
+
+  private CompletableFuture<List<CommandResult>> submitCommands(Urgency urgency, long... ids) {
+    return batcher.submitCommands(
+        LongStream.of(ids)
+            .mapToObj(id -> Command.newBuilder().setKv(KvOperation.newBuilder().setId(id)).build())
+            .toList(),
+        urgency);
+  }
+
+  private CompletableFuture<List<CommandResult>> recordProposal(CommandBatch batch) {
+    var proposal = new Proposal(batch, new CompletableFuture<>());
+    proposals.add(proposal);
+    return proposal.results();
+  }
+
+  private Proposal takeProposal() throws InterruptedException {
+    return requireNonNull(proposals.poll(TIMEOUT.toSeconds(), SECONDS), "no entry was proposed");
+  }
+
+  private static CommandResult createResult(long id) {
+    return CommandResult.newBuilder().setKv(KvResult.newBuilder().setId(id)).build();
+  }
+}

@@ -1,0 +1,134 @@
+package io.tidemark.node.kv;
+
+import static io.tidemark.node.InProcessCluster.createValues;
+import static io.tidemark.node.InProcessCluster.waitUpToTimeout;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.Key;
+import io.tidemark.api.Limits;
+import io.tidemark.api.proto.GetRequest;
+import io.tidemark.api.proto.KvError;
+import io.tidemark.api.proto.KvGrpc;
+import io.tidemark.api.proto.KvOperation;
+import io.tidemark.api.proto.KvRequestBatch;
+import io.tidemark.api.proto.KvResult;
+import io.tidemark.api.proto.Mutation;
+import io.tidemark.api.proto.PrewriteRequest;
+import io.tidemark.node.InProcessCluster;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KvServiceTest {
+  private static final GroupId GROUP = new GroupId(1);
+
+  @TempDir static Path directory;
+  @AutoClose static InProcessCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = new InProcessCluster(directory, Map.of());
+  }
+
+  @Test
+  void redirectsReadFromFollowerToLeader() throws Exception {
+    String leader = cluster.awaitLeader(GROUP);
+    String follower =
+        InProcessCluster.NODE_NAMES.stream()
+            .filter(name -> !name.equals(leader))
+            .findAny()
+            .orElseThrow();
+    waitUpToTimeout()
+        .until(
+            () ->
+                cluster
+                    .getNode(follower)
+                    .getGroups()
+                    .getGroup(GROUP)
+                    .getReplica()
+                    .findLeader()
+                    .isPresent());
+
+    KvError error = executeOperations(follower, List.of(createGet())).getFirst().getError();
+
+    assertThat(error.getCode()).isEqualTo(KvError.Code.NOT_LEADER);
+    assertThat(error.getLeaderNode()).isEqualTo(leader);
+  }
+
+  @Test
+  void rejectsInvalidOperationsAndAnswersTheOthers() throws Exception {
+    ByteString key = ByteString.copyFromUtf8("a");
+    var oversized =
+        PrewriteRequest.newBuilder()
+            .setPrimaryKey(key)
+            .addMutations(
+                Mutation.newBuilder()
+                    .setKey(key)
+                    .setValue(
+                        ByteString.copyFrom(new byte[OperationDispatcher.MAX_OPERATION_BYTES])));
+
+    List<KvResult> results =
+        executeOperations(
+            cluster.awaitLeader(GROUP),
+            List.of(
+                createGet().clearRequest(),
+                createGet().setPrewrite(oversized),
+                createGet().setGroup(99),
+                createGet()));
+
+    assertThat(results.subList(0, 3))
+        .extracting(result -> result.getError().getCode())
+        .containsExactly(
+            KvError.Code.INVALID_ARGUMENT, KvError.Code.INVALID_ARGUMENT, KvError.Code.NOT_LEADER);
+    assertThat(results.get(1).getError().getMessage()).contains("the limit is 8388608 bytes");
+    assertThat(results.get(3).hasGet()).isTrue();
+  }
+
+  @Test
+  void commitsTransactionLargerThanRaftEntry() {
+    Map<Key, ByteString> values = createValues("big/", 20, Limits.MAX_VALUE_BYTES);
+
+    cluster.putValues(values);
+
+    assertThat(cluster.getClient().openSnapshot().getAll(values.keySet())).isEqualTo(values);
+  }
+
+  private static KvOperation.Builder createGet() {
+    var get =
+        GetRequest.newBuilder()
+            .setKey(ByteString.copyFromUtf8("a"))
+            .setReadTs(cluster.getClient().fetchTimestamp());
+    return KvOperation.newBuilder().setGroup(GROUP.value()).setGet(get);
+  }
+
+  /**
+   * Sends one message, closes the stream, and returns the results in the order of the operations.
+   */
+  private static List<KvResult> executeOperations(String node, List<KvOperation.Builder> operations)
+      throws Exception {
+    var request = KvRequestBatch.newBuilder();
+    operations.forEach(
+        operation -> request.addOperations(operation.setId(request.getOperationsCount())));
+    var call =
+        KvGrpc.newBlockingV2Stub(cluster.getChannel(node))
+            .withDeadlineAfter(InProcessCluster.TIMEOUT)
+            .execute();
+    call.write(request.build());
+    call.halfClose();
+    List<KvResult> results = new ArrayList<>();
+    while (call.hasNext()) {
+      results.addAll(call.read().getResultsList());
+    }
+    results.sort(Comparator.comparingLong(KvResult::getId));
+    assertThat(results).hasSameSizeAs(operations);
+    return results;
+  }
+}

@@ -1,0 +1,73 @@
+package io.tidemark.node.maintenance;
+
+import static io.tidemark.node.InProcessCluster.createValues;
+import static io.tidemark.node.InProcessCluster.waitUpToTimeout;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.feed.ChangeFeed;
+import io.tidemark.api.feed.HistoryUnavailableException;
+import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.metadata.task.TaskIntent;
+import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.node.InProcessCluster;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeMaintenanceTest {
+  @TempDir static Path directory;
+  @AutoClose static InProcessCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = new InProcessCluster(directory, Map.of("store.max_region_bytes", "500000"));
+  }
+
+  @Test
+  void splitsRegionThatExceedsSizeLimit() {
+    Map<Key, ByteString> values = createValues("split/", 3000, 1000);
+    cluster.putValues(values);
+
+    KeyRanges ranges = KeyRanges.of(KeyRange.ofPrefix(Key.ofUtf8("split/")));
+    waitUpToTimeout().until(() -> cluster.getAdmin().listRegions(ranges).size() > 1);
+    assertThat(cluster.scanPrefix("split/")).isEqualTo(values);
+  }
+
+  @Test
+  void truncatesChangelogOnlyAfterStreamHasEnded() {
+    var group = new GroupId(1);
+    TaskRegistry registry = cluster.getMetadata().getTaskRegistry();
+    TaskRecord task = cluster.registerTask();
+    ChangeFeed feed = cluster.getNode(cluster.awaitLeader(group)).getFeed();
+    feed.openStream(group, task.getIncarnation(), task.registryVersion(), task.spec().startTs());
+    cluster.putValues(createValues("a/", 10, 10));
+
+    long retentionTs = cluster.getClient().fetchTimestamp();
+    registry.raiseRetention(retentionTs, Map.of(task.getIncarnation(), retentionTs));
+    waitUpToTimeout()
+        .until(() -> cluster.getAdmin().describeGroup(group).getRetentionTs() == retentionTs);
+    assertThat(feed.readChanges(group, new OffsetRange(0, 10), 1 << 20).changes()).hasSize(10);
+
+    registry.setIntent(task.getIncarnation(), TaskIntent.REMOVE);
+    waitUpToTimeout()
+        .until(() -> cluster.getAdmin().describeGroup(group).getStreamCursorsCount() == 0);
+    assertThatThrownBy(() -> feed.readChanges(group, new OffsetRange(0, 10), 1 << 20))
+        .isInstanceOf(HistoryUnavailableException.class);
+    assertThatThrownBy(
+            () ->
+                feed.openStream(
+                    group, IncarnationId.generate(), Integer.MAX_VALUE, retentionTs - 1))
+        .isInstanceOf(HistoryUnavailableException.class);
+  }
+}
