@@ -2,7 +2,9 @@ package io.tidemark.node;
 
 import com.google.common.io.Closer;
 import io.grpc.Channel;
+import io.tidemark.api.restore.RestoreSink;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.admin.ClusterRestoreTarget;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
@@ -21,6 +23,8 @@ import io.tidemark.node.move.MoveTargetClient;
 import io.tidemark.node.move.MoveTargetService;
 import io.tidemark.node.move.RegionMover;
 import io.tidemark.node.peer.LeaderCaller;
+import io.tidemark.node.restore.GroupRestoreService;
+import io.tidemark.node.restore.StoreRestoreSink;
 import io.tidemark.placement.HeartbeatSender;
 import io.tidemark.placement.LedGroup;
 import io.tidemark.replication.RaftReplicaHost;
@@ -50,6 +54,7 @@ public final class Node implements Closeable {
   private final TidemarkClient client;
   private final HostedGroups groups;
   private final StoreFeed feed;
+  private final RestoreSink restoreSink;
 
   private Node(
       ServerContext context, MetadataClient metadata, Map<String, String> labels, Closer parts)
@@ -81,6 +86,12 @@ public final class Node implements Closeable {
     var maintenance =
         new NodeMaintenance(context, metadata, groups, closer, client::fetchTimestamp);
     parts.register(maintenance::close);
+    restoreSink =
+        new StoreRestoreSink(
+            groups,
+            new ClusterRestoreTarget(client, config, context.getChannelPool()),
+            context.getDataDirectory().resolve("ingest"));
+    context.getRpcServer().addService(new GroupRestoreService(groups), Role.ADMIN);
     startKvService();
     startAdminServices(startHeartbeats());
 
@@ -104,6 +115,10 @@ public final class Node implements Closeable {
       parts.close();
       throw e;
     }
+  }
+
+  public RestoreSink getRestoreSink() {
+    return restoreSink;
   }
 
   public StoreFeed getFeed() {

@@ -5,6 +5,7 @@ import io.tidemark.agent.BackupAgent;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.node.Node;
+import io.tidemark.restore.worker.RestoreWorkerService;
 import io.tidemark.runtime.Addresses;
 import io.tidemark.runtime.ServerContext;
 import java.io.IOException;
@@ -45,6 +46,7 @@ final class NodeServerCommand extends RoleCommand {
     Node node = parts.register(Node.start(context, metadata, createLabels(context)));
     parts.register(
         BackupAgent.start(context, metadata.getTaskRegistry(), node.getFeed(), node.getFeed()));
+    RestoreWorkerService.registerService(context, node.getRestoreSink());
     return parts;
   }
 

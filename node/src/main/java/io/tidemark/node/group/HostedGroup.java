@@ -29,7 +29,8 @@ public final class HostedGroup {
   /** A leader without a quorum fails its commands sooner. This bounds a stalled local disk. */
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(20);
 
-  private static final long MAX_OUTSTANDING_BYTES =
+  /** The limit on the commands that are queued or replicating. */
+  public static final long MAX_OUTSTANDING_BYTES =
       Math.min(64L << 20, Runtime.getRuntime().maxMemory() / 32);
 
   private final GroupStateMachine store;

@@ -1,0 +1,69 @@
+package io.tidemark.node.restore;
+
+import com.google.protobuf.ByteString;
+import io.grpc.stub.StreamObserver;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.proto.BeginRestoreRequest;
+import io.tidemark.api.proto.EndRestoreRequest;
+import io.tidemark.api.proto.GroupAdminResponse;
+import io.tidemark.api.proto.GroupRestoreGrpc;
+import io.tidemark.api.proto.IngestFileRequest;
+import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.group.HostedGroups;
+import io.tidemark.node.peer.Redirects;
+import io.tidemark.store.proto.BeginRestore;
+import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.EndRestore;
+import io.tidemark.store.proto.IngestFile;
+
+/** Replicates the commands of a restore in the groups that this node leads. */
+public final class GroupRestoreService extends GroupRestoreGrpc.GroupRestoreImplBase {
+  private final HostedGroups groups;
+
+  public GroupRestoreService(HostedGroups groups) {
+    this.groups = groups;
+  }
+
+  @Override
+  public void beginRestore(
+      BeginRestoreRequest request, StreamObserver<GroupAdminResponse> observer) {
+    var begin =
+        BeginRestore.newBuilder()
+            .setRestoreId(request.getRestoreId())
+            .addAllReservedRanges(request.getReservedRangesList())
+            .addAllRanges(request.getFencedRangesList());
+    respond(observer, request.getGroup(), Command.newBuilder().setBeginRestore(begin));
+  }
+
+  @Override
+  public void ingestFile(IngestFileRequest request, StreamObserver<GroupAdminResponse> observer) {
+    respond(
+        observer,
+        request.getGroup(),
+        createIngestCommand(request.getRestoreId(), request.getContents()));
+  }
+
+  static Command.Builder createIngestCommand(String restoreId, ByteString contents) {
+    return Command.newBuilder()
+        .setIngestFile(IngestFile.newBuilder().setRestoreId(restoreId).setContents(contents));
+  }
+
+  @Override
+  public void endRestore(EndRestoreRequest request, StreamObserver<GroupAdminResponse> observer) {
+    var end = EndRestore.newBuilder().setRestoreId(request.getRestoreId());
+    if (request.hasRestoredTs()) {
+      end.setRestoredTs(request.getRestoredTs());
+    }
+    respond(observer, request.getGroup(), Command.newBuilder().setEndRestore(end));
+  }
+
+  private void respond(
+      StreamObserver<GroupAdminResponse> observer, int group, Command.Builder command) {
+    Redirects.respondOrRedirect(
+        observer,
+        () -> {
+          groups.getLedGroup(new GroupId(group)).executeCommand(command, Urgency.IMMEDIATE);
+          return GroupAdminResponse.getDefaultInstance();
+        });
+  }
+}

@@ -1,0 +1,81 @@
+package io.tidemark.node.restore;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.restore.RestoreSink;
+import io.tidemark.client.admin.ClusterRestoreTarget;
+import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.group.HostedGroup;
+import io.tidemark.node.group.HostedGroups;
+import io.tidemark.store.IngestFileWriter;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Builds each SST file once, on this node, for all replicas of its group. */
+public final class StoreRestoreSink implements RestoreSink {
+  private static final Logger logger = LoggerFactory.getLogger(StoreRestoreSink.class);
+
+  /** Half of a group's queue, so that the clients of its other ranges are not refused. */
+  private static final int MAX_REPLICATING_BYTES = (int) (HostedGroup.MAX_OUTSTANDING_BYTES / 2);
+
+  private final HostedGroups groups;
+  private final ClusterRestoreTarget cluster;
+  private final Path directory;
+  private final Semaphore replicatingBytes = new Semaphore(MAX_REPLICATING_BYTES, /* fair= */ true);
+
+  /**
+   * Takes over {@code directory} for temporary files, and deletes those that a crash left there.
+   */
+  public StoreRestoreSink(HostedGroups groups, ClusterRestoreTarget cluster, Path directory)
+      throws IOException {
+    this.groups = groups;
+    this.cluster = cluster;
+    this.directory = Files.createDirectories(directory);
+    MoreFiles.deleteDirectoryContents(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  @Override
+  public void ingestVersions(String restoreId, GroupId group, Consumer<VersionWriter> producer) {
+    ByteString contents = buildFile(producer);
+    int permits = Math.min(contents.size(), MAX_REPLICATING_BYTES);
+    replicatingBytes.acquireUninterruptibly(permits); // Every holder has a timeout.
+    try {
+      groups
+          .getLedGroup(group)
+          .executeCommand(
+              GroupRestoreService.createIngestCommand(restoreId, contents), Urgency.IMMEDIATE);
+    } catch (UnavailableException e) {
+      logger.debug("Forwarding a file to the leader of group {}: {}", group, e.getMessage());
+      cluster.ingestFile(restoreId, group, contents);
+    } finally {
+      replicatingBytes.release(permits);
+    }
+  }
+
+  private ByteString buildFile(Consumer<VersionWriter> producer) {
+    Path file = directory.resolve(UUID.randomUUID() + ".sst");
+    try (Closeable _ = () -> Files.deleteIfExists(file);
+        var writer = new IngestFileWriter(file)) {
+      producer.accept(
+          (data, keyOffset, keyLength, valueLength, commitTs) ->
+              writer.addVersion(
+                  data, keyOffset, keyLength, data, keyOffset + keyLength, valueLength, commitTs));
+      writer.finishFile();
+      return UnsafeByteOperations.unsafeWrap(Files.readAllBytes(file));
+    } catch (IOException e) {
+      throw new TidemarkException("cannot write %s: %s".formatted(file, e), e);
+    }
+  }
+}
