@@ -1,5 +1,6 @@
 package io.tidemark.coordinator;
 
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidemark.api.proto.TaskQueryGrpc;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.coordinator.admin.TaskAdminService;
@@ -7,7 +8,10 @@ import io.tidemark.coordinator.admin.TaskQueryService;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.StorageCache;
 import io.tidemark.coordinator.owner.OwnerService;
+import io.tidemark.coordinator.status.StatusMonitor;
+import io.tidemark.coordinator.status.StatusPage;
 import io.tidemark.coordinator.status.StatusReader;
+import io.tidemark.coordinator.status.TaskMetrics;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.election.Candidate;
 import io.tidemark.metadata.topology.Member;
@@ -30,6 +34,8 @@ public final class Coordinator implements AutoCloseable {
   private final CoordinatorContext context;
   private final Membership.Registration registration;
   private final Candidate candidate;
+  private final StatusMonitor statusMonitor;
+  private final TaskMetrics taskMetrics;
 
   /** Adds the role's services to {@code server}, and joins the election. */
   private Coordinator(ServerContext server, CoordinatorContext context) {
@@ -38,6 +44,12 @@ public final class Coordinator implements AutoCloseable {
     var ownerService = new OwnerService(context);
     var statusReader =
         new StatusReader(metadata, context.channels(), context.storages(), STATUS_READ_TIMEOUT);
+    statusMonitor = new StatusMonitor(statusReader);
+    taskMetrics = new TaskMetrics(statusMonitor);
+    PrometheusRegistry.defaultRegistry.register(taskMetrics);
+    server
+        .getHttpEndpoint()
+        .addHandler("/", new StatusPage(server.getName(), statusReader, statusMonitor));
     RpcServer rpcServer = server.getRpcServer();
     rpcServer.addService(ownerService, Role.READER);
     rpcServer.addService(new TaskAdminService(context), Role.ADMIN);
@@ -85,6 +97,8 @@ public final class Coordinator implements AutoCloseable {
   @Override
   public void close() {
     candidate.close();
+    PrometheusRegistry.defaultRegistry.unregister(taskMetrics);
+    statusMonitor.close();
     registration.close();
     context.metadata().close();
     context.storages().close();

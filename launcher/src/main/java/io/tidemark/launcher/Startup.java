@@ -75,7 +75,9 @@ final class Startup {
     try (MetadataClient metadata =
         MetadataClient.connect(config, MetadataClient.DEFAULT_SESSION_TIMEOUT, stepTimeout)) {
       startStoppedProcesses(plan.processes());
-      initializeCluster(metadata.openDocument("initialized", Boolean.class, false));
+      if (plan.nodeCount() > 0) {
+        initializeCluster(metadata.openDocument("initialized", Boolean.class, false));
+      }
     }
     plan.processes().forEach(this::waitUntilHealthy);
   }

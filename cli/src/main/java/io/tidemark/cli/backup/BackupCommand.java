@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       BackupListCommand.class,
       BackupDescribeCommand.class,
+      BackupAuditCommand.class,
       BackupVerifyCommand.class,
       BackupCheckCommand.class,
       BackupChangesCommand.class,

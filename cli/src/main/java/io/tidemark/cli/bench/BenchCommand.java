@@ -10,5 +10,6 @@ import picocli.CommandLine.Command;
       LagCommand.class,
       RestoreBenchmarkCommand.class,
       GenerateBackupCommand.class,
+      AdvancerCommand.class,
     })
 public final class BenchCommand {}

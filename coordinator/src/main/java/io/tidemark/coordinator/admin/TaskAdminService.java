@@ -4,6 +4,7 @@ import io.grpc.stub.StreamObserver;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.ChangeTaskRequest;
 import io.tidemark.api.proto.ChangeTaskResponse;
@@ -18,6 +19,7 @@ import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskIntent;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.runtime.rpc.RpcErrors;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -32,21 +34,39 @@ public final class TaskAdminService extends TaskAdminGrpc.TaskAdminImplBase {
   @Override
   public void startTask(StartTaskRequest request, StreamObserver<TaskReference> observer) {
     RpcErrors.respond(
-        observer, () -> TaskLookup.createReference(new TaskStarter(context).startTask(request)));
+        observer,
+        () -> {
+          var audit = new CommandAudit("task start", request.getName(), request.getIncarnation());
+          TaskRecord task = audit.runRequest(() -> new TaskStarter(context).startTask(request));
+          audit.recordAcknowledgement(
+              context.storages().getStorage(task.spec()),
+              "started at " + Timestamps.format(task.spec().startTs()));
+          return TaskLookup.createReference(task);
+        });
   }
 
   @Override
   public void changeTask(ChangeTaskRequest request, StreamObserver<ChangeTaskResponse> observer) {
-    RpcErrors.respond(
-        observer,
-        () -> {
-          var response = ChangeTaskResponse.newBuilder().setTask(request.getTask());
-          recordIntent(request)
-              .ifPresent(
-                  task ->
-                      awaitIntent(task).findCheckpointTs().ifPresent(response::setCheckpointTs));
-          return response.build();
-        });
+    RpcErrors.respond(observer, () -> applyChange(request));
+  }
+
+  private ChangeTaskResponse applyChange(ChangeTaskRequest request) {
+    String command = "task " + request.getAction().name().toLowerCase(Locale.ROOT);
+    var audit =
+        new CommandAudit(command, request.getTask().getName(), request.getTask().getIncarnation());
+    var response = ChangeTaskResponse.newBuilder().setTask(request.getTask());
+    Optional<TaskRecord> task = audit.runRequest(() -> recordIntent(request));
+    if (task.isPresent()) {
+      Checkpoint checkpoint = awaitIntent(task.get());
+      checkpoint.findCheckpointTs().ifPresent(response::setCheckpointTs);
+      audit.recordAcknowledgement(
+          context.storages().getStorage(task.get().spec()),
+          checkpoint.getState()
+              + (response.hasCheckpointTs()
+                  ? " at checkpoint " + Timestamps.format(response.getCheckpointTs())
+                  : " before the first checkpoint"));
+    }
+    return response.build();
   }
 
   /** Returns the updated record, or empty if the removal of the incarnation is finished. */

@@ -1,10 +1,12 @@
 package io.tidemark.coordinator.context;
 
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.window.StoredWindow;
 import io.tidemark.metadata.task.TaskSpec;
 import java.nio.file.Path;
 
@@ -20,6 +22,17 @@ public record TaskStorage(TaskSpec spec, ObjectStore store) {
 
   public Checkpoint readCheckpoint() {
     return openCheckpointStore().readCheckpoint();
+  }
+
+  /** Returns the earliest restorable time, which truncation raises. */
+  public long readEarliestTs() {
+    return StoredWindow.readWindow(store, getLayout())
+        .map(stored -> stored.window().getEarliestTs())
+        .orElse(spec.startTs());
+  }
+
+  public AuditLog openAuditLog() {
+    return new AuditLog(store, getLayout());
   }
 
   public Encryption loadEncryption() {

@@ -3,6 +3,7 @@ package io.tidemark.coordinator.status;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.grpc.Deadline;
+import io.tidemark.api.IncarnationId;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.proto.KeySpaceSummary;
 import io.tidemark.api.proto.TaskProgress;
@@ -19,15 +20,20 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
 
 /**
  * Reads task status from the registry, backup storage and the owner. It answers within a bounded
  * time whichever of them is down, and runs in any coordinator or in a client. Thread-safe.
  */
 public final class StatusReader {
+  /** The start of the restorable window, and the lag of each part of the key space. */
+  record Details(Optional<Long> earliestTs, List<KeySpaceSummary.Slice> slices) {}
+
   private final TaskRegistry registry;
   private final StorageCache storages;
   private final OwnerClient ownerClient;
@@ -52,9 +58,19 @@ public final class StatusReader {
     return readStatuses(readRegistry().tasks());
   }
 
-  /** Asks the owner for the lag of each part of the task's ranges. */
-  KeySpaceSummary summarizeKeySpace(TaskRecord task) {
-    return ownerClient.summarizeKeySpace(task);
+  /** Reads what only the status page shows. What cannot be read in time is left empty. */
+  Details readDetails(IncarnationId incarnation) throws InterruptedException {
+    Supplier<TaskRecord> task = () -> registry.getCachedState().findTask(incarnation).orElseThrow();
+    Deadline deadline = createDeadline();
+    Future<Long> earliestTs =
+        startRead(() -> storages.getStorage(task.get().spec()).readEarliestTs());
+    Future<KeySpaceSummary> keySpace = startRead(() -> ownerClient.summarizeKeySpace(task.get()));
+    return new Details(
+        ReadResult.awaitResult(earliestTs, deadline, "backup storage").findValue(),
+        ReadResult.awaitResult(keySpace, deadline, "the owner")
+            .findValue()
+            .map(KeySpaceSummary::getSlicesList)
+            .orElse(List.of()));
   }
 
   /** Without a ZooKeeper quorum there is no owner either, and the cached tasks serve to say so. */

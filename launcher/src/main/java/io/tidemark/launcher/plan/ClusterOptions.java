@@ -48,6 +48,12 @@ public final class ClusterOptions {
     return setProcessCount(ProcessRole.NODE, nodeCount);
   }
 
+  /** Starts no storage nodes, for a benchmark that registers synthetic ones. */
+  public ClusterOptions omitNodes() {
+    processCounts.put(ProcessRole.NODE, 0);
+    return this;
+  }
+
   /** Sets the number of processes of {@code role} on all machines together. */
   public ClusterOptions setProcessCount(ProcessRole role, int count) {
     int minimum =

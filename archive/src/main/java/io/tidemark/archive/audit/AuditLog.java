@@ -1,0 +1,86 @@
+package io.tidemark.archive.audit;
+
+import dev.failsafe.Failsafe;
+import dev.failsafe.RetryPolicy;
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectSummary;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The commands that changed one incarnation, as create-only JSON objects beside its backup. They
+ * outlive the cluster and are never truncated. Restore does not read them.
+ */
+public record AuditLog(ObjectStore store, BackupLayout layout) {
+  private static final Logger logger = LoggerFactory.getLogger(AuditLog.class);
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+  private static final int FORMAT_VERSION = 1;
+  private static final RetryPolicy<Object> RETRY_POLICY =
+      RetryPolicy.builder()
+          .handle(UnavailableException.class)
+          .withMaxDuration(Duration.ofSeconds(1))
+          .build();
+
+  /**
+   * Records a command that has taken effect, in the process log and in storage. A failed upload is
+   * only logged, because it cannot undo the command.
+   */
+  public void recordCommand(String actor, String command, String outcome) {
+    var entry =
+        new AuditEntry(
+            Instant.now(),
+            actor,
+            command,
+            layout.task().value(),
+            layout.incarnation().value(),
+            outcome);
+    entry.logEntry();
+    String name =
+        "%s%015d-%s.json".formatted(getDirectory(), entry.time().toEpochMilli(), UUID.randomUUID());
+    byte[] content =
+        MAPPER.writeValueAsBytes(
+            MAPPER.<ObjectNode>valueToTree(entry).put("format_version", FORMAT_VERSION));
+    try {
+      Failsafe.with(RETRY_POLICY).run(() -> store.putImmutable(name, content));
+    } catch (TidemarkException e) {
+      logger.warn("The audit entry of '{}' is only in this log: {}", command, e.getMessage());
+    }
+  }
+
+  /** Reads the stored entries, oldest first. */
+  public List<AuditEntry> listEntries() {
+    try (Stream<ObjectSummary> objects = store.listObjects(getDirectory())) {
+      return objects.map(ObjectSummary::name).flatMap(name -> readEntry(name).stream()).toList();
+    }
+  }
+
+  private Optional<AuditEntry> readEntry(String name) {
+    try {
+      return store
+          .getObject(name)
+          .map(object -> MAPPER.readValue(object.content(), AuditEntry.class));
+    } catch (JacksonException e) {
+      throw new DamagedBackupException(
+          "audit entry %s is damaged: %s".formatted(name, e.getOriginalMessage()), e);
+    }
+  }
+
+  private String getDirectory() {
+    return layout.getRootDirectory() + "audit/";
+  }
+}

@@ -1,0 +1,33 @@
+package io.tidemark.cli.backup;
+
+import io.tidemark.archive.audit.AuditEntry;
+import io.tidemark.archive.audit.AuditLog;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.cli.BaseCommand;
+import io.tidemark.cli.Table;
+import java.util.List;
+import java.util.OptionalLong;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code backup audit}. */
+@Command(
+    name = "audit",
+    description = "List who started, paused, resumed, removed or truncated a backup, and when.",
+    footer = "  tidemark backup audit --storage s3://backups/prod --task payments")
+final class BackupAuditCommand extends BaseCommand {
+  @Mixin private BackupOptions backupOptions;
+
+  @Override
+  protected void execute() {
+    try (ObjectStore store = backupOptions.openStore()) {
+      List<AuditEntry> entries =
+          new AuditLog(store, backupOptions.selectLocation(store, OptionalLong.empty()).layout())
+              .listEntries();
+      var table = new Table("TIME", "ACTOR", "COMMAND", "OUTCOME");
+      entries.forEach(
+          entry -> table.addRow(entry.time(), entry.actor(), entry.command(), entry.outcome()));
+      printResult(entries, table.toString());
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package io.tidemark.coordinator.status;
+
+import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Lists;
+import io.tidemark.api.proto.TaskStatus;
+import io.tidemark.runtime.PeriodicTask;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.stream.Stream;
+
+/**
+ * Samples the status of every task, for the metrics and the status page. Every coordinator runs
+ * one, so both keep showing the stored checkpoint when the owner is gone. Thread-safe.
+ */
+public final class StatusMonitor implements AutoCloseable {
+  /** Not a divisor of common flush intervals, so that samples reach every phase of a flush. */
+  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(700);
+
+  /** About ten minutes. */
+  private static final int HISTORY_LENGTH = 850;
+
+  /** The lag of a task at one time. */
+  record LagPoint(long unixMillis, double lagSeconds) {}
+
+  private final StatusReader reader;
+  private final Map<String, Queue<LagPoint>> historiesByIncarnation = new HashMap<>();
+  private final PeriodicTask samplingTask;
+  private volatile List<TaskStatus> statuses = List.of();
+
+  public StatusMonitor(StatusReader reader) {
+    this.reader = reader;
+    this.samplingTask = PeriodicTask.start("sample-status", SAMPLE_INTERVAL, this::sampleStatuses);
+  }
+
+  /** Returns the latest sample. */
+  List<TaskStatus> getStatuses() {
+    return statuses;
+  }
+
+  synchronized List<LagPoint> getLagHistory(String incarnation) {
+    return Stream.ofNullable(historiesByIncarnation.get(incarnation))
+        .flatMap(Queue::stream)
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    samplingTask.close();
+  }
+
+  private void sampleStatuses() throws InterruptedException {
+    long nowMillis = Instant.now().toEpochMilli();
+    recordSample(nowMillis, reader.listStatuses());
+  }
+
+  private synchronized void recordSample(long nowMillis, List<TaskStatus> sample) {
+    statuses = sample;
+    historiesByIncarnation.keySet().retainAll(Lists.transform(sample, TaskStatus::getIncarnation));
+    for (TaskStatus status : sample) {
+      if (status.hasCheckpointTs()) {
+        historiesByIncarnation
+            .computeIfAbsent(status.getIncarnation(), _ -> EvictingQueue.create(HISTORY_LENGTH))
+            .add(new LagPoint(nowMillis, status.getLagSeconds()));
+      }
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package io.tidemark.coordinator.status;
+
+import static java.util.stream.Collectors.toMap;
+
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.proto.TaskBlocker;
+import io.tidemark.api.proto.TaskProgress;
+import io.tidemark.api.proto.TaskStatus;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+
+/** Exports the latest status sample as gauges, so that a task's series end when it is removed. */
+public record TaskMetrics(StatusMonitor monitor) implements MultiCollector {
+  @Override
+  public MetricSnapshots collect() {
+    // An unfinished removal can share its name with a newer task, which then has the label.
+    Collection<TaskStatus> tasks =
+        monitor.getStatuses().stream()
+            .collect(toMap(TaskStatus::getName, task -> task, (_, newer) -> newer))
+            .values();
+    var gauges = new Gauges();
+    tasks.forEach(task -> addTask(gauges, task));
+    return gauges.buildSnapshots();
+  }
+
+  private static void addTask(Gauges gauges, TaskStatus task) {
+    Labels labels = Labels.of("task", task.getName());
+    gauges.addPoint(
+        "tidemark_task_state",
+        "1 for the task's current state",
+        labels.add("state", formatLabel(task.getState())),
+        1);
+    gauges.addPoint(
+        "tidemark_task_lag_seconds",
+        "Age of the stored checkpoint, or of the start time if none is known",
+        labels,
+        task.getLagSeconds());
+    gauges.addPoint(
+        "tidemark_task_flush_interval_seconds",
+        "The task's flush interval",
+        labels,
+        task.getFlushIntervalMillis() / 1000.0);
+    if (task.hasCheckpointTs()) {
+      gauges.addPoint(
+          "tidemark_task_checkpoint_timestamp_seconds",
+          "Unix time of the stored checkpoint",
+          labels,
+          Timestamps.toMillis(task.getCheckpointTs()) / 1000.0);
+    }
+    task.getBlockersList().stream()
+        .map(TaskBlocker::getReason)
+        .distinct()
+        .forEach(
+            reason ->
+                gauges.addPoint(
+                    "tidemark_task_blocked",
+                    "1 for each reason that holds the checkpoint back",
+                    labels.add("reason", formatLabel(reason)),
+                    1));
+    if (!task.hasProgress()) {
+      return;
+    }
+    TaskProgress.Backlog backlog = task.getProgress().getBacklog();
+    gauges.addPoint(
+        "tidemark_task_backlog_bytes",
+        "The largest changelog of any group that is not in storage",
+        labels,
+        (double) backlog.getBytes());
+    if (backlog.hasSecondsUntilLimit()) {
+      gauges.addPoint(
+          "tidemark_task_backlog_remaining_seconds",
+          "Estimated time until the backlog fails the task",
+          labels,
+          backlog.getSecondsUntilLimit());
+    }
+    TaskProgress.Snapshot snapshot = task.getProgress().getSnapshot();
+    if (snapshot.getRegionCount() > 0) {
+      gauges.addPoint(
+          "tidemark_task_snapshot_progress_ratio",
+          "The share of regions in the base snapshot",
+          labels,
+          (double) snapshot.getCompletedRegionCount() / snapshot.getRegionCount());
+    }
+  }
+
+  private static String formatLabel(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static final class Gauges {
+    private final Map<String, GaugeSnapshot.Builder> builders = new HashMap<>();
+
+    void addPoint(String name, String help, Labels labels, double value) {
+      builders
+          .computeIfAbsent(name, _ -> GaugeSnapshot.builder().name(name).help(help))
+          .dataPoint(GaugeDataPointSnapshot.builder().labels(labels).value(value).build());
+    }
+
+    MetricSnapshots buildSnapshots() {
+      var snapshots = MetricSnapshots.builder();
+      builders.values().forEach(builder -> snapshots.metricSnapshot(builder.build()));
+      return snapshots.build();
+    }
+  }
+}

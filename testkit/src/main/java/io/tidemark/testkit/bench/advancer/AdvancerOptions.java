@@ -1,0 +1,53 @@
+package io.tidemark.testkit.bench.advancer;
+
+import io.tidemark.api.InvalidInputException;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The parameters of the advancer benchmark.
+ *
+ * @param writesPerSecond the modeled write rate, which determines how many regions are locked
+ * @param deltaReports whether a report lists only what changed, rather than every region
+ * @param jvmOptions additional options for the coordinator processes
+ */
+public record AdvancerOptions(
+    int nodeCount,
+    int regionCount,
+    int churnPerMinute,
+    long writesPerSecond,
+    boolean deltaReports,
+    Duration duration,
+    long seed,
+    List<String> jvmOptions) {
+  static final Duration FLUSH_INTERVAL = Duration.ofSeconds(2);
+
+  private static final double LOCK_DURATION_SECONDS = 0.02;
+  private static final int MAX_NODE_COUNT = 5000;
+  private static final int MAX_REGION_COUNT = 20_000_000;
+
+  public AdvancerOptions {
+    checkRange("--nodes", nodeCount, 2, MAX_NODE_COUNT);
+    checkRange("--regions", regionCount, nodeCount, MAX_REGION_COUNT);
+    checkRange("--churn-per-minute", churnPerMinute, 0, 1_000_000);
+    checkRange("--rate", writesPerSecond, 0, 100_000L * nodeCount);
+    checkRange(
+        "--duration in seconds",
+        duration.toSeconds(),
+        FLUSH_INTERVAL.toSeconds(),
+        Duration.ofDays(1).toSeconds());
+    jvmOptions = List.copyOf(jvmOptions);
+  }
+
+  /** Returns how many regions of each report a lock holds below the closed timestamp. */
+  int getLockedRegionCount() {
+    return (int) Math.round(LOCK_DURATION_SECONDS * writesPerSecond / nodeCount);
+  }
+
+  private static void checkRange(String parameter, long value, long minimum, long maximum) {
+    if (value < minimum || value > maximum) {
+      throw new InvalidInputException(
+          "%s must be between %d and %d: %d".formatted(parameter, minimum, maximum, value));
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.tidemark.testkit.bench.advancer;
+
+import io.tidemark.api.feed.Watermark;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.topology.Member;
+import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.metadata.topology.Membership;
+import io.tidemark.runtime.Addresses;
+import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.rpc.Role;
+import io.tidemark.runtime.rpc.RpcServer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/** Synthetic nodes in this process, each a registered member with its own port. Not thread-safe. */
+final class SyntheticFleet implements AutoCloseable {
+  private static final int MAX_CONCURRENT_REGISTRATIONS = 64;
+
+  private record Node(String name, SyntheticAgent agent, RpcServer server) {}
+
+  private final List<Node> nodes = new ArrayList<>();
+  private final List<Membership.Registration> registrations = new ArrayList<>();
+  private final MetadataClient metadata;
+
+  SyntheticFleet(ClusterConfig config) {
+    metadata = MetadataClient.connect(config);
+  }
+
+  void startNodes(int nodeCount, Function<String, SyntheticAgent> agentFactory) {
+    for (int number = 1; number <= nodeCount; number++) {
+      String name = "node-" + number;
+      var node =
+          new Node(
+              name,
+              agentFactory.apply(name),
+              RpcServer.start(Addresses.formatAddress(Addresses.LOOPBACK_HOST, 0)));
+      nodes.add(node);
+      node.server().addService(node.agent(), Role.NODE);
+    }
+    nodes.stream()
+        .map(
+            node ->
+                new Member(
+                    node.name(),
+                    MemberRole.NODE,
+                    Addresses.formatAddress(Addresses.LOOPBACK_HOST, node.server().getPort()),
+                    Map.of()))
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_CONCURRENT_REGISTRATIONS, metadata.getMembership()::registerMember))
+        .forEach(registrations::add);
+  }
+
+  /** Reports each watermark from the node with the same index, all in one burst. */
+  void reportFlush(List<Watermark> watermarks) {
+    IntStream.range(0, watermarks.size())
+        .parallel()
+        .forEach(index -> nodes.get(index).agent().reportFlush(watermarks.get(index)));
+  }
+
+  void sendHeartbeats() {
+    nodes.forEach(node -> node.agent().sendUpdate());
+  }
+
+  @Override
+  public void close() {
+    try (metadata;
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      nodes.forEach(node -> executor.execute(node.server()::close));
+      registrations.forEach(registration -> executor.execute(registration::close));
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package io.tidemark.testkit.bench.advancer;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.RegionSet;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.FinalWatermark;
+import io.tidemark.api.feed.Predecessor;
+import io.tidemark.api.feed.RegionWatermark;
+import io.tidemark.api.feed.Watermark;
+import io.tidemark.testkit.history.LedgerKeys;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/** The regions of one replication group and its recent moves, without any data. Not thread-safe. */
+final class SyntheticGroup {
+  private static final Duration FINAL_WATERMARK_LIFETIME = Duration.ofSeconds(20);
+  private static final Duration PREDECESSOR_LIFETIME = Duration.ofMinutes(2);
+  private static final int MAX_LOCK_AGE_MILLIS = 50;
+  private static final long KEY_COUNT = 1L << Integer.SIZE;
+
+  private final GroupId id;
+  private final List<Predecessor> predecessors = new ArrayList<>();
+  private final List<FinalWatermark> releasedRegions = new ArrayList<>();
+
+  private RegionSet regions;
+  private long offset;
+
+  SyntheticGroup(GroupId id, List<KeyRange> initialRegions) {
+    this.id = id;
+
+    this.regions = RegionSet.copyOf(initialRegions);
+  }
+
+  int getRegionCount() {
+    return regions.size();
+  }
+
+  KeyRange chooseRegion(Random random) {
+    // Growing the window finds a successor of a random key without visiting every region.
+    long position = Integer.toUnsignedLong(random.nextInt());
+    for (long width = KEY_COUNT / regions.size(); position + width < KEY_COUNT; width *= 2) {
+      List<KeyRange> candidates =
+          regions.findOverlapping(
+              new KeyRange(
+                  LedgerKeys.getBalanceKey((int) position),
+                  LedgerKeys.getBalanceKey((int) (position + width))));
+      if (!candidates.isEmpty()) {
+        return candidates.getFirst();
+      }
+    }
+    return regions.iterator().next();
+  }
+
+  boolean holdsRegion(KeyRange region) {
+    return regions.findOverlapping(region).contains(region);
+  }
+
+  void replaceRegions(List<KeyRange> removed, List<KeyRange> added) {
+    regions = regions.apply(new RegionSet.Difference(removed, added));
+  }
+
+  void moveRegion(KeyRange region, SyntheticGroup target, long handoffTs) {
+    replaceRegions(List.of(region), List.of());
+    releasedRegions.add(new FinalWatermark(region, handoffTs, List.of()));
+    target.replaceRegions(List.of(), List.of(region));
+    target.predecessors.add(new Predecessor(region, id, ++offset, handoffTs));
+  }
+
+  Watermark closeTimestamp(long closedTs, int lockedRegionCount, Random random) {
+    releasedRegions.removeIf(
+        released -> released.resolvedTs() < Timestamps.minus(closedTs, FINAL_WATERMARK_LIFETIME));
+    predecessors.removeIf(
+        predecessor -> predecessor.handoffTs() < Timestamps.minus(closedTs, PREDECESSOR_LIFETIME));
+    List<RegionWatermark> lockedRegions =
+        Stream.generate(() -> chooseRegion(random))
+            .limit(lockedRegionCount)
+            .distinct()
+            .sorted()
+            .map(
+                region ->
+                    new RegionWatermark(
+                        region,
+                        closedTs - random.nextLong(1, Timestamps.fromMillis(MAX_LOCK_AGE_MILLIS))))
+            .toList();
+    return new Watermark(
+        id,
+        ++offset,
+        closedTs,
+        /* retentionTs= */ 0,
+        regions,
+        lockedRegions,
+        predecessors,
+        releasedRegions);
+  }
+}
