@@ -29,7 +29,7 @@ build_program() {
     echo "Building Tidemark..." >&2
     # Deleting, unlike overwriting, leaves intact the files that running processes have open.
     rm -rf "$build_library_directory"
-    if ! run_maven --quiet --threads 4 --projects cli --also-make -Dmaven.test.skip package >&2; then
+    if ! run_maven --quiet --threads 4 --projects cli --also-make -Pquick package >&2; then
       rm -rf "$build_library_directory"
       exit 1
     fi

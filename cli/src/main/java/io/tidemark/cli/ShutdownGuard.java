@@ -9,13 +9,20 @@ import java.util.concurrent.CountDownLatch;
  * process exits only once the guard is closed. Thread-safe.
  */
 public final class ShutdownGuard implements AutoCloseable {
-  private static final Duration CLEANUP_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration DEFAULT_CLEANUP_TIMEOUT = Duration.ofMinutes(2);
 
+  private final Duration cleanupTimeout;
   private final CountDownLatch closed = new CountDownLatch(1);
   private volatile Runnable stopAction = Thread.currentThread()::interrupt;
 
   /** Creates a guard whose stop action interrupts the calling thread. */
   public ShutdownGuard() {
+    this(DEFAULT_CLEANUP_TIMEOUT);
+  }
+
+  /** Creates a guard that delays the exit by at most {@code cleanupTimeout}. */
+  public ShutdownGuard(Duration cleanupTimeout) {
+    this.cleanupTimeout = cleanupTimeout;
     Runtime.getRuntime().addShutdownHook(new Thread(this::stopCommand, "shutdown-guard"));
   }
 
@@ -31,7 +38,7 @@ public final class ShutdownGuard implements AutoCloseable {
   private void stopCommand() {
     if (closed.getCount() > 0) {
       stopAction.run();
-      var _ = Uninterruptibles.awaitUninterruptibly(closed, CLEANUP_TIMEOUT);
+      var _ = Uninterruptibles.awaitUninterruptibly(closed, cleanupTimeout);
     }
   }
 }

@@ -17,7 +17,7 @@ import io.tidemark.launcher.process.Ports;
 import io.tidemark.launcher.process.ProcessControl;
 import io.tidemark.launcher.tls.CertificateAuthority;
 import io.tidemark.runtime.Addresses;
-import io.tidemark.runtime.ShutdownSignal;
+import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.TlsCredentials;
 import java.nio.file.Path;
@@ -132,7 +132,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Sends SIGTERM if the process is running, and waits for its exit. */
   public void stopProcess(String name) {
-    control.stopProcesses(List.of(getProcess(name)), ShutdownSignal.SHUTDOWN_TIMEOUT);
+    control.stopProcesses(List.of(getProcess(name)), ServerContext.SHUTDOWN_TIMEOUT);
   }
 
   /** Sends SIGKILL if the process is running, and waits for its exit. */

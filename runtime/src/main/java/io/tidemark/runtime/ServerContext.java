@@ -8,12 +8,16 @@ import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
 import io.tidemark.runtime.rpc.RpcServer;
 import java.nio.file.Path;
+import java.time.Duration;
 
 /**
  * The identity, bound ports and outgoing channels of one server process. A role adds its services
  * and handlers to the context, and is closed before it.
  */
 public final class ServerContext implements AutoCloseable {
+  /** How long a server may take after SIGTERM to hand off its work and close. */
+  public static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(20);
+
   private final ServerSettings settings;
   private final RpcServer rpcServer;
   private final HttpEndpoint httpEndpoint;

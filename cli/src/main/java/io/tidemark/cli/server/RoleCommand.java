@@ -1,9 +1,10 @@
 package io.tidemark.cli.server;
 
+import io.tidemark.cli.ShutdownGuard;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.ServerSettings;
-import io.tidemark.runtime.ShutdownSignal;
 import java.nio.file.Files;
+import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,10 +20,12 @@ public abstract class RoleCommand extends ProcessCommand {
 
   @Override
   final void runServer(ServerSettings settings) throws Exception {
-    try (var shutdownSignal = new ShutdownSignal();
+    try (var guard = new ShutdownGuard(ServerContext.SHUTDOWN_TIMEOUT);
         ServerContext context = ServerContext.open(settings)) {
       Files.createDirectories(context.getDataDirectory());
       try (AutoCloseable _ = startRole(context)) {
+        var stopRequested = new CountDownLatch(1);
+        guard.setStopAction(stopRequested::countDown);
         context.getHttpEndpoint().setServing(true);
         logger
             .atInfo()
@@ -30,7 +33,7 @@ public abstract class RoleCommand extends ProcessCommand {
             .addKeyValue("address", context.getAdvertisedAddress())
             .addKeyValue("http_address", context.getHttpAddress())
             .log("Serving");
-        shutdownSignal.awaitSignal();
+        stopRequested.await();
         logger.info("Shutting down");
         context.getHttpEndpoint().setServing(false);
       }

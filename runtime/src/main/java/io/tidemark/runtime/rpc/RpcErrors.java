@@ -2,7 +2,6 @@ package io.tidemark.runtime.rpc;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Status;
 import io.grpc.StatusException;
@@ -98,7 +97,7 @@ public final class RpcErrors {
   private static String describeStatus(Status status) {
     String description = requireNonNullElse(status.getDescription(), status.getCode().name());
     Throwable cause = status.getCause();
-    String detail = cause == null ? null : Throwables.getRootCause(cause).getMessage();
+    String detail = cause == null ? null : cause.getMessage();
     return detail == null ? description : description + ": " + detail;
   }
 }

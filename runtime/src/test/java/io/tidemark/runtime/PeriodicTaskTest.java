@@ -1,0 +1,51 @@
+package io.tidemark.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.UnavailableException;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class PeriodicTaskTest {
+  private static final Duration LONG_INTERVAL = Duration.ofHours(1);
+
+  @Test
+  void runsOnRequestAfterFailedRun() throws InterruptedException {
+    var runs = new Semaphore(0);
+    PeriodicTask.Action action =
+        () -> {
+          runs.release();
+          throw new UnavailableException("injected failure");
+        };
+    try (PeriodicTask task = PeriodicTask.start("test", LONG_INTERVAL, action)) {
+      runs.acquire();
+      task.requestRun();
+      runs.acquire();
+    }
+    assertThat(runs.availablePermits()).isZero();
+  }
+
+  @Test
+  void closeInterruptsRunAndWaitsForIt() throws InterruptedException {
+    var started = new CountDownLatch(1);
+    var ended = new AtomicBoolean();
+    PeriodicTask.Action action =
+        () -> {
+          try {
+            started.countDown();
+            Thread.sleep(LONG_INTERVAL);
+          } finally {
+            ended.set(true);
+          }
+        };
+    try (var _ = PeriodicTask.start("test", LONG_INTERVAL, action)) {
+      started.await();
+    }
+    assertThat(ended).isTrue();
+  }
+}

@@ -1,0 +1,93 @@
+package io.tidemark.systemtests;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.GeneralCodingRules.ACCESS_STANDARD_STREAMS;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ImportOption.DoNotIncludeTests;
+import com.tngtech.archunit.junit.AnalyzeClasses;
+import com.tngtech.archunit.junit.ArchTest;
+import com.tngtech.archunit.lang.ArchRule;
+import java.time.Clock;
+import org.jspecify.annotations.NullMarked;
+
+/** The dependency rules that Maven cannot enforce, because its dependencies are transitive. */
+@AnalyzeClasses(packages = "io.tidemark", importOptions = DoNotIncludeTests.class)
+class ArchitectureTest {
+  @ArchTest
+  static final ArchRule BACKUP_IS_INDEPENDENT_OF_STORE =
+      noClasses()
+          .that()
+          .resideInAnyPackage("io.tidemark.(coverage|archive|agent|coordinator|restore)..")
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage("io.tidemark.(store|node|replication|placement)..");
+
+  @ArchTest
+  static final ArchRule COVERAGE_HAS_NO_THREADS_CLOCK_OR_IO =
+      noClasses()
+          .that()
+          .resideInAPackage("io.tidemark.coverage..")
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(
+              "java.nio.file..", "java.net..", "java.util.concurrent..", "io.grpc..")
+          .orShould()
+          .dependOnClassesThat()
+          .belongToAnyOf(Thread.class, Clock.class);
+
+  @ArchTest
+  static final ArchRule STATE_MACHINES_READ_NO_CLOCK =
+      noClasses()
+          .that()
+          .resideInAPackage("io.tidemark.(coverage|store)..")
+          .should()
+          .callMethod(System.class, "currentTimeMillis")
+          .orShould()
+          .callMethod(System.class, "nanoTime");
+
+  @ArchTest
+  static final ArchRule RAFT_IS_ENCAPSULATED = restrictLibrary("com.alipay..", "replication");
+
+  @ArchTest
+  static final ArchRule ZOOKEEPER_IS_ENCAPSULATED =
+      restrictLibrary("org.apache.(zookeeper|curator)..", "metadata");
+
+  @ArchTest
+  static final ArchRule S3_IS_ENCAPSULATED =
+      restrictLibrary("software.amazon..", "archive|launcher|testkit");
+
+  @ArchTest
+  static final ArchRule ARGUMENT_PARSING_IS_ENCAPSULATED = restrictLibrary("picocli..", "cli");
+
+  @ArchTest
+  static final ArchRule ONLY_CLI_PRINTS =
+      noClasses()
+          .that()
+          .resideOutsideOfPackage("io.tidemark.cli..")
+          .should(ACCESS_STANDARD_STREAMS);
+
+  @ArchTest
+  static final ArchRule SUBPACKAGES_HAVE_NO_CYCLES =
+      slices().matching("io.tidemark.(*).(*)..").should().beFreeOfCycles();
+
+  @ArchTest
+  static void everyPackageIsNullMarked(JavaClasses classes) {
+    assertThat(classes.stream().map(JavaClass::getPackage).distinct())
+        .filteredOn(javaPackage -> !javaPackage.getName().endsWith(".proto"))
+        .filteredOn(javaPackage -> !javaPackage.isAnnotatedWith(NullMarked.class))
+        .isEmpty();
+  }
+
+  private static ArchRule restrictLibrary(String libraryPackages, String modules) {
+    return noClasses()
+        .that()
+        .resideOutsideOfPackage("io.tidemark.(" + modules + ")..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(libraryPackages);
+  }
+}
