@@ -10,7 +10,7 @@ import java.util.Map;
  * States that every write committed at or before {@code checkpointTs} is in backup storage, and
  * names the objects that prove it.
  *
- * @param snapshot the name of the base snapshot's manifest, relative to the storage URL
+ * @param snapshot the name of the base snapshot's manifest, relative to the incarnation's prefix
  * @param streams the stored offsets of every stream that the incarnation has used, by group
  */
 public record Publication(long checkpointTs, String snapshot, Map<GroupId, OffsetRange> streams) {

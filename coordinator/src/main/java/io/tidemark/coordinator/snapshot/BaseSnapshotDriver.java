@@ -48,7 +48,10 @@ public final class BaseSnapshotDriver implements AutoCloseable {
   /** Confined to the thread of {@code roundTask}. */
   private @Nullable SnapshotFileSet files;
 
-  /** Starts the driver. {@code manifestListener} receives the manifest's name once it is stored. */
+  /**
+   * Starts the driver. {@code manifestListener} receives the manifest's relative name once it is
+   * stored.
+   */
   public BaseSnapshotDriver(
       CoordinatorContext context,
       TaskSpec spec,
@@ -93,7 +96,9 @@ public final class BaseSnapshotDriver implements AutoCloseable {
       logger.info(
           "Base snapshot of task {} is complete: {} bytes", spec.name(), files.getStoredBytes());
       complete = true;
-      manifestListener.accept(storage.getLayout().getManifestName(spec.startTs()));
+      BackupLayout layout = storage.getLayout();
+      manifestListener.accept(
+          layout.getManifestName(spec.startTs()).substring(layout.getRootDirectory().length()));
     } else {
       var stopwatch = Stopwatch.createStarted();
       dispatchScans(storage.getLayout(), files);
