@@ -160,11 +160,7 @@ final class AgentWrittenBackup {
       finishUpload(group.sealSegment());
       publishedStreams.put(group.id, new OffsetRange(0, group.changelog.size()));
     }
-    var publication =
-        new Publication(
-            nowTs,
-            layout.getManifestName(START_TS).substring(layout.getRootDirectory().length()),
-            publishedStreams);
+    var publication = new Publication(nowTs, layout.getManifestName(START_TS), publishedStreams);
     byte[] content =
         CheckpointCodec.encodeCheckpoint(
             new Checkpoint(
