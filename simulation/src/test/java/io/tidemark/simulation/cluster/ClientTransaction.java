@@ -36,6 +36,7 @@ final class ClientTransaction {
   private final List<Mutation> mutations;
   private final Key primaryKey;
   private final List<KvResult> prewriteResults = new ArrayList<>();
+  private long minCommitTs;
 
   ClientTransaction(Environment environment, Cluster cluster, CommitHistory history) {
     this.environment = environment;
@@ -70,6 +71,7 @@ final class ClientTransaction {
 
   private void handlePrewriteResult(KvResult newResult) {
     prewriteResults.add(newResult);
+    minCommitTs = Math.max(minCommitTs, newResult.getStatus().getMinCommitTs());
     if (prewriteResults.size() < mutations.size()) {
       return;
     }
@@ -99,16 +101,18 @@ final class ClientTransaction {
   }
 
   private void commitPrimary() {
+    boolean isStale = environment.drawFault(Fault.STALE_COMMIT_TIMESTAMP);
     var request =
         CommitRequest.newBuilder()
             .setStartTs(startTs)
             .setPrimaryKey(primaryKey.toByteString())
-            .setCommitTs(environment.issueTimestamp())
+            .setCommitTs(isStale ? minCommitTs : environment.issueTimestamp())
             .setIncludesAllKeys(mutations.size() == 1);
     callPrimary(
         KvOperation.newBuilder().setCommit(request),
         result -> {
           if (isPending(result)) {
+            minCommitTs = result.getStatus().getMinCommitTs();
             commitPrimary();
           } else if (result.hasStatus()) {
             resolveKeys(result.getStatus(), 1);

@@ -3,6 +3,7 @@ package io.tidemark.simulation.cluster;
 import io.tidemark.api.Key;
 import io.tidemark.simulation.check.CommitHistory;
 import io.tidemark.simulation.environment.Environment;
+import io.tidemark.simulation.environment.Fault;
 import io.tidemark.store.proto.Command;
 
 /** Generates transactions, reads, splits, merges and moves. */
@@ -17,13 +18,22 @@ public final class Workload {
     repeatWhileRunning(
         100 + environment.drawInt(300),
         () -> new ClientTransaction(environment, cluster, history).startCommit());
-    repeatWhileRunning(
-        100, () -> cluster.checkRead(drawKey(), environment.drawPastTimestamp(5000)));
+    repeatWhileRunning(100, this::readKey);
     repeatWhileRunning(200 + environment.drawInt(800), this::changeRegions);
   }
 
   public void stopWorkload() {
     isRunning = false;
+  }
+
+  /** With stale timestamps, backups must stay exact, but only closed times are repeatable. */
+  private void readKey() {
+    Key key = drawKey();
+    long readTs = environment.drawPastTimestamp(5000);
+    if (environment.isFaultEnabled(Fault.STALE_COMMIT_TIMESTAMP)) {
+      readTs = Math.min(readTs, cluster.findGroup(key).getLeaderMachine().getStatus().closedTs());
+    }
+    cluster.checkRead(key, readTs);
   }
 
   private void changeRegions() {

@@ -78,6 +78,10 @@ public final class Environment {
     return happens;
   }
 
+  public boolean isFaultEnabled(Fault fault) {
+    return faultProbabilities.containsKey(fault);
+  }
+
   public void stopFaults() {
     faultProbabilities.clear();
   }

@@ -9,6 +9,8 @@ public enum Fault {
   REPLICA_CRASH(0.1),
   CLIENT_CRASH(0.1),
   CLIENT_PAUSE(0.1),
+  /** A deposed placement leader issues the lowest timestamp that the client may accept. */
+  STALE_COMMIT_TIMESTAMP(0.5),
   AGENT_CRASH(0.1),
   UPLOAD_OUTAGE(0.1),
   MISROUTED_REPORT(0.3),
