@@ -26,6 +26,7 @@ public final class ChurnWorkload {
   private static final Logger logger = LoggerFactory.getLogger(ChurnWorkload.class);
   private static final int MAX_CONCURRENT_OPERATIONS = 256;
   private static final Duration TRANSFER_INTERVAL_PER_GROUP = Duration.ofMinutes(5);
+  private static final Duration FIRST_TRANSFER_DELAY = Duration.ofSeconds(5);
 
   /** An operation that changes nothing, such as a merge of the only region, chooses again. */
   private static final int MAX_CHOICE_COUNT = 4;
@@ -87,7 +88,7 @@ public final class ChurnWorkload {
   private void transferLeaders(RegionChurner churner, Schedule schedule, RandomGenerator random)
       throws InterruptedException {
     long gapNanos = TRANSFER_INTERVAL_PER_GROUP.toNanos() / churner.getGroupCount();
-    long firstNanos = Math.min(gapNanos, options.duration().toNanos()) / 2;
+    long firstNanos = Math.min(FIRST_TRANSFER_DELAY.toNanos(), options.duration().toNanos() / 2);
     for (long nanos = firstNanos; schedule.sleepUntil(nanos); nanos += gapNanos) {
       scheduledCount.increment();
       runOperation(churner, Kind.LEADER_TRANSFER, churner::chooseAnyKey, random);
