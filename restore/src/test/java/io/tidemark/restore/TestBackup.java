@@ -113,7 +113,8 @@ public final class TestBackup {
             START_TS,
             Optional.empty(),
             encryption.isEnabled());
-    String snapshot = LAYOUT.getManifestName(START_TS);
+    String snapshot =
+        LAYOUT.getManifestName(START_TS).substring(LAYOUT.getRootDirectory().length());
     var checkpoint =
         new Checkpoint(
             task,

@@ -62,7 +62,8 @@ public record Backup(
   /** Returns the window of a published incarnation before any maintenance. */
   public static Window createInitialWindow(BackupLayout layout, Checkpoint checkpoint) {
     long startTs = checkpoint.task().startTs();
-    String manifestName = checkpoint.publication().orElseThrow().snapshot();
+    String manifestName =
+        layout.getRootDirectory() + checkpoint.publication().orElseThrow().snapshot();
     return Window.newBuilder()
         .setEarliestTs(startTs)
         .addSnapshots(

@@ -160,7 +160,11 @@ final class AgentWrittenBackup {
       finishUpload(group.sealSegment());
       publishedStreams.put(group.id, new OffsetRange(0, group.changelog.size()));
     }
-    var publication = new Publication(nowTs, layout.getManifestName(START_TS), publishedStreams);
+    var publication =
+        new Publication(
+            nowTs,
+            layout.getManifestName(START_TS).substring(layout.getRootDirectory().length()),
+            publishedStreams);
     byte[] content =
         CheckpointCodec.encodeCheckpoint(
             new Checkpoint(

@@ -121,7 +121,7 @@ public final class SyntheticBackupWriter {
     var publication =
         new Publication(
             checkpointTs,
-            manifestName,
+            manifestName.substring(layout.getRootDirectory().length()),
             lastReports.entrySet().stream()
                 .collect(
                     Collectors.toMap(Map.Entry::getKey, entry -> getOffsets(entry.getValue()))));
