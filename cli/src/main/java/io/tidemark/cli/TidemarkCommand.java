@@ -12,6 +12,7 @@ import io.tidemark.cli.cluster.ClusterCommand;
 import io.tidemark.cli.group.GroupCommand;
 import io.tidemark.cli.keyset.KeysetCommand;
 import io.tidemark.cli.kv.KvCommand;
+import io.tidemark.cli.node.NodeCommand;
 import io.tidemark.cli.region.RegionCommand;
 import io.tidemark.cli.server.ServerCommand;
 import io.tidemark.cli.task.TaskCommand;
@@ -41,6 +42,7 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       ClusterCommand.class,
       ServerCommand.class,
+      NodeCommand.class,
       TlsCommand.class,
       CompletionCommand.class,
       RestoreCommand.class,

@@ -160,19 +160,41 @@ public final class LocalCluster implements AutoCloseable {
    * configuration file lists the address, processes that start later read the new one.
    */
   public synchronized void changePort(String name) {
+    int newPort = findUnusedPorts(getProcess(name).getListenHost(), 1)[0];
+    String oldAddress = getProcess(name).getAddress();
+    updateProcess(name, process -> process.withPort(newPort));
+    directory.replaceConfiguredAddress(oldAddress, getProcess(name).getAddress());
+  }
+
+  /** Adds a stopped node that has the settings and labels of the node {@code templateName}. */
+  public synchronized void addNode(String name, String templateName) {
+    ProcessSpec template = getProcess(templateName);
+    int[] ports = findUnusedPorts(template.getListenHost(), 2);
+    ClusterPlan updated =
+        plan.withNewProcess(
+            new ProcessSpec(
+                name,
+                template.role(),
+                template.host(),
+                ports[0],
+                ports[1],
+                template.arguments(),
+                template.jvmOptions(),
+                template.environment()));
+    directory.writePlan(updated);
+    plan = updated;
+  }
+
+  private int[] findUnusedPorts(String host, int count) {
     int highestPort =
         plan.processes().stream()
             .mapToInt(process -> Math.max(process.port(), process.httpPort()))
             .max()
             .orElseThrow();
-    int newPort =
-        IntStream.rangeClosed(highestPort + 1, Addresses.MAX_PORT)
-            .filter(port -> Ports.isFree(getProcess(name).getListenHost(), port))
-            .findFirst()
-            .orElseThrow();
-    String oldAddress = getProcess(name).getAddress();
-    updateProcess(name, process -> process.withPort(newPort));
-    directory.replaceConfiguredAddress(oldAddress, getProcess(name).getAddress());
+    return IntStream.rangeClosed(highestPort + 1, Addresses.MAX_PORT)
+        .filter(port -> Ports.isFree(host, port))
+        .limit(count)
+        .toArray();
   }
 
   /** Returns the number of nodes that the cluster was created with, on all machines. */

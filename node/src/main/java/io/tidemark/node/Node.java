@@ -14,6 +14,7 @@ import io.tidemark.node.admin.RegionAdministrator;
 import io.tidemark.node.bootstrap.ClusterInitializer;
 import io.tidemark.node.feed.StoreFeed;
 import io.tidemark.node.feed.TimestampCloser;
+import io.tidemark.node.group.AssignmentReconciler;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
 import io.tidemark.node.group.ReplicaSupervisor;
@@ -80,6 +81,9 @@ public final class Node implements Closeable {
             config.store());
     parts.register(supervisor::close);
     groups = supervisor.getGroups();
+    parts.register(
+        new AssignmentReconciler(name, groups, metadata, config.store().leaderReturnDelay())
+            ::close);
 
     var closer = new TimestampCloser(client, config.store());
     feed = new StoreFeed(groups, closer);
@@ -201,6 +205,7 @@ public final class Node implements Closeable {
                           group.getId(),
                           term,
                           replica.getMembers(),
+                          replica.listCaughtUpMembers(),
                           group.getStore().getRegions())));
     }
     return ledGroups;

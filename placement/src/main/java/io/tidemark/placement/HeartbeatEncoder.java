@@ -31,7 +31,8 @@ final class HeartbeatEncoder {
             .setGroup(group.group().value())
             .setTerm(group.term())
             .setSequence(sequence)
-            .addAllMembers(group.members());
+            .addAllMembers(group.members())
+            .addAllCaughtUpMembers(group.caughtUpMembers());
     LedGroup parent = acknowledgedGroups.get(group.group());
     RegionSet parentRegions = RegionSet.EMPTY;
     if (parent != null && parent.term() == group.term()) {

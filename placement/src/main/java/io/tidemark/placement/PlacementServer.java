@@ -2,6 +2,7 @@ package io.tidemark.placement;
 
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.PlacementGrpc;
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.election.Candidate;
 import io.tidemark.metadata.election.ElectionListener;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class PlacementServer implements AutoCloseable {
   private final ServerContext context;
   private final MetadataClient metadata;
+  private final TidemarkClient client;
   private final AtomicReference<@Nullable PlacementTerm> currentTerm = new AtomicReference<>();
   private final Membership.Registration registration;
   private final Candidate candidate;
@@ -28,13 +30,20 @@ public final class PlacementServer implements AutoCloseable {
     this.context = context;
     metadata =
         MetadataClient.connectServer(context.getConfig(), MetadataClient.ELECTION_SESSION_TIMEOUT);
+    client = TidemarkClient.connect(context.getConfig(), context.getChannelPool());
     PlacementMetrics.IS_LEADER.set(0);
     context
         .getRpcServer()
         .addService(
             new PlacementService(this::getCurrentTerm),
             Role.READER,
-            Map.of(PlacementGrpc.getReportGroupsMethod(), Role.NODE));
+            Map.of(
+                PlacementGrpc.getReportGroupsMethod(),
+                Role.NODE,
+                PlacementGrpc.getDrainNodeMethod(),
+                Role.ADMIN,
+                PlacementGrpc.getRemoveNodeMethod(),
+                Role.ADMIN));
     var member =
         new Member(
             context.getName(), MemberRole.PLACEMENT, context.getAdvertisedAddress(), Map.of());
@@ -49,6 +58,7 @@ public final class PlacementServer implements AutoCloseable {
   public void close() {
     candidate.close();
     registration.close();
+    client.close();
     metadata.close();
   }
 
@@ -63,7 +73,8 @@ public final class PlacementServer implements AutoCloseable {
   private final class TermListener implements ElectionListener {
     @Override
     public void startTerm(Term term) {
-      currentTerm.set(new PlacementTerm(term, metadata));
+      currentTerm.set(
+          new PlacementTerm(term, metadata, client.getAdmin(), context.getConfig().store()));
       PlacementMetrics.IS_LEADER.set(1);
     }
 

@@ -4,6 +4,9 @@ import static io.tidemark.runtime.rpc.RpcErrors.respond;
 
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.proto.DescribeFleetRequest;
+import io.tidemark.api.proto.DrainNodeRequest;
+import io.tidemark.api.proto.FleetStatus;
 import io.tidemark.api.proto.GetRouteChangesRequest;
 import io.tidemark.api.proto.GetRouteChangesResponse;
 import io.tidemark.api.proto.GetTimestampsRequest;
@@ -14,8 +17,10 @@ import io.tidemark.api.proto.ListGroupRoutesResponse;
 import io.tidemark.api.proto.ListRoutesRequest;
 import io.tidemark.api.proto.ListRoutesResponse;
 import io.tidemark.api.proto.PlacementGrpc;
+import io.tidemark.api.proto.RemoveNodeRequest;
 import io.tidemark.api.proto.ReportGroupsRequest;
 import io.tidemark.api.proto.ReportGroupsResponse;
+import io.tidemark.placement.fleet.FleetController;
 import io.tidemark.placement.routing.RoutingTable;
 import java.time.Duration;
 import java.util.function.Supplier;
@@ -75,6 +80,37 @@ final class PlacementService extends PlacementGrpc.PlacementImplBase {
   public void reportGroups(
       ReportGroupsRequest request, StreamObserver<ReportGroupsResponse> observer) {
     respond(observer, () -> applyHeartbeats(request));
+  }
+
+  @Override
+  public void describeFleet(DescribeFleetRequest request, StreamObserver<FleetStatus> observer) {
+    respond(observer, () -> termSupplier.get().getFleet().describeFleet());
+  }
+
+  @Override
+  public void drainNode(DrainNodeRequest request, StreamObserver<FleetStatus> observer) {
+    respond(
+        observer,
+        () -> {
+          FleetController fleet = termSupplier.get().getFleet();
+          if (request.getIsCancellation()) {
+            fleet.cancelDrain(request.getNode());
+          } else {
+            fleet.drainNode(request.getNode());
+          }
+          return fleet.describeFleet();
+        });
+  }
+
+  @Override
+  public void removeNode(RemoveNodeRequest request, StreamObserver<FleetStatus> observer) {
+    respond(
+        observer,
+        () -> {
+          FleetController fleet = termSupplier.get().getFleet();
+          fleet.removeNode(request.getNode(), request.getIsForced());
+          return fleet.describeFleet();
+        });
   }
 
   private ReportGroupsResponse applyHeartbeats(ReportGroupsRequest request) {

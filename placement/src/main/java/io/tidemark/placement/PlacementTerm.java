@@ -1,13 +1,16 @@
 package io.tidemark.placement;
 
 import com.google.common.base.Ticker;
+import io.tidemark.client.admin.ClusterAdmin;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.election.Term;
 import io.tidemark.metadata.election.TimestampBound;
 import io.tidemark.metadata.topology.Member;
+import io.tidemark.placement.fleet.FleetController;
 import io.tidemark.placement.routing.RoutingTable;
 import io.tidemark.placement.timestamp.TimestampOracle;
 import io.tidemark.runtime.PeriodicTask;
+import io.tidemark.runtime.config.StoreConfig;
 import java.time.Duration;
 import java.time.InstantSource;
 
@@ -21,9 +24,10 @@ final class PlacementTerm implements AutoCloseable {
 
   private final TimestampOracle oracle;
   private final RoutingTable routingTable;
+  private final FleetController fleet;
   private final PeriodicTask leaseRenewal;
 
-  PlacementTerm(Term term, MetadataClient metadata) {
+  PlacementTerm(Term term, MetadataClient metadata, ClusterAdmin admin, StoreConfig config) {
     TimestampBound bound = metadata.getTimestampBound();
     oracle =
         new TimestampOracle(
@@ -33,6 +37,7 @@ final class PlacementTerm implements AutoCloseable {
             term.getEpoch(),
             node -> metadata.getMembership().findCachedMember(node).map(Member::address),
             Ticker.systemTicker());
+    fleet = new FleetController(metadata, routingTable, admin, config);
     leaseRenewal =
         PeriodicTask.start(
             "timestamp-lease",
@@ -48,8 +53,13 @@ final class PlacementTerm implements AutoCloseable {
     return routingTable;
   }
 
+  FleetController getFleet() {
+    return fleet;
+  }
+
   @Override
   public void close() {
     leaseRenewal.close();
+    fleet.close();
   }
 }

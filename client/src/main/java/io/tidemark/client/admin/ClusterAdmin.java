@@ -8,7 +8,6 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Limits;
 import io.tidemark.api.Route;
-import io.tidemark.api.proto.ChangeReplicasRequest;
 import io.tidemark.api.proto.DescribeGroupRequest;
 import io.tidemark.api.proto.DescribeGroupResponse;
 import io.tidemark.api.proto.GroupAdminResponse;
@@ -30,7 +29,7 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 
 /**
- * Splits, merges and moves regions, and changes the leaders and members of groups. Thread-safe.
+ * Splits, merges and moves regions, and changes the leaders of groups. Thread-safe.
  *
  * <p>Every method is idempotent and retries until {@code client.operation_timeout}. A method that
  * changes the cluster returns false if its last attempt found the change already made.
@@ -148,16 +147,6 @@ public final class ClusterAdmin {
     return caller
         .changeGroup(group, createDeadline(), stub -> stub.transferLeader(request.build()))
         .getLeader();
-  }
-
-  /** Sets the Raft membership of {@code group}. The group table must list all of {@code nodes}. */
-  @CanIgnoreReturnValue
-  public boolean changeReplicas(GroupId group, List<String> nodes) {
-    var request =
-        ChangeReplicasRequest.newBuilder().setGroup(group.value()).addAllNodes(nodes).build();
-    return caller
-        .changeGroup(group, createDeadline(), stub -> stub.changeReplicas(request))
-        .getChanged();
   }
 
   private GroupAdminResponse changeRegion(

@@ -1,9 +1,12 @@
 package io.tidemark.launcher.plan;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.tidemark.api.InvalidInputException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +60,16 @@ public record ClusterPlan(
         processes.stream()
             .map(process -> process.name().equals(replacement.name()) ? replacement : process)
             .toList());
+  }
+
+  public ClusterPlan withNewProcess(ProcessSpec added) {
+    checkArgument(
+        processes.stream().noneMatch(process -> process.name().equals(added.name())),
+        "process %s already exists",
+        added.name());
+    List<ProcessSpec> extended = Stream.concat(processes.stream(), Stream.of(added)).toList();
+    return new ClusterPlan(
+        formatVersion, nodeCount, environment, hasObjectStore, objectStoreDirectory, extended);
   }
 
   /** Omits the environment, which holds credentials. */

@@ -29,7 +29,8 @@ public record GroupTable(int nextGroupId, List<GroupAssignment> groups) {
 
   /** Returns this table plus a group with the ID {@code nextGroupId}. */
   public GroupTable withNewGroup(List<String> replicas, String preferredLeader) {
-    var added = new GroupAssignment(new GroupId(nextGroupId), replicas, replicas, preferredLeader);
+    var added =
+        new GroupAssignment(new GroupId(nextGroupId), replicas, preferredLeader, null, false);
     return new GroupTable(
         nextGroupId + 1, Stream.concat(groups.stream(), Stream.of(added)).toList());
   }
@@ -46,11 +47,5 @@ public record GroupTable(int nextGroupId, List<GroupAssignment> groups) {
                 assignment ->
                     assignment.group().equals(replacement.group()) ? replacement : assignment)
             .toList());
-  }
-
-  public GroupTable withoutGroup(GroupId group) {
-    return new GroupTable(
-        nextGroupId,
-        groups.stream().filter(assignment -> !assignment.group().equals(group)).toList());
   }
 }

@@ -18,4 +18,14 @@ public record Member(String name, MemberRole role, String address, Map<String, S
     Names.checkName("process name", name);
     labels = Map.copyOf(labels);
   }
+
+  /** Returns the host label. A member without one counts as a host of its own. */
+  public String getHost() {
+    return labels.getOrDefault(HOST_LABEL, name);
+  }
+
+  /** Returns the zone label. All members without one share the zone with the empty name. */
+  public String getZone() {
+    return labels.getOrDefault(ZONE_LABEL, "");
+  }
 }

@@ -4,7 +4,6 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.UnavailableException;
-import io.tidemark.api.proto.ChangeReplicasRequest;
 import io.tidemark.api.proto.DescribeGroupRequest;
 import io.tidemark.api.proto.DescribeGroupResponse;
 import io.tidemark.api.proto.GroupAdminResponse;
@@ -20,14 +19,10 @@ import io.tidemark.store.GroupStateMachine;
 import io.tidemark.store.GroupStatus;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 
-/** Describes the groups that this node leads, and changes their leaders and members. */
+/** Describes the groups that this node leads, and changes their leaders. */
 public final class GroupAdministrator {
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(60);
-
-  /** The change continues after this time, and the caller repeats the request to wait for it. */
-  private static final Duration MEMBERSHIP_TIMEOUT = Duration.ofMinutes(10);
 
   private final String nodeName;
   private final HostedGroups groups;
@@ -55,16 +50,6 @@ public final class GroupAdministrator {
           "the leader transfer of group " + replica.getGroup());
     }
     return GroupAdminResponse.newBuilder().setChanged(isChange).setLeader(target).build();
-  }
-
-  GroupAdminResponse changeReplicas(ChangeReplicasRequest request) {
-    Replica<?> replica = groups.getLedGroup(new GroupId(request.getGroup())).getReplica();
-    boolean isChange = !Set.copyOf(replica.getMembers()).equals(Set.copyOf(request.getNodesList()));
-    Futures.awaitResult(
-        replica.changeMembers(request.getNodesList()),
-        MEMBERSHIP_TIMEOUT,
-        "the membership change of group " + replica.getGroup());
-    return GroupAdminResponse.newBuilder().setChanged(isChange).build();
   }
 
   DescribeGroupResponse describeGroup(DescribeGroupRequest request) {

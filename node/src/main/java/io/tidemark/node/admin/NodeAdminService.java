@@ -4,7 +4,6 @@ import static io.tidemark.node.peer.Redirects.respondOrRedirect;
 
 import io.grpc.MethodDescriptor;
 import io.grpc.stub.StreamObserver;
-import io.tidemark.api.proto.ChangeReplicasRequest;
 import io.tidemark.api.proto.DescribeGroupRequest;
 import io.tidemark.api.proto.DescribeGroupResponse;
 import io.tidemark.api.proto.GroupAdminResponse;
@@ -78,12 +77,6 @@ public final class NodeAdminService extends NodeAdminGrpc.NodeAdminImplBase {
   public void transferLeader(
       TransferLeaderRequest request, StreamObserver<GroupAdminResponse> observer) {
     respondOrRedirect(observer, () -> groups.transferLeader(request));
-  }
-
-  @Override
-  public void changeReplicas(
-      ChangeReplicasRequest request, StreamObserver<GroupAdminResponse> observer) {
-    respondOrRedirect(observer, () -> groups.changeReplicas(request));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tidemark.node.bootstrap;
 
+import static io.tidemark.metadata.topology.GroupAssignment.REPLICA_COUNT;
 import static java.util.Comparator.comparingInt;
 
 import com.google.common.collect.HashMultiset;
@@ -19,7 +20,6 @@ import java.util.function.Function;
 
 /** Decides where the replicas and regions of a new cluster go. */
 final class InitialLayout {
-  private static final int REPLICA_COUNT = 3;
 
   private InitialLayout() {}
 
@@ -28,8 +28,7 @@ final class InitialLayout {
    * replicas of a group are in different zones and on different hosts where the labels allow.
    */
   static GroupTable assignReplicas(List<Member> nodes, int groupCount) {
-    List<Member> ring =
-        interleaveNodes(interleaveNodes(nodes, InitialLayout::getHost), InitialLayout::getZone);
+    List<Member> ring = interleaveNodes(interleaveNodes(nodes, Member::getHost), Member::getZone);
     int replicaCount = Math.min(REPLICA_COUNT, ring.size());
     int followerQuota = Math.ceilDiv(groupCount * (replicaCount - 1), ring.size());
     Multiset<Member> followers = HashMultiset.create();
@@ -37,9 +36,8 @@ final class InitialLayout {
     for (int index = 0; index < groupCount; index++) {
       List<Member> replicas = new ArrayList<>(List.of(ring.getFirst()));
       Comparator<Member> preference =
-          Comparator.<Member>comparingLong(
-                  node -> countShared(replicas, node, InitialLayout::getZone))
-              .thenComparingLong(node -> countShared(replicas, node, InitialLayout::getHost))
+          Comparator.<Member>comparingLong(node -> countShared(replicas, node, Member::getZone))
+              .thenComparingLong(node -> countShared(replicas, node, Member::getHost))
               .thenComparingInt(node -> Math.max(followers.count(node) + 1, followerQuota));
       while (replicas.size() < replicaCount) {
         // A tie goes to the nearest successor in the ring, which balances uniform clusters exactly.
@@ -84,13 +82,5 @@ final class InitialLayout {
   private static long countShared(
       List<Member> replicas, Member node, Function<Member, String> domain) {
     return replicas.stream().map(domain).filter(domain.apply(node)::equals).count();
-  }
-
-  private static String getZone(Member node) {
-    return node.labels().getOrDefault(Member.ZONE_LABEL, "");
-  }
-
-  private static String getHost(Member node) {
-    return node.labels().getOrDefault(Member.HOST_LABEL, node.name());
   }
 }

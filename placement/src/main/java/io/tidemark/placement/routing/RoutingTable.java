@@ -32,6 +32,8 @@ public final class RoutingTable {
    */
   private static final Duration REPORT_EXPIRY = Duration.ofSeconds(10);
 
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(3);
+
   private sealed interface Change {}
 
   private record RouteChange(Route route) implements Change {}
@@ -94,6 +96,19 @@ public final class RoutingTable {
     return reports.values().stream().map(GroupReport::route).toList();
   }
 
+  /** Returns the groups whose leader has reported in the last few seconds. */
+  public synchronized List<GroupRoute> listLedGroups() {
+    long nowNanos = ticker.read();
+    return reports.values().stream()
+        .filter(report -> nowNanos - report.timeNanos() < LEADER_TIMEOUT.toNanos())
+        .map(GroupReport::route)
+        .toList();
+  }
+
+  public synchronized RegionSet getRegions(GroupId group) {
+    return routes.getRegions(group);
+  }
+
   /** Returns the changes after {@code since}, waiting up to {@code timeout} for the first one. */
   public synchronized GetRouteChangesResponse awaitChanges(RouteVersion since, Duration timeout)
       throws InterruptedException {
@@ -140,7 +155,8 @@ public final class RoutingTable {
             .setGroup(heartbeat.getGroup())
             .setLeader(leader)
             .setTerm(heartbeat.getTerm())
-            .setRegionCount(regionCount);
+            .setRegionCount(regionCount)
+            .addAllCaughtUpMembers(heartbeat.getCaughtUpMembersList());
     for (String member : heartbeat.getMembersList()) {
       if (member.equals(leader.getName())) {
         route.addReplicas(leader);

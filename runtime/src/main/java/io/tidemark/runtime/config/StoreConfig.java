@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param blockCacheBytes the read cache of a node; null for a quarter of its maximum heap size
  * @param writeBufferBytes the write buffers of a node; null for a quarter of its maximum heap size
  * @param snapshotLogBytes the growth of a Raft log after which its replica saves a snapshot
+ * @param replacementDelay how long a node is down before its replicas are rebuilt elsewhere
+ * @param leaderReturnDelay how long a preferred leader is caught up before it gets its group back
  */
 public record StoreConfig(
     Duration historyWindow,
@@ -30,8 +32,12 @@ public record StoreConfig(
     Duration lockPushTimeout,
     @Nullable Long blockCacheBytes,
     @Nullable Long writeBufferBytes,
-    long snapshotLogBytes) {
+    long snapshotLogBytes,
+    Duration replacementDelay,
+    Duration leaderReturnDelay) {
   public StoreConfig {
+    ConfigChecks.checkPositive("replacement_delay", replacementDelay);
+    ConfigChecks.checkPositive("leader_return_delay", leaderReturnDelay);
     ConfigChecks.checkPositive("snapshot_log_bytes", snapshotLogBytes);
     ConfigChecks.checkPositive("history_window", historyWindow);
     ConfigChecks.checkPositive("election_timeout", electionTimeout);

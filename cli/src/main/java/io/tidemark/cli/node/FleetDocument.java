@@ -1,0 +1,67 @@
+package io.tidemark.cli.node;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
+import io.tidemark.api.proto.FleetStatus;
+import io.tidemark.api.proto.NodeStatus;
+import io.tidemark.cli.Table;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The output of {@code node list} and {@code node wait}. */
+record FleetDocument(List<Node> nodes, List<UnsettledGroup> unsettledGroups) {
+  record Node(
+      String name,
+      String state,
+      String address,
+      String host,
+      @Nullable String zone,
+      int replicaCount,
+      int leaderCount,
+      int ledRegionCount) {
+    static Node fromMessage(NodeStatus node) {
+      return new Node(
+          node.getName(),
+          Ascii.toLowerCase(node.getState().name()),
+          node.getAddress(),
+          node.getHost(),
+          Strings.emptyToNull(node.getZone()),
+          node.getReplicaCount(),
+          node.getLeaderCount(),
+          node.getLedRegionCount());
+    }
+  }
+
+  record UnsettledGroup(int group, String reason) {}
+
+  static FleetDocument fromMessage(FleetStatus status) {
+    return new FleetDocument(
+        status.getNodesList().stream().map(Node::fromMessage).toList(),
+        status.getUnsettledGroupsMap().entrySet().stream()
+            .sorted(Map.Entry.comparingByKey())
+            .map(entry -> new UnsettledGroup(entry.getKey(), entry.getValue()))
+            .toList());
+  }
+
+  String formatText() {
+    var table =
+        new Table("NAME", "STATE", "ADDRESS", "HOST", "ZONE", "REPLICAS", "LEADERS", "LED REGIONS");
+    for (Node node : nodes) {
+      table.addRow(
+          node.name(),
+          node.state(),
+          node.address(),
+          node.host(),
+          node.zone(),
+          node.replicaCount(),
+          node.leaderCount(),
+          node.ledRegionCount());
+    }
+    var text = new StringBuilder(table.toString());
+    for (UnsettledGroup group : unsettledGroups) {
+      text.append("\nGroup %d: %s".formatted(group.group(), group.reason()));
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,19 @@
+package io.tidemark.metadata.topology;
+
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change of a group's Raft membership that placement has planned and that the group's leader has
+ * not yet confirmed.
+ *
+ * @param joiningNode the replica that is being added, if any
+ * @param departingNode the replica that is being removed, if any; it keeps its data until then
+ * @param lostNodes former replicas that an operator has declared permanently lost
+ */
+public record ReplicaChange(
+    @Nullable String joiningNode, @Nullable String departingNode, Set<String> lostNodes) {
+  public ReplicaChange {
+    lostNodes = Set.copyOf(lostNodes);
+  }
+}

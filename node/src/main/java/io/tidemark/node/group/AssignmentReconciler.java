@@ -1,0 +1,141 @@
+package io.tidemark.node.group;
+
+import com.google.common.base.Stopwatch;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.metadata.topology.GroupAssignment;
+import io.tidemark.metadata.topology.GroupTable;
+import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.replication.Replica;
+import io.tidemark.replication.ReplicaStatus;
+import io.tidemark.runtime.PeriodicTask;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the Raft membership and the leader of each hosted group follow the group table. A group's
+ * step runs on a thread of its own, because catching up a new member can take long. A step that
+ * fails is repeated, by this node or by the next leader.
+ */
+public final class AssignmentReconciler implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(AssignmentReconciler.class);
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+  private final String nodeName;
+  private final HostedGroups groups;
+  private final Document<GroupTable> groupTable;
+  private final TaskRegistry taskRegistry;
+  private final Duration leaderReturnDelay;
+  private final Set<GroupId> busyGroups = ConcurrentHashMap.newKeySet();
+
+  /** How long the preferred leader of a group that this node leads has been caught up. */
+  private final Map<GroupId, Stopwatch> caughtUpTimes = new ConcurrentHashMap<>();
+
+  private final PeriodicTask task;
+
+  public AssignmentReconciler(
+      String nodeName, HostedGroups groups, MetadataClient metadata, Duration leaderReturnDelay) {
+    this.nodeName = nodeName;
+    this.groups = groups;
+    this.groupTable = metadata.getGroupTable();
+    this.taskRegistry = metadata.getTaskRegistry();
+    this.leaderReturnDelay = leaderReturnDelay;
+    task = PeriodicTask.start("assignment-reconciler", INTERVAL, this::startSteps);
+  }
+
+  /** Starts no further step. A running one ends when its replica is closed. */
+  @Override
+  public void close() {
+    task.close();
+  }
+
+  private void startSteps() {
+    for (HostedGroup group : groups.listGroups()) {
+      if (busyGroups.add(group.getId())) {
+        Thread.startVirtualThread(() -> runStep(group.getReplica()));
+      }
+    }
+  }
+
+  private void runStep(Replica<?> replica) {
+    try {
+      GroupAssignment assignment =
+          groupTable.getCachedValue().findGroup(replica.getGroup()).orElseThrow();
+      returnLeadership(replica, assignment.preferredLeader());
+      if (assignment.change() != null && replica.isLeader()) {
+        completeChange(replica);
+      } else if (!assignment.getLostNodes().isEmpty()) {
+        recoverFromLoss(replica, assignment.getLostNodes());
+      }
+    } catch (TidemarkException | CompletionException e) {
+      logger.info("Group {} will retry its change: {}", replica.getGroup(), e.getMessage());
+    } finally {
+      busyGroups.remove(replica.getGroup());
+    }
+  }
+
+  private void completeChange(Replica<?> replica) {
+    GroupAssignment assignment = groupTable.readValue().findGroup(replica.getGroup()).orElseThrow();
+    List<String> targetMembers = assignment.listTargetMembers();
+    Optional<String> successor =
+        replica.listCaughtUpMembers().stream().filter(targetMembers::contains).findFirst();
+    if (!targetMembers.contains(nodeName) && successor.isPresent()) {
+      replica.transferLeadership(successor.get()).join();
+      return;
+    }
+    replica.changeMembers(targetMembers).join();
+    // A deposed leader also reports success if its stale configuration equals the target.
+    replica.awaitReadBarrier().join();
+    groupTable.updateValue(
+        table ->
+            table.groups().contains(assignment)
+                ? table.withAssignment(assignment.finishChange())
+                : table);
+    logger.info("Group {} now has the members {}", replica.getGroup(), targetMembers);
+  }
+
+  /** The delay keeps a node that restarts repeatedly from taking its group down each time. */
+  private void returnLeadership(Replica<?> replica, String preferredLeader) {
+    GroupId group = replica.getGroup();
+    if (preferredLeader.equals(nodeName)
+        || !replica.listCaughtUpMembers().contains(preferredLeader)) {
+      caughtUpTimes.remove(group);
+      return;
+    }
+    Stopwatch caughtUpTime = caughtUpTimes.computeIfAbsent(group, _ -> Stopwatch.createStarted());
+    if (caughtUpTime.elapsed().compareTo(leaderReturnDelay) >= 0) {
+      caughtUpTimes.remove(group);
+      replica.transferLeadership(preferredLeader).join();
+    }
+  }
+
+  /** Applies the operator's override, but only to a group that cannot go on without it. */
+  private void recoverFromLoss(Replica<?> replica, Set<String> lostNodes) {
+    ReplicaStatus status = replica.getStatus();
+    long survivorCount =
+        status.members().stream().filter(node -> !lostNodes.contains(node)).count();
+    boolean awaitsOnlyLostNodes =
+        !status.awaitedMembers().isEmpty() && lostNodes.containsAll(status.awaitedMembers());
+    if (awaitsOnlyLostNodes || survivorCount <= status.members().size() / 2) {
+      // The group may reuse changelog offsets that are already in backup storage, with other
+      // writes. The tasks must end before that can happen.
+      String reason =
+          "group %s was forced to continue without %s and may have lost writes; start a new task"
+              .formatted(replica.getGroup(), lostNodes);
+      taskRegistry
+          .readState()
+          .listLiveIncarnations()
+          .forEach(incarnation -> taskRegistry.failTask(incarnation, reason));
+      replica.continueWithout(lostNodes);
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package io.tidemark.placement.fleet;
+
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Names;
+import io.tidemark.api.proto.FleetStatus;
+import io.tidemark.client.admin.ClusterAdmin;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.task.RestoreReservation;
+import io.tidemark.metadata.topology.GroupAssignment;
+import io.tidemark.metadata.topology.GroupTable;
+import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.placement.routing.RoutingTable;
+import io.tidemark.runtime.PeriodicTask;
+import io.tidemark.runtime.config.StoreConfig;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the group table in line with the nodes during one placement term. Thread-safe.
+ *
+ * <p>It only plans: each group's leader carries out its own change. Every update is a
+ * compare-and-set of the table that is safe by itself, so a deposed controller does no harm.
+ */
+public final class FleetController implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(FleetController.class);
+  private static final Duration PLANNING_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration STEP_DELAY = Duration.ofMillis(10);
+
+  private final MetadataClient metadata;
+  private final Document<GroupTable> groupTable;
+  private final DrainList drainList;
+  private final FleetObserver observer;
+  private final int groupsPerNode;
+  private final PeriodicTask planningTask;
+  private final PeriodicTask distributionTask;
+
+  public FleetController(
+      MetadataClient metadata, RoutingTable routingTable, ClusterAdmin admin, StoreConfig config) {
+    this.metadata = metadata;
+    groupTable = metadata.getGroupTable();
+    drainList = new DrainList(metadata);
+    observer = new FleetObserver(metadata, drainList, routingTable, config.replacementDelay());
+    groupsPerNode = config.groupsPerNode();
+    var distributor = new RegionDistributor(groupTable, routingTable, admin);
+    planningTask = startTask("fleet-planning", this::applyNextStep);
+    distributionTask =
+        startTask("region-distribution", () -> !isRestoring() && distributor.distributeRegions());
+  }
+
+  public FleetStatus describeFleet() {
+    FleetView view = observer.readView();
+    GroupTable table = groupTable.readValue();
+    return new FleetReport(table, view).createStatus(planStep(table, view));
+  }
+
+  /** Starts moving the replicas off {@code node}, unless the other nodes cannot hold them. */
+  public synchronized void drainNode(String node) {
+    checkRegistered(node);
+    FleetView view = observer.readView();
+    long otherNodeCount =
+        view.listEligibleNodes().stream().filter(other -> !other.equals(node)).count();
+    if (otherNodeCount < GroupAssignment.REPLICA_COUNT && !view.drainingNodes().contains(node)) {
+      throw new InvalidInputException(
+          "cannot drain node '%s': %d replicas need as many other live nodes, and there are %d; add a node first"
+              .formatted(node, GroupAssignment.REPLICA_COUNT, otherNodeCount));
+    }
+    drainList.addNode(node);
+    logger.info("Draining node {}", node);
+    planningTask.requestRun();
+  }
+
+  public void cancelDrain(String node) {
+    checkRegistered(node);
+    drainList.removeNode(node);
+    logger.info("Cancelled the drain of node {}", node);
+  }
+
+  /** Forgets a stopped node. Unless {@code isForced}, it must hold no replicas. */
+  public void removeNode(String node, boolean isForced) {
+    Names.checkName("node name", node);
+    if (metadata.getMembership().readMember(node).isPresent()) {
+      checkRegistered(node);
+    }
+    if (observer.readView().liveNodes().contains(node)) {
+      throw new InvalidInputException(
+          "node '%s' is running, or was killed in the last %d s; stop it first"
+              .formatted(node, MetadataClient.DEFAULT_SESSION_TIMEOUT.toSeconds()));
+    }
+    groupTable.updateValue(table -> dropReplicas(table, node, isForced));
+    metadata.getMembership().removeMember(node);
+    drainList.removeNode(node);
+    logger.info("Removed node {}: isForced={}", node, isForced);
+  }
+
+  @Override
+  public void close() {
+    planningTask.close();
+    distributionTask.close();
+  }
+
+  /** Starts a task that repeats {@code step} until it returns false, once per interval. */
+  private static PeriodicTask startTask(String name, BooleanSupplier step) {
+    return PeriodicTask.start(
+        name,
+        PLANNING_INTERVAL,
+        () -> {
+          while (step.getAsBoolean()) {
+            Thread.sleep(STEP_DELAY);
+          }
+        });
+  }
+
+  private boolean applyNextStep() {
+    GroupTable table = groupTable.readValue();
+    GroupTable planned = planStep(table, observer.readView());
+    if (planned.equals(table)) {
+      return false;
+    }
+    if (groupTable
+        .updateValue(current -> current.equals(table) ? planned : current)
+        .equals(planned)) {
+      planned.groups().stream()
+          .filter(group -> !table.groups().contains(group))
+          .forEach(group -> logger.info("Planned {}", group));
+    }
+    return true;
+  }
+
+  private GroupTable planStep(GroupTable table, FleetView view) {
+    // A restore fences its ranges in the groups that exist when it starts, so none is added now.
+    return FleetPlanner.planStep(table, view, isRestoring() ? 0 : groupsPerNode);
+  }
+
+  private boolean isRestoring() {
+    return metadata.getTaskRegistry().readState().restores().stream()
+        .anyMatch(RestoreReservation::isActive);
+  }
+
+  private void checkRegistered(String node) {
+    Names.checkName("node name", node);
+    if (metadata
+        .getMembership()
+        .readMember(node)
+        .filter(member -> member.role() == MemberRole.NODE)
+        .isEmpty()) {
+      throw new InvalidInputException("the cluster has no node named '%s'".formatted(node));
+    }
+  }
+
+  private static GroupTable dropReplicas(GroupTable table, String node, boolean isForced) {
+    List<GroupAssignment> hostedGroups = table.listGroupsOn(node);
+    if (!hostedGroups.isEmpty() && !isForced) {
+      throw new InvalidInputException(
+          "node '%s' holds %d replicas; drain it first, which also works while it is down"
+              .formatted(node, hostedGroups.size()));
+    }
+    GroupTable result = table;
+    for (GroupAssignment group : hostedGroups) {
+      if (group.replicas().size() == 1) {
+        throw new InvalidInputException(
+            "node '%s' holds the last replica of group %s; if it is lost, restore a backup into a new cluster"
+                .formatted(node, group.group()));
+      }
+      result = result.withAssignment(group.markLost(node));
+    }
+    return result;
+  }
+}

@@ -1,0 +1,83 @@
+package io.tidemark.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.RegionSet;
+import io.tidemark.api.Timestamps;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.routing.Deadlines;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.runtime.ServerContext;
+import io.tidemark.runtime.ServerSettings;
+import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.rpc.ChannelPool;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.apache.curator.test.InstanceSpec;
+import org.apache.curator.test.TestingServer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PlacementServerTest {
+  private static final LedGroup GROUP =
+      new LedGroup(new GroupId(3), 1, List.of("node-1"), List.of(), RegionSet.of(KeyRange.ALL));
+
+  @TempDir Path directory;
+
+  @Test
+  void successorContinuesTheTimestampsAndRebuildsTheRoutes() throws Exception {
+    Map<String, Object> properties = Map.of("clientPortAddress", "127.0.0.1");
+    var instance =
+        new InstanceSpec(
+            directory.toFile(), -1, -1, -1, false, -1, 200, -1, properties, "127.0.0.1");
+    try (var zooKeeper = new TestingServer(instance, /* start= */ true);
+        ServerContext first = openContext("placement-1", zooKeeper);
+        ServerContext second = openContext("placement-2", zooKeeper)) {
+      List<String> addresses = List.of(second.getAdvertisedAddress(), first.getAdvertisedAddress());
+      ClusterConfig config = createConfig(zooKeeper, addresses);
+      try (var channels = new ChannelPool(config);
+          var client = TidemarkClient.connect(config, channels);
+          var metadata = MetadataClient.connect(config);
+          var _ =
+              new HeartbeatSender(
+                  "node-1", addresses.getFirst(), addresses, channels, () -> List.of(GROUP))) {
+        long firstTs;
+        try (var _ = new PlacementServer(first)) {
+          firstTs = client.fetchTimestamp();
+          assertThat(fetchGroup(client)).isEqualTo(GROUP.group());
+        }
+        long boundTs = metadata.getTimestampBound().readBound();
+
+        try (var _ = new PlacementServer(second)) {
+          long secondTs = client.fetchTimestamp();
+
+          assertThat(boundTs).isStrictlyBetween(firstTs, secondTs);
+          assertThat(Timestamps.toInstant(secondTs)).isBeforeOrEqualTo(Instant.now());
+          assertThat(fetchGroup(client)).isEqualTo(GROUP.group());
+        }
+      }
+    }
+  }
+
+  private ServerContext openContext(String name, TestingServer zooKeeper) {
+    return ServerContext.open(
+        ServerSettings.onLoopback(name, createConfig(zooKeeper, List.of()), directory));
+  }
+
+  private static ClusterConfig createConfig(TestingServer zooKeeper, List<String> addresses) {
+    return ClusterConfig.create(
+        "test", List.of(zooKeeper.getConnectString()), addresses, List.of());
+  }
+
+  private static GroupId fetchGroup(TidemarkClient client) {
+    return client
+        .getRouteCache()
+        .fetchGroup(Key.ofUtf8("key"), Deadlines.createDeadline(Duration.ofSeconds(60)));
+  }
+}

@@ -1,0 +1,107 @@
+package io.tidemark.placement.timestamp;
+
+import static io.tidemark.api.Timestamps.fromMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Ticker;
+import io.tidemark.api.InvalidInputException;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TimestampOracleTest {
+  private static final long LEASE_MILLIS = 2000;
+
+  private long wallMillis = 1_000_000;
+  private long monotonicMillis;
+  private long storedBoundTs;
+
+  @Test
+  void followsTheClockAndKeepsIncreasingWhenItStepsBack() {
+    TimestampOracle oracle = startTerm();
+
+    assertThat(oracle.allocateTimestamps(10)).isEqualTo(fromMillis(1_000_000));
+    assertThat(oracle.allocateTimestamps(1)).isEqualTo(fromMillis(1_000_000) + 10);
+    wallMillis += 5;
+    assertThat(oracle.allocateTimestamps(1)).isEqualTo(fromMillis(1_000_005));
+    wallMillis -= 60_000;
+    oracle.renewLease(this::storeBound);
+    assertThat(oracle.allocateTimestamps(1)).isEqualTo(fromMillis(1_000_005) + 1);
+  }
+
+  @Test
+  void issuesNothingAboveTheStoredBound() {
+    TimestampOracle oracle = startTerm();
+    wallMillis += LEASE_MILLIS;
+
+    assertThatThrownBy(() -> oracle.allocateTimestamps(2)).hasMessageContaining("not renewed");
+    assertThat(oracle.allocateTimestamps(1)).isEqualTo(storedBoundTs);
+  }
+
+  @Test
+  void successorWaitsOutTheBoundInsteadOfJumpingAhead() {
+    startTerm();
+    startTerm();
+    TimestampOracle successor = startTerm();
+    wallMillis += LEASE_MILLIS;
+    successor.renewLease(this::storeBound);
+
+    assertThatThrownBy(() -> successor.allocateTimestamps(1)).hasMessageContaining("waiting");
+    wallMillis++;
+    assertThat(successor.allocateTimestamps(1)).isEqualTo(fromMillis(wallMillis));
+  }
+
+  @Test
+  void deposedLeaderWithAStoppedClockStopsAtTheEndOfItsLease() {
+    TimestampOracle oracle = startTerm();
+    monotonicMillis += LEASE_MILLIS;
+    oracle.renewLease(_ -> false);
+
+    assertThatThrownBy(() -> oracle.allocateTimestamps(1)).hasMessageContaining("not renewed");
+  }
+
+  @Test
+  void leaseStartsBeforeTheWriteSoThatAPauseCannotExtendIt() {
+    TimestampOracle oracle = startTerm();
+    oracle.renewLease(
+        boundTs -> {
+          monotonicMillis += LEASE_MILLIS;
+          return storeBound(boundTs);
+        });
+
+    assertThatThrownBy(() -> oracle.allocateTimestamps(1)).hasMessageContaining("not renewed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, TimestampOracle.MAX_BATCH_SIZE + 1})
+  void refusesAnInvalidCount(int count) {
+    assertThatThrownBy(() -> startTerm().allocateTimestamps(count))
+        .isInstanceOf(InvalidInputException.class);
+  }
+
+  private TimestampOracle startTerm() {
+    var ticker =
+        new Ticker() {
+          @Override
+          public long read() {
+            return Duration.ofMillis(monotonicMillis).toNanos();
+          }
+        };
+    var oracle =
+        new TimestampOracle(
+            () -> Instant.ofEpochMilli(wallMillis),
+            ticker,
+            Duration.ofMillis(LEASE_MILLIS),
+            storedBoundTs);
+    oracle.renewLease(this::storeBound);
+    return oracle;
+  }
+
+  private boolean storeBound(long boundTs) {
+    storedBoundTs = Math.max(storedBoundTs, boundTs);
+    return true;
+  }
+}

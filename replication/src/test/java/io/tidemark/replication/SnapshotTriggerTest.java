@@ -1,0 +1,32 @@
+package io.tidemark.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class SnapshotTriggerTest {
+  private static final int THRESHOLD_BYTES = 100 << 10;
+
+  @Test
+  void countsEmptyEntriesAndStartsOverAfterEachSnapshot() {
+    var trigger = new SnapshotTrigger(THRESHOLD_BYTES, () -> false);
+
+    assertThat(countEntriesUntilSnapshot(trigger)).isBetween(75, 125);
+    assertThat(countEntriesUntilSnapshot(trigger)).isBetween(75, 125);
+  }
+
+  @Test
+  void defersForALaggingFollowerUpToALimit() {
+    var trigger = new SnapshotTrigger(THRESHOLD_BYTES, () -> true);
+
+    assertThat(countEntriesUntilSnapshot(trigger)).isBetween(64 * 75, 64 * 125);
+  }
+
+  private static int countEntriesUntilSnapshot(SnapshotTrigger trigger) {
+    int entryCount = 1;
+    while (!trigger.recordEntry(0)) {
+      entryCount++;
+    }
+    return entryCount;
+  }
+}

@@ -1,0 +1,150 @@
+package io.tidemark.replication.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.conf.ConfigurationManager;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.option.LogStorageOptions;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileLogStorageTest {
+  private static final int SEGMENT_BYTES = 100;
+  private static final int FILE_HEADER_BYTES = 8;
+  private static final int RECORD_BYTES = 33;
+
+  @TempDir Path directory;
+  private Path firstSegment;
+  private FileLogStorage log;
+
+  @BeforeEach
+  void createLog() {
+    firstSegment = directory.resolve("00000000000000000001.log");
+    assertThat(openLog()).isTrue();
+  }
+
+  @AfterEach
+  void closeLog() {
+    log.shutdown();
+  }
+
+  @Test
+  void agreesWithAMapThroughAppendsTruncationsAndRestarts() {
+    var random = new Random(1);
+    var expected = new TreeMap<Long, LogEntry>();
+    long nextIndex = 1;
+    for (int term = 1; term <= 400; term++) {
+      long firstIndex = expected.isEmpty() ? nextIndex : expected.firstKey();
+      switch (random.nextInt(16)) {
+        case 0 -> {
+          long firstIndexKept = random.nextLong(firstIndex, nextIndex + 3);
+          assertThat(log.truncatePrefix(firstIndexKept)).isTrue();
+          expected.headMap(firstIndexKept).clear();
+          nextIndex = Math.max(nextIndex, firstIndexKept);
+        }
+        case 1 -> {
+          nextIndex = random.nextLong(firstIndex, nextIndex + 1);
+          assertThat(log.truncateSuffix(nextIndex - 1)).isTrue();
+          expected.tailMap(nextIndex).clear();
+        }
+        case 2 -> reopenLog();
+        default -> expected.put(nextIndex, appendEntry(nextIndex++, term));
+      }
+      expected.forEach((index, entry) -> assertThat(log.getEntry(index)).isEqualTo(entry));
+      assertThat(log.getEntry(nextIndex)).isNull();
+    }
+  }
+
+  @Test
+  void recoversTheCompleteRecordsOfAFileCutAtAnyByte() throws IOException {
+    appendEntry(1, 1);
+    appendEntry(2, 1);
+    byte[] contents = Files.readAllBytes(firstSegment);
+
+    for (int length = 0; length <= contents.length; length++) {
+      Files.write(firstSegment, Arrays.copyOf(contents, length));
+      reopenLog();
+
+      int expectedCount = (length - FILE_HEADER_BYTES) / RECORD_BYTES;
+      assertThat(log.getLastLogIndex()).as("length=%d", length).isEqualTo(expectedCount);
+      LogEntry next = appendEntry(expectedCount + 1, 2);
+      reopenLog();
+      assertThat(log.getEntry(expectedCount + 1)).isEqualTo(next);
+    }
+  }
+
+  @Test
+  void neverReturnsADamagedEntryAndRecoversThePrefixBeforeIt() throws IOException {
+    for (int index = 1; index <= 9; index++) {
+      appendEntry(index, 1);
+    }
+    flipBit(FILE_HEADER_BYTES + 2 * RECORD_BYTES - 1);
+
+    assertThat(log.getEntry(2)).isNull();
+    reopenLog();
+    assertThat(log.getLastLogIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesAnotherFormatVersionAndKeepsTheFile() throws IOException {
+    appendEntry(1, 1);
+    flipBit(FILE_HEADER_BYTES - 2);
+    log.shutdown();
+
+    assertThat(openLog()).isFalse();
+    assertThat(firstSegment).hasSize(FILE_HEADER_BYTES + RECORD_BYTES);
+  }
+
+  @Test
+  void recoversAJointConfiguration() {
+    var entry = new LogEntry(EntryType.ENTRY_TYPE_CONFIGURATION);
+    entry.setId(new LogId(1, 1));
+    entry.setOldPeers(List.of(new PeerId("a", 1)));
+    entry.setPeers(List.of(new PeerId("b", 1)));
+    assertThat(log.appendEntry(entry)).isTrue();
+
+    reopenLog();
+
+    assertThat(log.getEntry(1)).isEqualTo(entry);
+    assertThat(log.getConfigurations().getLastConfiguration().listPeers()).hasSize(2);
+  }
+
+  private LogEntry appendEntry(long index, long term) {
+    var entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
+    entry.setId(new LogId(index, term));
+    entry.setData(ByteBuffer.allocate(Long.BYTES).putLong(0, index * term));
+    assertThat(log.appendEntry(entry)).isTrue();
+    return entry;
+  }
+
+  private void flipBit(int offset) throws IOException {
+    byte[] contents = Files.readAllBytes(firstSegment);
+    contents[offset] ^= 1;
+    Files.write(firstSegment, contents);
+  }
+
+  private void reopenLog() {
+    log.shutdown();
+    assertThat(openLog()).isTrue();
+  }
+
+  private boolean openLog() {
+    var options = new LogStorageOptions();
+    options.setConfigurationManager(new ConfigurationManager());
+    log = new FileLogStorage(directory, SEGMENT_BYTES);
+    return log.init(options);
+  }
+}

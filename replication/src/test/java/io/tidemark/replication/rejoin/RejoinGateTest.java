@@ -1,0 +1,112 @@
+package io.tidemark.replication.rejoin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import io.tidemark.replication.proto.MemberState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RejoinGateTest {
+  private static final MemberState EMPTY = createState(0, 0, "abc");
+
+  private final RejoinGate gate = new RejoinGate("a");
+  private final List<Long> adoptedTerms = new ArrayList<>();
+
+  /** The unheard member may have been elected with the vote that this replica has forgotten. */
+  @Test
+  void acceptsNothingFromALeaderUntilEveryOtherMemberHasAnswered() {
+    recordSurvey(EMPTY, Map.of("b", toLeader(createState(1, 10, "abc"))));
+
+    assertThat(gate.hasSurveyed()).isFalse();
+    assertThat(allowsVote(2, 1, 10)).isFalse();
+    assertThat(gate.listAwaitedMembers()).containsExactly("c");
+  }
+
+  @Test
+  void votesOnlyInALaterTermAndForALogAsNewAsAnyReported() {
+    recordSurvey(EMPTY, Map.of("b", createState(4, 99, "abc"), "c", createState(5, 20, "abc")));
+
+    assertThat(adoptedTerms).containsExactly(5L);
+    assertThat(gate.hasRejoined()).isFalse();
+    assertThat(allowsVote(6, 5, 20)).isTrue();
+    assertThat(allowsVote(5, 5, 20)).isFalse();
+    assertThat(allowsVote(6, 5, 19)).isFalse();
+    assertThat(allowsVote(6, 4, 99)).isFalse();
+  }
+
+  @Test
+  void rejoinsAtTheSurveyedEntryEvenThoughTheGroupHasAdvanced() {
+    recordSurvey(EMPTY, Map.of("b", createState(5, 20, "abc"), "c", EMPTY));
+    recordSurvey(createState(5, 20, "abc"), Map.of("b", createState(5, 90, "abc"), "c", EMPTY));
+
+    assertThat(gate.hasRejoined()).isTrue();
+  }
+
+  @Test
+  void stopsRequiringAnEntryThatNoMemberHasAnyMore() {
+    recordSurvey(EMPTY, Map.of("b", createState(5, 20, "abc"), "c", EMPTY));
+    recordSurvey(EMPTY, Map.of("c", EMPTY));
+    assertThat(allowsVote(6, 5, 19)).isFalse();
+
+    recordSurvey(EMPTY, Map.of("b", createState(5, 19, "abc"), "c", EMPTY));
+    assertThat(allowsVote(6, 5, 19)).isTrue();
+  }
+
+  @Test
+  void takesTheMembersFromTheNewestLog() {
+    recordSurvey(createState(1, 5, "abc"), Map.of("b", createState(2, 9, "abd"), "c", EMPTY));
+
+    assertThat(gate.listAwaitedMembers()).containsExactly("d");
+  }
+
+  @Test
+  void bootstrapsWhenEveryMemberIsEmpty() {
+    recordSurvey(EMPTY, Map.of("b", EMPTY, "c", EMPTY));
+
+    assertThat(gate.hasRejoined()).isTrue();
+    assertThat(allowsVote(1, 0, 0)).isTrue();
+  }
+
+  @Test
+  void futureMemberNeedsOnlyALeaderThatAMajorityConfirms() {
+    MemberState follower = createState(3, 50, "bcd");
+    recordSurvey(EMPTY, Map.of("b", follower, "c", follower));
+    recordSurvey(EMPTY, Map.of("b", toLeader(follower)));
+    recordSurvey(EMPTY, Map.of("b", toLeader(follower), "c", createState(4, 51, "bcd")));
+    assertThat(gate.hasSurveyed()).isFalse();
+
+    recordSurvey(EMPTY, Map.of("b", toLeader(follower), "c", follower));
+    assertThat(gate.hasSurveyed()).isTrue();
+  }
+
+  private void recordSurvey(MemberState localState, Map<String, MemberState> answers) {
+    gate.recordSurvey(localState, answers, adoptedTerms::add);
+  }
+
+  private boolean allowsVote(long term, long lastLogTerm, long lastLogIndex) {
+    return gate.allowsVote(
+        RequestVoteRequest.newBuilder()
+            .setTerm(term)
+            .setLastLogTerm(lastLogTerm)
+            .setLastLogIndex(lastLogIndex)
+            .buildPartial());
+  }
+
+  /** {@code members} has one letter per node. */
+  private static MemberState createState(long term, long lastLogIndex, String members) {
+    return MemberState.newBuilder()
+        .setTerm(term)
+        .setLastLogTerm(term)
+        .setLastLogIndex(lastLogIndex)
+        .addAllMembers(List.of(members.split("")))
+        .setHasSurveyed(true)
+        .build();
+  }
+
+  private static MemberState toLeader(MemberState state) {
+    return state.toBuilder().setIsLeader(true).build();
+  }
+}

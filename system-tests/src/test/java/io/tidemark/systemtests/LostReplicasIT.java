@@ -1,0 +1,57 @@
+package io.tidemark.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.cli.ExitCode;
+import io.tidemark.launcher.LocalCluster;
+import io.tidemark.systemtests.fixture.Cli;
+import io.tidemark.systemtests.fixture.ClusterExtension;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The operator's override, for groups that cannot continue because members are gone. */
+class LostReplicasIT {
+  @RegisterExtension static final ClusterExtension fixture = new ClusterExtension();
+
+  private final LocalCluster cluster = fixture.getCluster();
+  private final Cli cli = fixture.getCli();
+
+  @Test
+  void forcedRemovalFailsTheTasksAndRecoversFromTheSurvivors() {
+    cli.run("kv", "put", "key", "value").assertSuccess();
+    cli.run("task", "start", "orders", "--storage=" + cluster.getStorageUrl()).assertSuccess();
+    cli.run("node", "wait").assertSuccess();
+
+    // A member that restarts while another is gone cannot tell whether its own disk is current.
+    cluster.stopProcess("node-1");
+    cluster.stopProcess("node-2");
+    cluster.startProcess("node-2");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> cli.run("node", "list").stdout().contains("no leader"));
+    cli.run("node", "remove", "node-1").assertFailure(ExitCode.FAILURE, "holds 3 replicas");
+    cli.run("node", "remove", "node-1", "--force").assertSuccess();
+    assertClusterServes();
+    assertThat(cli.run("task", "status", "orders").stdout()).contains("failed", "[node-1]");
+
+    // The last member alone is no majority of two.
+    cluster.stopProcess("node-2");
+    cli.run("node", "remove", "node-2", "--force").assertSuccess();
+    assertClusterServes();
+
+    // The removed nodes return with their stale disks, and join as new nodes.
+    List.of("node-1", "node-2").forEach(cluster::startProcess);
+    List.of("node-1", "node-2").forEach(cluster::waitUntilHealthy);
+    assertClusterServes();
+    assertThat(cli.run("node", "list", "--json").readJson().findValuesAsString("replica_count"))
+        .containsExactly("3", "3", "3");
+  }
+
+  private void assertClusterServes() {
+    cli.run("node", "wait", "--timeout=2m").assertSuccess();
+    assertThat(cli.run("kv", "get", "key").assertSuccess().stdout()).contains("value");
+  }
+}
