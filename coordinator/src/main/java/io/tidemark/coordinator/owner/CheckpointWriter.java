@@ -18,6 +18,7 @@ import io.tidemark.archive.checkpoint.TransitionResult;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.metadata.election.Term;
 import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.runtime.LatencyHistograms;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,12 +31,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class CheckpointWriter {
   private static final Histogram WRITE_SECONDS =
-      Histogram.builder()
-          .name("tidemark_coordinator_publish_seconds")
+      LatencyHistograms.createBuilder("tidemark_coordinator_publish_seconds")
           .help("Duration of each stage of a checkpoint write")
           .labelNames("stage")
-          .classicOnly()
-          .classicExponentialUpperBounds(0.001, 2, 14)
           .register();
   private static final Counter WRITES =
       Counter.builder()

@@ -6,6 +6,7 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.snapshots.Unit;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.runtime.LatencyHistograms;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.CommandBatch;
 import io.tidemark.store.proto.CommandResult;
@@ -42,11 +43,8 @@ public final class CommandBatcher implements AutoCloseable {
           .help("Commands that this node has proposed as a leader.")
           .register();
   private static final Histogram ENTRY_SECONDS =
-      Histogram.builder()
-          .name("tidemark_node_entry_seconds")
+      LatencyHistograms.createBuilder("tidemark_node_entry_seconds")
           .help("Time from proposing a Raft entry or read barrier until it is applied.")
-          .classicOnly()
-          .classicExponentialUpperBounds(0.001, 2, 13)
           .register();
 
   /** Replicates one entry. It reports failure through its result and never throws. */

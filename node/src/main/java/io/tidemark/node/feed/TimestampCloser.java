@@ -14,6 +14,7 @@ import io.tidemark.api.proto.LockInfo;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.node.batch.Urgency;
 import io.tidemark.node.group.HostedGroup;
+import io.tidemark.runtime.LatencyHistograms;
 import io.tidemark.runtime.config.StoreConfig;
 import io.tidemark.store.proto.Command;
 import java.time.Duration;
@@ -38,12 +39,12 @@ public final class TimestampCloser {
           .help("Transactions whose old locks this node has tried to resolve or push.")
           .register();
   private static final Histogram STAGE_SECONDS =
-      createHistogram("tidemark_node_close_stage_seconds")
+      LatencyHistograms.createBuilder("tidemark_node_close_stage_seconds")
           .help("Time of each stage of closing a timestamp.")
           .labelNames("stage")
           .register();
   private static final Histogram LOCK_LAG_SECONDS =
-      createHistogram("tidemark_node_lock_lag_seconds")
+      LatencyHistograms.createBuilder("tidemark_node_lock_lag_seconds")
           .help("How far locks hold a group's lowest watermark below its closed timestamp.")
           .register();
 
@@ -117,9 +118,5 @@ public final class TimestampCloser {
     try (Timer _ = STAGE_SECONDS.labelValues(stage).startTimer()) {
       return action.get();
     }
-  }
-
-  private static Histogram.Builder createHistogram(String name) {
-    return Histogram.builder().name(name).classicOnly().classicExponentialUpperBounds(0.001, 2, 14);
   }
 }

@@ -1,8 +1,11 @@
 package io.tidemark.node.group;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.prometheus.metrics.core.datapoints.Timer;
+import io.prometheus.metrics.core.metrics.Histogram;
 import io.tidemark.replication.CommittedEntry;
 import io.tidemark.replication.ReplicatedStateMachine;
+import io.tidemark.runtime.LatencyHistograms;
 import io.tidemark.store.GroupStateMachine;
 import io.tidemark.store.proto.CommandBatch;
 import io.tidemark.store.proto.CommandResult;
@@ -13,6 +16,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** Lets Raft drive a {@link GroupStateMachine}. Each entry is a serialized {@link CommandBatch}. */
 final class StateMachineAdapter implements ReplicatedStateMachine<List<CommandResult>> {
+  private static final Histogram SNAPSHOT_SECONDS =
+      LatencyHistograms.createBuilder("tidemark_node_snapshot_stall_seconds")
+          .help("Time for which saving a Raft snapshot keeps a replica from applying entries.")
+          .register();
+
   private final GroupStateMachine store;
   private final RecentKeys recentKeys;
 
@@ -34,7 +42,9 @@ final class StateMachineAdapter implements ReplicatedStateMachine<List<CommandRe
 
   @Override
   public CompletableFuture<Void> saveSnapshot(Path directory) throws IOException {
-    store.saveSnapshot(directory);
+    try (Timer _ = SNAPSHOT_SECONDS.startTimer()) {
+      store.saveSnapshot(directory);
+    }
     return CompletableFuture.completedFuture(null);
   }
 

@@ -7,6 +7,7 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.node.batch.Urgency;
 import io.tidemark.node.group.HostedGroup;
+import io.tidemark.runtime.LatencyHistograms;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.OutgoingMove;
 import io.tidemark.store.proto.ReleaseRegion;
@@ -30,11 +31,8 @@ final class MoveDriver {
           .labelNames("outcome")
           .register();
   private static final Histogram HANDOFF_SECONDS =
-      Histogram.builder()
-          .name("tidemark_node_move_handoff_seconds")
+      LatencyHistograms.createBuilder("tidemark_node_move_handoff_seconds")
           .help("Time to install a released region in its target group.")
-          .classicOnly()
-          .classicExponentialUpperBounds(0.001, 2, 14)
           .register();
 
   private final HostedGroup source;
