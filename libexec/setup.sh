@@ -4,6 +4,12 @@
 
 readonly required_java_version=25
 readonly tools_directory=${XDG_CACHE_HOME:-${HOME:-$root_directory}/.cache}/tidemark
+readonly common_java_options=(
+  --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
+  -XX:+UseCompactObjectHeaders
+  # By default the JVM prints its warnings to stdout, where they would corrupt JSON output.
+  -Xlog:disable '-Xlog:all=warning,aot*=off,cds*=off:stderr'
+)
 
 # Installs the conda-forge package $1 into the directory $2. Fails if no installer is on PATH.
 install_conda_package() {
@@ -40,4 +46,26 @@ select_jdk() {
 select_minio() {
   export PATH=$PATH:$tools_directory/minio/bin
   command -v minio >/dev/null || install_conda_package minio-server "$tools_directory/minio"
+}
+
+# Prints the path of the JVM's ahead-of-time cache for the JAR files in the directory $1, and creates
+# the cache if it is out of date. Fails if there is none; the program then only starts more slowly.
+prepare_startup_cache() {
+  local cache_id cache_file
+  # A cache is specific to the JDK, the processor and the location of the JAR files.
+  cache_id=$(cksum <<<"$HOSTNAME $1 $(<"$JAVA_HOME/release")")
+  cache_file=$1/startup-${cache_id%% *}.aot
+  {
+    flock 9
+    if [[ ! -f $cache_file || -n $(find "$1" -name '*.jar' -cnewer "$cache_file" -print -quit) ]]; then
+      [[ -w $1 ]] || return 1
+      rm -f "$1"/startup-*.aot
+      # An empty file records a failure, so that later commands do not repeat the attempt.
+      "$JAVA_HOME/bin/java" "${common_java_options[@]}" "-XX:AOTCacheOutput=$cache_file.tmp" \
+        -cp "$1/tidemark-cli.jar" io.tidemark.cli.StartupTraining </dev/null &>"$1/startup.log" ||
+        : >"$cache_file.tmp"
+      mv "$cache_file.tmp" "$cache_file"
+    fi
+  } 9<"$1"
+  [[ -s $cache_file ]] && echo "$cache_file"
 }

@@ -20,7 +20,7 @@ public final class Main {
 
   /** Runs one command and returns its {@link ExitCode}. */
   public static int runCommand(PrintWriter out, PrintWriter err, String... arguments) {
-    int exitCode = createCommandLine().setOut(out).setErr(err).execute(arguments);
+    int exitCode = createCommandLine(arguments).setOut(out).setErr(err).execute(arguments);
     if (out.checkError() && exitCode == ExitCode.SUCCESS) {
       err.println("error: cannot write to standard output; the output is incomplete");
       return ExitCode.FAILURE;
@@ -28,8 +28,9 @@ public final class Main {
     return exitCode;
   }
 
-  static CommandLine createCommandLine() {
+  static CommandLine createCommandLine(String... arguments) {
     var commandLine = new CommandLine(new TidemarkCommand());
+    TidemarkCommand.selectSubcommands(arguments).forEach(commandLine::addSubcommand);
     var errorHandler = new ErrorHandler();
     Converters.registerConverters(commandLine);
     return commandLine

@@ -2,6 +2,7 @@ package io.tidemark.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ImmutableList;
 import io.tidemark.cli.backup.BackupCommand;
 import io.tidemark.cli.backup.ExportCommand;
 import io.tidemark.cli.backup.RestoreCommand;
@@ -18,6 +19,7 @@ import io.tidemark.cli.server.ServerCommand;
 import io.tidemark.cli.task.TaskCommand;
 import io.tidemark.cli.tls.TlsCommand;
 import io.tidemark.cli.workload.WorkloadCommand;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
@@ -37,27 +39,29 @@ import picocli.CommandLine.ScopeType;
       ExitCode.DAMAGED_BACKUP + ":The backup is damaged or incomplete"
     },
     footerHeading = "%nExamples:%n",
-    footer = {"  tidemark demo", "  tidemark cluster up --directory ./cluster --nodes 3"},
-    subcommands = {
-      DemoCommand.class,
-      ClusterCommand.class,
-      ServerCommand.class,
-      NodeCommand.class,
-      TlsCommand.class,
-      CompletionCommand.class,
-      RestoreCommand.class,
-      ExportCommand.class,
-      BackupCommand.class,
-      KeysetCommand.class,
-      KvCommand.class,
-      RegionCommand.class,
-      GroupCommand.class,
-      WorkloadCommand.class,
-      ChaosCommand.class,
-      TaskCommand.class,
-      BenchCommand.class,
-    })
+    footer = {"  tidemark demo", "  tidemark cluster up --directory ./cluster --nodes 3"})
 final class TidemarkCommand {
+  /** In the order of the help text. */
+  private static final ImmutableList<Class<?>> SUBCOMMANDS =
+      ImmutableList.of(
+          DemoCommand.class,
+          ClusterCommand.class,
+          TaskCommand.class,
+          RestoreCommand.class,
+          ExportCommand.class,
+          BackupCommand.class,
+          KvCommand.class,
+          ServerCommand.class,
+          RegionCommand.class,
+          GroupCommand.class,
+          TlsCommand.class,
+          KeysetCommand.class,
+          WorkloadCommand.class,
+          BenchCommand.class,
+          ChaosCommand.class,
+          NodeCommand.class,
+          CompletionCommand.class);
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -67,6 +71,21 @@ final class TidemarkCommand {
 
   @Option(names = "--version", versionHelp = true, description = "Show the version and exit.")
   boolean versionRequested;
+
+  /**
+   * Returns the subcommand that the first argument names or, if there is none, all subcommands.
+   * Building the model of every command would dominate the start-up time.
+   */
+  static List<Class<?>> selectSubcommands(String... arguments) {
+    List<Class<?>> named =
+        SUBCOMMANDS.stream()
+            .filter(
+                type ->
+                    arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    return named.isEmpty() ? SUBCOMMANDS : named;
+  }
 
   /** Reads the version from the manifest of the JAR file. */
   static final class VersionProvider implements IVersionProvider {

@@ -2,6 +2,7 @@ package io.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
@@ -71,6 +72,11 @@ class MainTest {
     assertThat(runCommand(new PrintWriter(BrokenWriter.INSTANCE), "completion"))
         .isEqualTo(ExitCode.FAILURE);
     assertThat(err.toString()).contains("cannot write to standard output");
+  }
+
+  @Test
+  void startupTrainingSucceeds() throws IOException {
+    StartupTraining.main(new String[0]);
   }
 
   private int runCommand(PrintWriter output, String arguments) {
