@@ -213,15 +213,7 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   public void onEntryApplied(int byteCount) {
     if (snapshotTrigger.recordEntry(byteCount)) {
       // Requesting a snapshot enqueues a task for the apply thread, which must not wait for itself.
-      host.executor()
-          .execute(
-              () ->
-                  node.snapshot(
-                      status -> {
-                        if (!status.isOk()) {
-                          logger.warn("Group {} skipped a snapshot: {}", group, status);
-                        }
-                      }));
+      host.executor().execute(this::requestSnapshot);
     }
   }
 
@@ -243,6 +235,16 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
     stopped.join();
     pendingRequests.forEach(request -> request.completeExceptionally(createClosedException()));
     closeListener.run();
+  }
+
+  private void requestSnapshot() {
+    driver.prepareSnapshot();
+    node.snapshot(
+        status -> {
+          if (!status.isOk()) {
+            logger.warn("Group {} skipped a snapshot: {}", group, status);
+          }
+        });
   }
 
   private static void runSurvey(RejoinSurvey survey) {

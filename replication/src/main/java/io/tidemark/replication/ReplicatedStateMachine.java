@@ -20,6 +20,12 @@ public interface ReplicatedStateMachine<R> {
   R applyEntry(CommittedEntry entry);
 
   /**
+   * Does as much of the work of {@link #saveSnapshot} as is possible while entries are still being
+   * applied. Unlike the other methods it runs on a background thread, concurrently with them.
+   */
+  default void prepareSnapshot() {}
+
+  /**
    * Saves the current state into {@code directory}, which is empty and on the file system of the
    * host's directory, so hard links work. Subdirectories are allowed.
    *

@@ -80,6 +80,15 @@ final class StateMachineDriver<R> implements StateMachine {
     return snapshotLogId;
   }
 
+  /** Shortens the stall of the next snapshot. Any thread but the apply thread may call it. */
+  void prepareSnapshot() {
+    try {
+      stateMachine.prepareSnapshot();
+    } catch (RuntimeException e) {
+      logger.warn("Group {} cannot prepare a snapshot: {}", group, e.getMessage());
+    }
+  }
+
   /** SOFAJRaft catches an exception from this method, stops the node and calls {@link #onError}. */
   @Override
   public void onApply(Iterator entries) {

@@ -41,6 +41,11 @@ final class StateMachineAdapter implements ReplicatedStateMachine<List<CommandRe
   }
 
   @Override
+  public void prepareSnapshot() {
+    store.flushMemtables();
+  }
+
+  @Override
   public CompletableFuture<Void> saveSnapshot(Path directory) throws IOException {
     try (Timer _ = SNAPSHOT_SECONDS.startTimer()) {
       store.saveSnapshot(directory);
