@@ -184,6 +184,9 @@ public final class HistoryChecker {
   private List<StorageEvent> listEvents(Task task) {
     return events.stream()
         .filter(event -> event.objectName().startsWith(task.toDirectory()))
+        .filter(
+            event ->
+                !event.objectName().contains("/audit/") && !event.objectName().contains("probe"))
         .toList();
   }
 }

@@ -1,0 +1,147 @@
+package io.tidemark.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.client.CommitResult;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.admin.ClusterAdmin;
+import io.tidemark.client.admin.RegionLocation;
+import io.tidemark.launcher.LocalCluster;
+import io.tidemark.launcher.plan.ClusterOptions;
+import io.tidemark.systemtests.fixture.Cli;
+import io.tidemark.testkit.fault.FaultCluster;
+import io.tidemark.testkit.storage.StorageFault;
+import io.tidemark.testkit.storage.StorageRule;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A region changes while its first group, A, cannot upload a write. Each task covers only that
+ * region, so nothing but the region's own history can hold the checkpoint.
+ */
+class UnreportedRangeIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path directory;
+
+  @AutoClose static FaultCluster faultCluster;
+  @AutoClose static TidemarkClient client;
+
+  @BeforeAll
+  static void startCluster() {
+    faultCluster = FaultCluster.attachProxies(LocalCluster.create(directory, new ClusterOptions()));
+    faultCluster.cluster().startCluster();
+    client = TidemarkClient.connect(faultCluster.cluster().loadConfig());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"split", "split-B", "split-B-merge", "B", "B-C", "B-A"})
+  void holdsCheckpointAndNamesRange(String steps) {
+    Cli cli = Cli.forCluster(faultCluster.cluster());
+    String storage = "--storage=" + faultCluster.cluster().getStorageUrl();
+    KeyRange range = KeyRange.ofPrefix(Key.ofUtf8(steps + "/"));
+    Key key = Key.ofUtf8(steps + "/payment");
+    client.getAdmin().splitRegion(range.startKey());
+    client.getAdmin().splitRegion(range.endKey());
+    cli.run("task", "start", steps, storage, "--prefix=" + steps + "/", "--flush-interval=250ms")
+        .assertSuccess();
+    cli.run("task", "wait", steps, "--until=now").assertSuccess();
+
+    RegionLocation source = client.getAdmin().findRegion(key);
+    var blockedUploads =
+        StorageRule.of(
+            request -> request.source().equals(source.leader()), StorageFault.Reject.SLOW_DOWN);
+    faultCluster.storage().addRule(blockedUploads);
+    long commitTs;
+    try {
+      var result =
+          client.runTransaction(
+              transaction -> transaction.put(key, ByteString.copyFromUtf8("100")));
+      commitTs = ((CommitResult.Committed) result).commitTs();
+      applySteps(steps, key, source);
+      waitForOtherNodesToFlush();
+
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(readStatus(cli, steps).get("blockers"))
+                      .anySatisfy(
+                          blocker -> {
+                            assertThat(parseRange(blocker).contains(key)).isTrue();
+                            assertThat(blocker.get("node").asString()).isEqualTo(source.leader());
+                          }));
+      assertThat(readStatus(cli, steps).get("checkpoint_ts").asLong()).isLessThan(commitTs);
+    } finally {
+      faultCluster.storage().removeRule(blockedUploads);
+    }
+
+    cli.run("task", "wait", steps, "--until=" + commitTs).assertSuccess();
+    assertThat(
+            cli.run("export", storage, "--task=" + steps, "--to=" + commitTs)
+                .assertSuccess()
+                .readJsonLines())
+        .map(line -> line.get("key").asString())
+        .containsExactly(key.toString());
+    cli.run("task", "remove", steps).assertSuccess();
+  }
+
+  private static void applySteps(String steps, Key key, RegionLocation source) {
+    ClusterAdmin admin = client.getAdmin();
+    List<GroupId> otherGroups =
+        admin.listGroups().stream()
+            .map(route -> new GroupId(route.getGroup()))
+            .filter(group -> !group.equals(source.group()))
+            .toList();
+    for (String step : steps.split("-")) {
+      boolean changed =
+          switch (step) {
+            case "split" -> admin.splitRegion(key);
+            case "merge" -> admin.mergeRegions(key);
+            case "A" -> admin.moveRegion(key, source.group());
+            case "B" -> admin.moveRegion(key, otherGroups.get(0));
+            case "C" -> admin.moveRegion(key, otherGroups.get(1));
+            default -> throw new IllegalArgumentException("unknown step " + step);
+          };
+      assertThat(changed).as(step).isTrue();
+    }
+  }
+
+  private static void waitForOtherNodesToFlush() {
+    var segmentCount = new AtomicInteger();
+    faultCluster
+        .storage()
+        .addListener(
+            write -> {
+              if (write.request().getObjectName().contains("/log/")) {
+                segmentCount.incrementAndGet();
+              }
+            });
+    await().atMost(TIMEOUT).until(() -> segmentCount.get() >= 16);
+  }
+
+  private static JsonNode readStatus(Cli cli, String task) {
+    return cli.run("task", "status", task, "--json").assertSuccess().readJson();
+  }
+
+  private static KeyRange parseRange(JsonNode blocker) {
+    return KeyRange.ofBounds(
+        Key.parseHex(blocker.get("start_key").asString("")),
+        Key.parseHex(blocker.get("end_key").asString("")));
+  }
+}
