@@ -51,12 +51,11 @@ public record LagBenchmark(
       source.startCluster();
       drill.startTask(options.flushInterval());
       long firstTs = drill.waitForCheckpoint();
-      try (var sampler = LagSampler.open(drill.getStorage(), drill.getLayout());
-          var load = new RunningLoad(drill, options.ledger(), options.churn())) {
+      try (var load = new RunningLoad(drill, options.ledger(), options.churn())) {
         progress.accept("Ramping up");
         Thread.sleep(options.ledger().load().rampUp());
         UsageCounters startCounters = UsageCounters.readCounters(source);
-        LagSummary lag = measureLag(sampler, load);
+        LagSummary lag = measureLag(drill, load);
         ResourceUsage usage =
             UsageCounters.readCounters(source)
                 .computeUsageSince(startCounters, options.flushInterval(), source.getNodeCount());
@@ -92,16 +91,19 @@ public record LagBenchmark(
     return proxy;
   }
 
-  private LagSummary measureLag(LagSampler sampler, RunningLoad load) throws InterruptedException {
+  private LagSummary measureLag(BackupDrill drill, RunningLoad load) throws InterruptedException {
     List<LagSample> samples = new ArrayList<>();
-    for (Duration remaining = options.ledger().load().duration();
-        remaining.isPositive();
-        remaining = remaining.minus(PROGRESS_INTERVAL)) {
-      List<LagSample> part = sampler.collectSamples(Comparators.min(remaining, PROGRESS_INTERVAL));
-      samples.addAll(part);
-      progress.accept(
-          "%s; %d payments so far"
-              .formatted(LagSummary.fromSamples(part).formatSummary(), load.getCommittedCount()));
+    try (var sampler = LagSampler.open(drill.getStorage(), drill.getLayout())) {
+      for (Duration remaining = options.ledger().load().duration();
+          remaining.isPositive();
+          remaining = remaining.minus(PROGRESS_INTERVAL)) {
+        List<LagSample> part =
+            sampler.collectSamples(Comparators.min(remaining, PROGRESS_INTERVAL));
+        samples.addAll(part);
+        progress.accept(
+            "%s; %d payments so far"
+                .formatted(LagSummary.fromSamples(part).formatSummary(), load.getCommittedCount()));
+      }
     }
     sampleConsumer.accept(samples);
     return LagSummary.fromSamples(samples);
