@@ -58,9 +58,19 @@ public final class Advancer {
 
   /** Merges {@code report}, or ignores it if it belongs to another incarnation. */
   public void mergeReport(FlushReport report) {
-    if (report.incarnation().equals(incarnation)) {
-      report.streams().forEach(stream -> mergeGroupReport(new GroupReport(report.node(), stream)));
+    mergeReports(List.of(report));
+  }
+
+  /** Equals merging each report in turn, but is several times faster for many full states. */
+  public void mergeReports(List<FlushReport> reports) {
+    for (FlushReport report : reports) {
+      if (report.incarnation().equals(incarnation)) {
+        report
+            .streams()
+            .forEach(stream -> mergeGroupReport(new GroupReport(report.node(), stream)));
+      }
     }
+    map.attachQueuedRanges();
   }
 
   /** Records that every write up to {@code timestamp} is known to be in storage. */
@@ -72,6 +82,7 @@ public final class Advancer {
     List<GroupReport> reports = List.copyOf(deferredReports.values());
     deferredReports.clear();
     reports.forEach(this::mergeGroupReport);
+    map.attachQueuedRanges();
     gatedSpans.retryAllGroups();
   }
 

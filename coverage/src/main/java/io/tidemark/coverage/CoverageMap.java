@@ -1,12 +1,16 @@
 package io.tidemark.coverage;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Streams;
+import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.coverage.SpanValue.Absent;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -20,8 +24,12 @@ import java.util.stream.Stream;
  * <p>Invariant: no operation lowers the timestamp of a key. Not thread-safe.
  */
 public final class CoverageMap {
+  /** The start key is repeated to save a cache miss in each comparison of a sort. */
+  private record Attachment(Key startKey, KeyRange range, SharedTimestamp shared) {}
+
   private final ValueIndex valueIndex = new ValueIndex();
   private final KeyIndex keyIndex = new KeyIndex(valueIndex);
+  private List<Attachment> queuedAttachments = new ArrayList<>();
 
   /** Creates a map in which all of {@code ranges} is unknown. */
   public CoverageMap(KeyRanges ranges) {
@@ -101,11 +109,32 @@ public final class CoverageMap {
     return valueIndex.createSharedTimestamp(timestamp);
   }
 
+  /** Queues {@code ranges} for {@link #attachQueuedRanges}. Until then the map understates them. */
+  void queueAttachments(KeyRanges ranges, SharedTimestamp shared) {
+    ranges.forEach(range -> queuedAttachments.add(new Attachment(range.startKey(), range, shared)));
+    shared.hasQueuedRanges |= !ranges.isEmpty();
+  }
+
+  /**
+   * Attaches the queued ranges of all groups in key order. One group's regions are scattered over
+   * the whole index, so attaching group by group misses the CPU cache for every region.
+   */
+  void attachQueuedRanges() {
+    Attachment[] attachments = queuedAttachments.toArray(Attachment[]::new);
+    queuedAttachments = new ArrayList<>();
+    Arrays.parallelSort(
+        attachments, (first, second) -> first.startKey().compareTo(second.startKey()));
+    for (Attachment attachment : attachments) {
+      attachRange(attachment.range(), attachment.shared());
+      attachment.shared().hasQueuedRanges = false;
+    }
+  }
+
   /**
    * Merges {@code range} at the shared timestamp and makes it follow later advances. A span follows
    * only one shared timestamp, the highest; the other records the span as displaced.
    */
-  void attachRange(KeyRange range, SharedTimestamp shared) {
+  private void attachRange(KeyRange range, SharedTimestamp shared) {
     keyIndex.updateRange(
         range,
         (part, value) -> {
@@ -123,6 +152,7 @@ public final class CoverageMap {
 
   /** Stops {@code range} from following the shared timestamp, leaving it at the current value. */
   void detachRange(KeyRange range, SharedTimestamp shared) {
+
     keyIndex.updateRange(
         range,
         (_, value) -> value.equals(shared) ? valueIndex.getConstantCell(shared.timestamp) : value);
@@ -135,6 +165,11 @@ public final class CoverageMap {
         "timestamp %s is below the current %s",
         timestamp,
         shared.timestamp);
+    checkState(
+        !shared.hasQueuedRanges,
+        "queued ranges were reported at %s, not at %s",
+        shared.timestamp,
+        timestamp);
     valueIndex.setTimestamp(shared, timestamp);
   }
 

@@ -13,7 +13,7 @@ import java.util.List;
  * since the previous watermark.
  *
  * <p>Invariant: only keys in {@code regions} and outside {@code exceptions} are attached to the
- * shared timestamp, and each such key is either attached or recorded as displaced.
+ * shared timestamp, and each such key is attached, queued or recorded as displaced.
  */
 final class GroupCoverage {
   private final CoverageMap map;
@@ -28,6 +28,9 @@ final class GroupCoverage {
 
   /** Raises the watermark's regions, except {@code newExceptions}, to its closed timestamp. */
   void mergeRegions(Watermark watermark, KeyRanges newExceptions) {
+    if (shared.hasQueuedRanges) {
+      map.attachQueuedRanges();
+    }
     RegionSet.Difference difference = watermark.regions().diffFrom(regions);
     KeyRanges eligible = newExceptions.complement();
     List<KeyRange> unattached = new ArrayList<>();
@@ -48,7 +51,7 @@ final class GroupCoverage {
     }
     map.advanceSharedTimestamp(shared, watermark.closedTs());
     shared.displacedRanges.clear();
-    new KeyRanges(unattached).forEach(range -> map.attachRange(range, shared));
+    map.queueAttachments(new KeyRanges(unattached), shared);
     regions = watermark.regions();
     exceptions = newExceptions;
   }

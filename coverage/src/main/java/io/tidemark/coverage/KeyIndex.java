@@ -32,11 +32,15 @@ final class KeyIndex {
   private final TreeMap<Key, Leaf> leaves = new TreeMap<>();
   private final ValueIndex valueIndex;
 
+  /** Lets updates in key order skip the tree. A rebalance removes only the leaf after this one. */
+  private Leaf lastUsedLeaf;
+
   KeyIndex(ValueIndex valueIndex) {
     this.valueIndex = valueIndex;
     var leaf = new Leaf();
     leaf.insertSpan(0, Key.MINIMUM, SpanValue.Absent.UNTRACKED);
     leaves.put(Key.MINIMUM, leaf);
+    lastUsedLeaf = leaf;
   }
 
   /**
@@ -119,7 +123,10 @@ final class KeyIndex {
   }
 
   private Leaf findLeaf(Key key) {
-    return requireNonNull(leaves.floorEntry(key)).getValue();
+    if (!lastUsedLeaf.containsKey(key)) {
+      lastUsedLeaf = requireNonNull(leaves.floorEntry(key)).getValue();
+    }
+    return lastUsedLeaf;
   }
 
   /** Consecutive spans. The first start key never changes, because it is the key in the tree. */
@@ -129,6 +136,10 @@ final class KeyIndex {
     final SpanValue[] values = new SpanValue[LEAF_CAPACITY + 2];
     int size;
     @Nullable Leaf next;
+
+    boolean containsKey(Key key) {
+      return startKeys[0].compareTo(key) <= 0 && key.compareTo(getEndKey(size - 1)) < 0;
+    }
 
     int findSpan(Key key) {
       int index = Arrays.binarySearch(startKeys, 0, size, key);

@@ -11,6 +11,9 @@ final class SharedTimestamp extends TimestampCell {
    */
   final List<KeyRange> displacedRanges = new ArrayList<>();
 
+  /** Whether the map has queued ranges that will be attached to this timestamp. */
+  boolean hasQueuedRanges;
+
   SharedTimestamp(long id, long timestamp) {
     super(id, timestamp);
   }

@@ -43,6 +43,7 @@ class AdvancerModelTest {
     var advancer = new Advancer(ReportGenerator.INCARNATION, ranges, floorTs);
     var model = new NaiveCoverage(keySpace, ranges);
     List<FlushReport> sent = new ArrayList<>();
+    List<FlushReport> batch = new ArrayList<>();
     FlushReport sentParent = null;
     FlushReport decodedParent = null;
     for (int step = 0; step < 250; step++) {
@@ -51,8 +52,13 @@ class AdvancerModelTest {
       decodedParent =
           ReportCodec.decodeReport(ReportCodec.encodeReport(report, sentParent), decodedParent);
       sentParent = report;
-      advancer.mergeReport(decodedParent);
+      batch.add(decodedParent);
       delivered.add(report.streams().getFirst().watermark());
+      if (seed >= 20 && random.nextInt(4) > 0) {
+        continue;
+      }
+      advancer.mergeReports(batch);
+      batch.clear();
       floorTs += random.nextInt(3);
       advancer.raiseFloor(floorTs);
 

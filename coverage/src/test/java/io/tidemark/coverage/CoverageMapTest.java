@@ -12,6 +12,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class CoverageMapTest {
   @Test
+  void summarizesEachSliceByItsLowestSpan() {
+    var map = new CoverageMap(KeyRanges.ALL);
+    map.merge(KeyRange.ofUtf8("", "b"), 30);
+    map.merge(KeyRange.ofUtf8("b", "c"), 10);
+    map.merge(KeyRange.ofUtf8("d", "e"), 20);
+    map.merge(KeyRange.ofUtf8("e", ""), 40);
+
+    assertThat(map.summarizeSpans(3))
+        .map(Span::toString)
+        .containsExactly("..c=10", "c..e=?", "e..=40");
+  }
+
+  @Test
   void hasNoMinimumWhileAnyRangeIsUnknown() {
     var map = new CoverageMap(KeyRanges.of(KeyRange.ofUtf8("b", "f"), KeyRange.ofUtf8("m", "")));
     map.merge(KeyRange.ofUtf8("", "p"), 0);

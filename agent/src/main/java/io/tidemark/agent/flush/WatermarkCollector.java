@@ -74,7 +74,9 @@ final class WatermarkCollector {
             feed.openStream(group, task.getIncarnation(), task.registryVersion(), task.holdTs());
         openStreams.put(group, storedOffsets);
       }
-      var stream = new ClosedStream(storedOffsets, feed.closeTimestamp(group));
+      var stream =
+          new ClosedStream(
+              storedOffsets, feed.closeTimestamp(group).foldRecentLocks(task.spec().ranges()));
       errors.remove(group);
       return Optional.of(stream);
     } catch (TidemarkException e) {

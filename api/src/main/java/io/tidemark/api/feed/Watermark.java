@@ -1,7 +1,10 @@
 package io.tidemark.api.feed;
 
 import io.tidemark.api.GroupId;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.RegionSet;
+import io.tidemark.api.Timestamps;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -29,9 +32,29 @@ public record Watermark(
     List<RegionWatermark> lockedRegions,
     List<Predecessor> predecessors,
     List<FinalWatermark> releasedRegions) {
+  private static final Duration RECENT_LOCK_AGE = Duration.ofMillis(300);
+
   public Watermark {
     lockedRegions = List.copyOf(lockedRegions);
     predecessors = List.copyOf(predecessors);
     releasedRegions = List.copyOf(releasedRegions);
+  }
+
+  /**
+   * Returns a watermark that lowers the closed timestamp to the recent locks within {@code ranges}
+   * instead of listing their regions. A lower timestamp is always true, and the minimum over {@code
+   * ranges} is unchanged. Older locks stay listed, so that a stall names its region.
+   */
+  public Watermark foldRecentLocks(KeyRanges ranges) {
+    long oldestTs = Timestamps.minus(closedTs, RECENT_LOCK_AGE);
+    long foldedTs =
+        lockedRegions.stream()
+            .filter(region -> region.resolvedTs() >= oldestTs && ranges.overlaps(region.range()))
+            .mapToLong(RegionWatermark::resolvedTs)
+            .reduce(closedTs, Math::min);
+    List<RegionWatermark> remaining =
+        lockedRegions.stream().filter(region -> region.resolvedTs() < foldedTs).toList();
+    return new Watermark(
+        group, offset, foldedTs, retentionTs, regions, remaining, predecessors, releasedRegions);
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.coordinator.snapshot;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
@@ -34,6 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class BaseSnapshotDriver implements AutoCloseable {
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MAX_ROUND_DELAY = Duration.ofSeconds(2);
   private static final Logger logger = LoggerFactory.getLogger(BaseSnapshotDriver.class);
 
   private final CoordinatorContext context;
@@ -102,8 +104,8 @@ public final class BaseSnapshotDriver implements AutoCloseable {
     } else {
       var stopwatch = Stopwatch.createStarted();
       dispatchScans(storage.getLayout(), files);
-      // A round visits every region. Spacing them bounds a long snapshot to a tenth of a core.
-      Thread.sleep(stopwatch.elapsed().multipliedBy(9));
+      // A round visits every region, so rounds are spaced further apart in a larger cluster.
+      Thread.sleep(Comparators.min(stopwatch.elapsed().multipliedBy(9), MAX_ROUND_DELAY));
     }
   }
 

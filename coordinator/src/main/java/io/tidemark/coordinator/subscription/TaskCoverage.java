@@ -5,22 +5,28 @@ import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.coverage.Advancer;
 import io.tidemark.metadata.task.TaskSpec;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
 
 /**
  * The {@link Advancer} of one owner epoch and incarnation, shared between threads.
  *
- * <p>Each subscription merges its own reports, so there is no queue to fill or to drain. The lock
- * is never held across I/O.
+ * <p>A subscription waits until its report is merged, and whichever thread gets the lock merges all
+ * waiting reports as one batch. So at most one report per subscription is queued, and no consumer
+ * thread exists that could leave a producer waiting. The lock is never held across I/O.
  */
 public final class TaskCoverage {
   /** A timestamp that reports prove, and the stream offsets on which the proof depends. */
   public record Proof(long minimumTs, Map<GroupId, OffsetRange> streams) {}
 
   private final Advancer advancer;
+  private final BlockingQueue<FlushReport> waitingReports = new LinkedBlockingQueue<>();
   private volatile Runnable minimumListener = () -> {};
 
   public TaskCoverage(TaskSpec spec) {
@@ -33,7 +39,13 @@ public final class TaskCoverage {
   }
 
   public void mergeReport(FlushReport report) {
-    updateAdvancer(() -> advancer.mergeReport(report));
+    waitingReports.add(report);
+    updateAdvancer(
+        () -> {
+          List<FlushReport> batch = new ArrayList<>();
+          waitingReports.drainTo(batch);
+          advancer.mergeReports(batch);
+        });
   }
 
   /** Records that storage holds a checkpoint at {@code floorTs}, which can release gated spans. */

@@ -54,7 +54,7 @@ public final class AdvancerBenchmark {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
 
   /** Older than any lock, so that a final watermark never decides the expected checkpoint. */
-  private static final Duration MOVE_AGE = Duration.ofMillis(100);
+  private static final Duration MOVE_AGE = Duration.ofSeconds(1);
 
   private final AdvancerOptions options;
   private final Consumer<String> progressListener;

@@ -3,6 +3,7 @@ package io.tidemark.testkit.bench.advancer;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.IncarnationId;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.feed.StreamFlush;
 import io.tidemark.api.feed.Watermark;
@@ -44,7 +45,11 @@ final class SyntheticAgent extends AgentGrpc.AgentImplBase {
   synchronized void reportFlush(Watermark watermark) {
     latestReport =
         new FlushReport(
-            incarnation, name, /* runId= */ 1, ++sequence, List.of(new StreamFlush(0, watermark)));
+            incarnation,
+            name,
+            /* runId= */ 1,
+            ++sequence,
+            List.of(new StreamFlush(0, watermark.foldRecentLocks(KeyRanges.ALL))));
     sendUpdate();
   }
 

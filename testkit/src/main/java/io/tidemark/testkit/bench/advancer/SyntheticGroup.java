@@ -20,6 +20,8 @@ final class SyntheticGroup {
   private static final Duration FINAL_WATERMARK_LIFETIME = Duration.ofSeconds(20);
   private static final Duration PREDECESSOR_LIFETIME = Duration.ofMinutes(2);
   private static final int MAX_LOCK_AGE_MILLIS = 50;
+  private static final int MAX_SLOW_LOCK_AGE_MILLIS = 900;
+  private static final double SLOW_LOCK_SHARE = 0.01;
   private static final long KEY_COUNT = 1L << Integer.SIZE;
 
   private final GroupId id;
@@ -80,11 +82,7 @@ final class SyntheticGroup {
             .limit(lockedRegionCount)
             .distinct()
             .sorted()
-            .map(
-                region ->
-                    new RegionWatermark(
-                        region,
-                        closedTs - random.nextLong(1, Timestamps.fromMillis(MAX_LOCK_AGE_MILLIS))))
+            .map(region -> new RegionWatermark(region, closedTs - chooseLockAge(random)))
             .toList();
     return new Watermark(
         id,
@@ -95,5 +93,11 @@ final class SyntheticGroup {
         lockedRegions,
         predecessors,
         releasedRegions);
+  }
+
+  private static long chooseLockAge(Random random) {
+    boolean isSlow = random.nextDouble() < SLOW_LOCK_SHARE;
+    return random.nextLong(
+        1, Timestamps.fromMillis(isSlow ? MAX_SLOW_LOCK_AGE_MILLIS : MAX_LOCK_AGE_MILLIS));
   }
 }

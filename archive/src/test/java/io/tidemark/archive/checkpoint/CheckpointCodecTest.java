@@ -1,0 +1,113 @@
+package io.tidemark.archive.checkpoint;
+
+import static io.tidemark.archive.checkpoint.CheckpointFixtures.OWNER;
+import static io.tidemark.archive.checkpoint.CheckpointFixtures.applyTransitions;
+import static io.tidemark.archive.checkpoint.CheckpointFixtures.createClaim;
+import static io.tidemark.archive.checkpoint.CheckpointFixtures.createPublish;
+import static io.tidemark.archive.checkpoint.CheckpointState.FAILED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.hash.Hashing;
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.TidemarkException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+class CheckpointCodecTest {
+  private final Checkpoint published =
+      applyTransitions(createClaim(OWNER), createPublish(OWNER, 200));
+
+  @Test
+  void decodesWhatItEncodes() {
+    Checkpoint failed =
+        published.withLifecycle(new Lifecycle(FAILED, 3, Optional.of("disk \"ä\" is full\n")));
+    for (Checkpoint checkpoint : List.of(applyTransitions(), published, failed)) {
+      assertThat(
+              CheckpointCodec.decodeCheckpoint(
+                  "name", CheckpointCodec.encodeCheckpoint(checkpoint)))
+          .isEqualTo(checkpoint);
+    }
+  }
+
+  @Test
+  void writesTheDocumentedFields() {
+    assertThat(CheckpointCodec.encodeCheckpoint(applyTransitions()))
+        .asString(UTF_8)
+        .contains("\"checkpoint_ts\":null,\"owner\":null,\"owner_epoch\":null");
+    assertThat(CheckpointCodec.encodeCheckpoint(published))
+        .asString(UTF_8)
+        .contains(
+            "\"format_version\":1",
+            "\"incarnation\":\"first\"",
+            "\"state\":\"running\",\"start_ts\":\"100\",\"checkpoint_ts\":\"200\"",
+            "\"owner\":\"coordinator-1\",\"owner_epoch\":10");
+  }
+
+  @Test
+  void detectsEveryFlippedBitAndEveryTruncation() {
+    byte[] content = CheckpointCodec.encodeCheckpoint(published);
+    for (int index = 0; index < content.length; index++) {
+      assertDamaged(Arrays.copyOf(content, index));
+      for (int bit = 0; bit < Byte.SIZE; bit++) {
+        byte[] flipped = content.clone();
+        flipped[index] ^= (byte) (1 << bit);
+        assertDamaged(flipped);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "format_version",
+        "task",
+        "cluster_id",
+        "state",
+        "start_ts",
+        "owner_epoch",
+        "snapshot",
+        "streams"
+      })
+  void rejectsMissingOrNullFieldDespiteValidChecksum(String field) {
+    assertDamaged(encodeModified(fields -> fields.remove(field)));
+    assertDamaged(encodeModified(fields -> fields.putNull(field)));
+  }
+
+  @Test
+  void distinguishesNewerFormatFromDamage() {
+    byte[] content = encodeModified(fields -> fields.put("format_version", 2));
+
+    assertThatThrownBy(() -> CheckpointCodec.decodeCheckpoint("name", content))
+        .isExactlyInstanceOf(TidemarkException.class)
+        .hasMessageContaining("format_version 2");
+  }
+
+  private byte[] encodeModified(Consumer<ObjectNode> modification) {
+    JsonMapper mapper = JsonMapper.shared();
+    var fields = (ObjectNode) mapper.readTree(CheckpointCodec.encodeCheckpoint(published));
+    fields.remove("checksum");
+    modification.accept(fields);
+    return mapper.writeValueAsBytes(
+        fields.put(
+            "checksum",
+            "%08x"
+                .formatted(Hashing.crc32c().hashBytes(mapper.writeValueAsBytes(fields)).asInt())));
+  }
+
+  private static void assertDamaged(byte[] content) {
+    assertThatThrownBy(
+            () -> CheckpointCodec.decodeCheckpoint("name", content),
+            "%s",
+            new String(content, UTF_8))
+        .isInstanceOf(DamagedBackupException.class);
+  }
+}
