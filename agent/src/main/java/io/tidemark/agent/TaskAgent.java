@@ -25,8 +25,7 @@ import java.util.concurrent.atomic.AtomicReference;
  * connection with another incarnation, so one task's fault cannot delay another. Thread-safe.
  */
 final class TaskAgent implements AutoCloseable {
-  /** Limits how many footers a reader of the log must go back to find a full report. */
-  private static final int FULL_REPORT_INTERVAL = 30;
+  
 
   private final Uploader uploader;
   private final ReportPublisher publisher;
@@ -48,7 +47,7 @@ final class TaskAgent implements AutoCloseable {
             spec.ranges(),
             environment.node(),
             environment.maxObjectBytes(),
-            config.deltaReports() ? FULL_REPORT_INTERVAL : 1);
+            config.deltaReports() ? FlushRun.FULL_REPORT_INTERVAL : 1);
     flushLoop =
         new FlushLoop(
             environment.feed(), task::get, settings, config, uploader, publisher::publishReport);

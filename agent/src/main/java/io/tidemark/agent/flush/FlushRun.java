@@ -45,7 +45,10 @@ import org.jspecify.annotations.Nullable;
  * the run are stored. Each stream resumes at a committed cursor, so it then has no hole in storage.
  */
 public final class FlushRun {
-  private static final int MAX_READ_BYTES = 1 << 20;
+  /** Limits how many later footers become undecodable if one segment is lost. */
+public static final int FULL_REPORT_INTERVAL = 30;
+
+private static final int MAX_READ_BYTES = 1 << 20;
 
   /** The approximate heap size of a {@link Change} beyond its key and value. */
   private static final int RECORD_OVERHEAD_BYTES = 100;

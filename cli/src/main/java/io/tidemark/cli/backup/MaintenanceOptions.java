@@ -21,11 +21,7 @@ final class MaintenanceOptions {
 
   BackupMaintainer createMaintainer() {
     MaintenanceConfig defaults = MaintenanceConfig.loadDefaults();
-    var config =
-        new MaintenanceConfig(
-            defaults.compactionInterval(),
-            defaults.snapshotInterval(),
-            gracePeriod.orElse(defaults.gracePeriod()));
-    return new BackupMaintainer(config, temporaryDirectory.getResources(), InstantSource.system());
+    MaintenanceConfig config = gracePeriod.map(defaults::withGracePeriod).orElse(defaults);
+    return new BackupMaintainer(config, temporaryDirectory.getResources());
   }
 }

@@ -28,16 +28,24 @@ public final class BackupMaintainer {
   public record TruncationPlan(
       long earliestTs, boolean buildsSnapshot, int retiredSnapshotCount, long retiredUntilTs) {}
 
-  private final MaintenanceConfig config;
+  private static final long SNAPSHOT_SLICE_BYTES = 64L << 30;
+
+private final MaintenanceConfig config;
   private final InstantSource clock;
   private final LogCompactor compactor;
   private final SnapshotBuilder snapshotBuilder;
 
-  public BackupMaintainer(MaintenanceConfig config, SortResources resources, InstantSource clock) {
+  /** Creates a maintainer whose operations each buffer output files in up to a quarter of the heap. */
+  public BackupMaintainer(MaintenanceConfig config, SortResources resources) {
+    this(config, resources, Runtime.getRuntime().maxMemory() / 4, InstantSource.system());
+  }
+
+  BackupMaintainer(MaintenanceConfig config, SortResources resources, long fileBufferBytes, InstantSource clock) {
     this.config = config;
     this.clock = clock;
-    compactor = new LogCompactor(resources, config.compactionInterval());
-    snapshotBuilder = new SnapshotBuilder(resources);
+    var fileWriter = new SortedFileWriter(fileBufferBytes, resources.threadCount());
+compactor = new LogCompactor(resources, fileWriter, config.compactionInterval());
+    snapshotBuilder = new SnapshotBuilder(resources, fileWriter, SNAPSHOT_SLICE_BYTES);
   }
 
   /** Compacts the log up to the checkpoint of {@code backup}. */

@@ -64,7 +64,7 @@ public final class CompactorServer implements ElectionListener {
   private CompactorServer(
       TaskRegistry registry, MaintenanceConfig config, SortResources resources) {
     this.registry = registry;
-    maintainer = new BackupMaintainer(config, resources, InstantSource.system());
+    maintainer = new BackupMaintainer(config, resources);
     pollInterval = config.compactionInterval().dividedBy(POLLS_PER_COMPACTION_INTERVAL);
   }
 

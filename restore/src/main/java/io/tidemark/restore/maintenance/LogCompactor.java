@@ -47,16 +47,18 @@ final class LogCompactor {
   }
 
   private final SortResources resources;
-  private final Duration logSpan;
+  private final SortedFileWriter fileWriter;
+private final Duration logSpan;
 
   /**
    * {@code logSpan} is the most time that one compacted log covers, which bounds temporary disk
    * space.
    */
-  LogCompactor(SortResources resources, Duration logSpan) {
+  LogCompactor(SortResources resources, SortedFileWriter fileWriter, Duration logSpan) {
 
     this.resources = resources;
-    this.logSpan = logSpan;
+    this.fileWriter = fileWriter;
+this.logSpan = logSpan;
   }
 
   /**
@@ -117,8 +119,7 @@ final class LogCompactor {
     try (ExternalSorter records = log.records()) {
       if (!records.listSamples().isEmpty()) {
         manifest.addAllFiles(
-            new SortedFileWriter(backup, resources, new CompactedFileKind(directory))
-                .writeFiles(records));
+            fileWriter.writeFiles(backup, records, new CompactedFileKind(directory)));
       }
     }
     BackupWrites.uploadFile(

@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SnapshotBuilder {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotBuilder.class);
-  private static final long DEFAULT_SLICE_BYTES = 64L << 30;
+  
 
   private record SnapshotFileKind(BackupLayout layout, long snapshotTs, KeyRanges ranges)
       implements SortedFileWriter.FileKind {
@@ -60,16 +60,14 @@ final class SnapshotBuilder {
   }
 
   private final SortResources resources;
-  private final long sliceBytes;
-
-  SnapshotBuilder(SortResources resources) {
-    this(resources, DEFAULT_SLICE_BYTES);
-  }
+  private final SortedFileWriter fileWriter;
+private final long sliceBytes;
 
   /** {@code sliceBytes} is the logical size of the input that is sorted at once. */
-  SnapshotBuilder(SortResources resources, long sliceBytes) {
+  SnapshotBuilder(SortResources resources, SortedFileWriter fileWriter, long sliceBytes) {
     this.resources = resources;
-    this.sliceBytes = sliceBytes;
+    this.fileWriter = fileWriter;
+this.sliceBytes = sliceBytes;
   }
 
   /**
@@ -128,9 +126,7 @@ final class SnapshotBuilder {
       if (!ranges.isEmpty()) {
         try (ExternalSorter state = reader.sortState(snapshotTs, ranges)) {
           files.addAll(
-              new SortedFileWriter(
-                      backup, resources, new SnapshotFileKind(backup.layout(), snapshotTs, ranges))
-                  .writeFiles(state));
+              fileWriter.writeFiles(backup, state, new SnapshotFileKind(backup.layout(), snapshotTs, ranges)));
         }
       }
     }

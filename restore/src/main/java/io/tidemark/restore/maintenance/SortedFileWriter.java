@@ -1,5 +1,6 @@
 package io.tidemark.restore.maintenance;
 
+import java.util.function.BiFunction;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.archive.format.BlockFileWriter;
@@ -17,7 +18,10 @@ import java.util.List;
 
 /** Writes the records of a sorter as key-partitioned files, in parallel and in bounded memory. */
 final class SortedFileWriter {
-  private static final int SLICES_PER_THREAD = 4;
+  private static final long MAX_FILE_BYTES = 128 << 20;
+
+/** Sealing copies a file. */
+private static final int COPIES_PER_FILE = 2;
 
   /** What differs between the files of a compacted log and those of a snapshot. */
   interface FileKind {
@@ -30,37 +34,26 @@ final class SortedFileWriter {
     String generateName();
   }
 
-  private final Backup backup;
-  private final SortResources resources;
-  private final FileKind kind;
+  private final long maxFileBytes;
+  private final int threadCount;
 
-  SortedFileWriter(Backup backup, SortResources resources, FileKind kind) {
-    this.backup = backup;
-    this.resources = resources;
-    this.kind = kind;
+  /** Divides {@code bufferBytes} of heap, preferring large files to many threads. */
+  SortedFileWriter(long bufferBytes, int maxThreadCount) {
+    maxFileBytes = Math.min(MAX_FILE_BYTES, bufferBytes / COPIES_PER_FILE);
+    threadCount = Math.clamp(bufferBytes / COPIES_PER_FILE / maxFileBytes, 1, maxThreadCount);
   }
 
   /** Returns the stored files in key order. Their ranges cover all keys. */
-  List<FileReference> writeFiles(ExternalSorter sorter) {
-    long totalBytes = KeySample.sumBytes(sorter.listSamples());
-    long sliceBytes =
-        Math.max(
-            resources.getBytesPerThread(),
-            totalBytes / SLICES_PER_THREAD / resources.threadCount());
-    try (var pool = new ThreadPool("maintenance-write", resources.threadCount())) {
-      return pool
-          .mapAll(
-              sorter.splitKeySpace(sliceBytes),
-              slice -> writeSlice(sorter.openCursor(slice), slice))
-          .stream()
-          .flatMap(List::stream)
-          .toList();
+  List<FileReference> writeFiles(Backup backup, ExternalSorter sorter, FileKind kind) {
+    // One slice for each thread, because the last file of a slice is not full.
+    long sliceBytes = Math.max(maxFileBytes, Math.ceilDiv(KeySample.sumBytes(sorter.listSamples()), threadCount));
+    try (var pool = new ThreadPool("maintenance-write", threadCount)) {
+      return pool.mapAll(sorter.splitKeySpace(sliceBytes), slice -> writeSlice(backup, sorter.openCursor(slice), slice, kind)).stream().flatMap(List::stream).toList();
     }
   }
 
-  private List<FileReference> writeSlice(RecordCursor cursor, KeyRange slice) {
-    // Sealing copies a file, so each thread's share of the heap holds two.
-    long maxFileBytes = resources.getBytesPerThread() / 2;
+  private List<FileReference> writeSlice(Backup backup, RecordCursor cursor, KeyRange slice, FileKind kind) {
+    BiFunction<BlockFileWriter, KeyRange, FileReference> upload = (fullWriter, range) -> BackupWrites.uploadFile(backup, kind.generateName(), kind.sealFile(fullWriter, range));
     List<FileReference> files = new ArrayList<>();
     BlockFileWriter writer = BackupWrites.createWriter(backup);
     Key startKey = slice.startKey();
@@ -68,8 +61,7 @@ final class SortedFileWriter {
       if (writer.estimateSizeBytes() >= maxFileBytes) {
         Key nextKey = Key.wrap(Records.copyKey(cursor.getBlock(), cursor.getOffset()));
         // The versions of one key can fill many files of a compacted log.
-        files.add(
-            uploadFile(
+        files.add(upload.apply(
                 writer,
                 new KeyRange(
                     startKey, nextKey.equals(startKey) ? nextKey.getSuccessor() : nextKey)));
@@ -78,11 +70,9 @@ final class SortedFileWriter {
       }
       writer.addRecord(cursor.getBlock(), cursor.getOffset());
     }
-    files.add(uploadFile(writer, new KeyRange(startKey, slice.endKey())));
+    files.add(upload.apply(writer, new KeyRange(startKey, slice.endKey())));
     return files;
   }
 
-  private FileReference uploadFile(BlockFileWriter writer, KeyRange range) {
-    return BackupWrites.uploadFile(backup, kind.generateName(), kind.sealFile(writer, range));
-  }
+  
 }
