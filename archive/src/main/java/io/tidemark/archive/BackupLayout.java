@@ -33,10 +33,7 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
     return getRootDirectory() + "window";
   }
 
-  /** Returns a new, unique name for the record of an operator's request. */
-  public String generateAuditEntryName(Instant time) {
-    return getRootDirectory() + "audit/" + time.toEpochMilli() + "-" + UUID.randomUUID() + ".json";
-  }
+  
 
   public String getLogDirectory() {
     return getRootDirectory() + "log/";

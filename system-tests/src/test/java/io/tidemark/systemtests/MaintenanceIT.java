@@ -1,5 +1,7 @@
 package io.tidemark.systemtests;
 
+import io.tidemark.archive.audit.AuditEntry;
+import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.testkit.fault.FaultCluster;
 import org.junit.jupiter.api.AfterEach;
 import io.tidemark.restore.catalog.Backup;
@@ -90,7 +92,7 @@ class MaintenanceIT {
     runBackupCommand("truncate", "--before=" + beforeTs, "--yes", "--grace-period=0s").assertSuccess();
     assertThat(openBackup().getEarliestTs()).isEqualTo(beforeTs);
     assertThat(drill.getStorage().listObjects(drill.getLayout().getSnapshotDirectory(earliestTs))).isEmpty();
-    assertThat(drill.getStorage().listObjects(drill.getLayout().getRootDirectory() + "audit/")).hasSize(1);
+    assertThat(new AuditLog(drill.getStorage(), drill.getLayout()).listEntries()).extracting(AuditEntry::command).contains("backup truncate");
 
     // A new owner must not need the base snapshot, which is gone.
     cluster.killProcess("coordinator-1");

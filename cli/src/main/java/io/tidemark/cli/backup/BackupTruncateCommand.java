@@ -1,5 +1,6 @@
 package io.tidemark.cli.backup;
 
+import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.BaseCommand;
@@ -7,7 +8,7 @@ import io.tidemark.cli.option.TimestampConverter;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.maintenance.BackupMaintainer;
 import io.tidemark.restore.maintenance.BackupMaintainer.TruncationPlan;
-import io.tidemark.restore.maintenance.TruncationAudit;
+
 import io.tidemark.runtime.JsonTimestamp;
 import java.util.OptionalLong;
 import picocli.CommandLine.Command;
@@ -55,15 +56,13 @@ final class BackupTruncateCommand extends BaseCommand {
       // The time never selects the incarnation: a typo in it must not truncate a different one.
       Backup backup = backupOptions.openBackup(store, OptionalLong.empty());
       BackupMaintainer maintainer = maintenanceOptions.createMaintainer();
-      TruncationPlan plan = maintainer.planTruncation(backup, beforeTs);
       if (isConfirmed) {
-        TruncationAudit.recordRequest(backup, beforeTs);
-        MaintenanceResult result =
-            MaintenanceResult.collectGarbage(
-                maintainer, maintainer.truncateWindow(backup, beforeTs));
+Backup truncated = maintainer.truncateWindow(backup, beforeTs);
+new AuditLog(store, backup.layout()).recordCommand(System.getProperty("user.name"), "backup truncate", "earliest time is " + Timestamps.format(truncated.getEarliestTs()));
+MaintenanceResult result = MaintenanceResult.collectGarbage(maintainer, truncated);
         printResult(result, result.formatText());
       } else {
-        printPlan(backup, plan);
+        printPlan(backup, maintainer.planTruncation(backup, beforeTs));
       }
     }
   }

@@ -36,13 +36,11 @@ final class BackupWrites {
   /** Stores {@code file} under a unique name and returns its manifest entry. */
   @CanIgnoreReturnValue
   static FileReference uploadFile(Backup backup, String name, SealedFile file) {
-    uploadObject(backup, name, file.content());
+    Failsafe.with(RETRY_POLICY).run(() -> backup.store().putImmutable(name, file.content()));
     return file.metadata().toReference(name);
   }
 
-  static void uploadObject(Backup backup, String name, byte[] content) {
-    Failsafe.with(RETRY_POLICY).run(() -> backup.store().putImmutable(name, content));
-  }
+  
 
   /**
    * Applies {@code transition} to the stored window atomically, and returns the resulting backup.
