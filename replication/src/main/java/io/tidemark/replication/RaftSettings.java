@@ -33,6 +33,10 @@ final class RaftSettings {
     options.setMaxByteCountPerRpc(SNAPSHOT_CHUNK_BYTES);
     // Bounds the memory per follower. Beyond it, entries are batched into fewer messages.
     options.setMaxReplicatorInflightMsgs(4);
+    // A follower keeps each entry in memory until it is applied, and when it catches up, entries
+    // arrive faster than that. The limit must exceed what a leader leaves uncommitted.
+    options.setMaxLogsInMemoryBytes(
+        Math.max(Runtime.getRuntime().maxMemory() / 12, Replica.MAX_ENTRY_BYTES * 3L / 2));
     return options;
   }
 
