@@ -1,11 +1,13 @@
 package io.tidemark.replication;
 
+import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
@@ -21,7 +23,9 @@ import io.tidemark.replication.rejoin.RejoinGate;
 import io.tidemark.replication.rejoin.RejoinSurvey;
 import io.tidemark.replication.transport.PeerCaller;
 import io.tidemark.replication.transport.TransportNodeOptions;
+import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** A SOFAJRaft node on Tidemark's storage, with the operations that the rejoin rule needs. */
@@ -54,8 +58,10 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
     termStorage = new LocalRaftMetaStorage(directory.path().toString(), protocolOptions);
   }
 
-  /** Recovers from disk and starts the timers. Returns false, with the cause logged, on failure. */
-  boolean startNode(List<String> members, StateMachineDriver<?> driver, PeerCaller caller) {
+  /** Recovers from disk and starts the timers. */
+  void startNode(List<String> members, StateMachineDriver<?> driver, PeerCaller caller)
+      throws IOException {
+    openStorage();
     NodeOptions options = new TransportNodeOptions(caller, host.executor());
     RaftSettings.configureNode(options, host.config());
     options.setRaftOptions(protocolOptions);
@@ -74,7 +80,30 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
             return termStorage;
           }
         });
-    return init(options);
+    if (!init(options)) {
+      throw new IOException("its snapshot is unreadable or does not match its log");
+    }
+  }
+
+  /** Stops the node and waits for its threads, also after a failed start. */
+  void stopNode() {
+    if (getOptions() != null) {
+      var stopped = new CompletableFuture<Status>();
+      shutdown(stopped::complete);
+      stopped.join();
+    }
+    log.shutdown();
+  }
+
+  /** Runs before {@link #init}, because a node that fails to open these cannot be shut down. */
+  private void openStorage() throws IOException {
+    directory.createDirectories();
+    log.recoverSegments();
+    var options = new RaftMetaStorageOptions();
+    options.setNode(this);
+    if (!termStorage.init(options)) {
+      throw new IOException("its file raft_meta is unreadable");
+    }
   }
 
   @Override

@@ -2,45 +2,31 @@ package io.tidemark.replication;
 
 import static com.google.common.util.concurrent.Uninterruptibles.joinUninterruptibly;
 
-import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.closure.ReadIndexClosure;
 import com.alipay.sofa.jraft.entity.Task;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.ZeroByteStringHelper;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Names;
-import io.tidemark.api.TidemarkException;
-import io.tidemark.api.UnavailableException;
 import io.tidemark.replication.proto.MemberState;
 import io.tidemark.replication.rejoin.RejoinGate;
 import io.tidemark.replication.rejoin.RejoinSurvey;
 import io.tidemark.replication.transport.PeerCaller;
 import io.tidemark.replication.transport.RequestHandler;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Connects a Raft node to its state machine, transport and rejoin gate. */
 final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   private static final Logger logger = LoggerFactory.getLogger(RaftReplica.class);
-
-  /**
-   * SOFAJRaft's messages for a request that it refused before appending anything. The error code
-   * cannot tell: "Leader stepped down", after which the entry may still commit, has the same one.
-   */
-  private static final Pattern REFUSAL_MESSAGE =
-      Pattern.compile("Is not leader|Not leader|Is transferring leadership|expected_term=");
 
   private final HostContext host;
   private final GroupId group;
@@ -52,8 +38,8 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   private final RaftNode node;
   private final PeerCaller caller;
   private final Thread surveyThread;
-  private final Set<CompletableFuture<?>> pendingRequests = ConcurrentHashMap.newKeySet();
-  private final AtomicBoolean isClosed = new AtomicBoolean();
+  private final RequestTracker requests;
+  private boolean isClosed;
   private volatile List<String> members;
 
   RaftReplica(
@@ -75,6 +61,9 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
     snapshotTrigger =
         new SnapshotTrigger(host.config().snapshotLogBytes(), followers::hasLaggingFollower);
     node = new RaftNode(host, group, directory, gate, driver::getSnapshotLogId);
+    requests =
+        new RequestTracker(
+            group, () -> findLeader().filter(leader -> !leader.equals(host.localNode())));
     caller = new OutgoingRequests(group, host.streams(), gate, followers);
     var survey =
         new RejoinSurvey(group, members, node, gate, caller, host.config().electionTimeout());
@@ -82,11 +71,8 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   }
 
   /** Recovers from disk, and returns the handler for requests from peers. */
-  RequestHandler startReplica() {
-    if (!node.startNode(members, driver, caller)) {
-      throw new TidemarkException(
-          "cannot start the replica of group %s: the log names the cause".formatted(group));
-    }
+  RequestHandler startReplica() throws IOException {
+    node.startNode(members, driver, caller);
     onGroupChanged();
     surveyThread.start();
     return new IncomingRequests(node, gate, driver::getAppliedIndex, host.executor());
@@ -99,7 +85,7 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
 
   @Override
   public CompletableFuture<R> proposeEntry(ByteString data) {
-    return submitRequest(
+    return requests.submitRequest(
         result -> {
           if (data.size() > MAX_ENTRY_BYTES) {
             throw new InvalidInputException(
@@ -107,28 +93,17 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
                     .formatted(data.size(), MAX_ENTRY_BYTES));
           }
           ByteBuffer buffer = ByteBuffer.wrap(ZeroByteStringHelper.getByteArray(data));
-          node.apply(new Task(buffer, new Proposal<>(result, this::toException), getLeaderTerm()));
+          node.apply(
+              new Task(buffer, new Proposal<>(result, requests::toException), getLeaderTerm()));
         });
   }
 
   @Override
   public CompletableFuture<Void> awaitReadBarrier() {
-    return submitRequest(
+    return requests.submitRequest(
         result -> {
           getLeaderTerm();
-          // The heartbeats have a timeout. The closure's own would start a 1 kHz timer thread.
-          node.readIndex(
-              new byte[0],
-              new ReadIndexClosure(/* timeoutMs= */ -1) {
-                @Override
-                public void run(Status status, long index, byte[] requestContext) {
-                  if (status.isOk()) {
-                    result.complete(null);
-                  } else {
-                    result.completeExceptionally(createNotLeaderException());
-                  }
-                }
-              });
+          node.readIndex(new byte[0], requests.createReadClosure(result));
         });
   }
 
@@ -177,10 +152,10 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
 
   @Override
   public CompletableFuture<Void> changeMembers(List<String> newMembers) {
-    return submitRequest(
+    return requests.submitRequest(
         result -> {
           checkMembers(newMembers);
-          node.changePeers(PeerIds.toConfiguration(newMembers), createClosure(result));
+          node.changePeers(PeerIds.toConfiguration(newMembers), requests.createClosure(result));
         });
   }
 
@@ -197,7 +172,7 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
       }
       Status status = node.resetPeers(PeerIds.toConfiguration(survivors));
       if (!status.isOk()) {
-        throw toException(status);
+        throw requests.toException(status);
       }
     }
     gate.excludeMembers(lostNodes);
@@ -206,7 +181,7 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
 
   @Override
   public CompletableFuture<Void> saveSnapshot() {
-    return submitRequest(result -> node.snapshot(createClosure(result)));
+    return requests.submitRequest(result -> node.snapshot(requests.createClosure(result)));
   }
 
   @Override
@@ -224,20 +199,21 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   }
 
   @Override
-  public void close() {
-    if (isClosed.getAndSet(true)) {
+  public synchronized void close() {
+    if (isClosed) {
       return;
     }
-    var stopped = new CompletableFuture<Status>();
-    node.shutdown(stopped::complete);
+    isClosed = true;
+    requests.closeRequests(node::stopNode);
     surveyThread.interrupt();
     joinUninterruptibly(surveyThread);
-    stopped.join();
-    pendingRequests.forEach(request -> request.completeExceptionally(createClosedException()));
     closeListener.run();
   }
 
-  private void requestSnapshot() {
+  private synchronized void requestSnapshot() {
+    if (isClosed) {
+      return;
+    }
     driver.prepareSnapshot();
     node.snapshot(
         status -> {
@@ -253,52 +229,8 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
     RaftMetrics.REJOINING_REPLICAS.dec();
   }
 
-  /** Runs {@code action} with a future that also completes if it throws or the replica closes. */
-  @SuppressWarnings("UndefinedEquals") // Futures are compared by identity.
-  private <T> CompletableFuture<T> submitRequest(Consumer<CompletableFuture<T>> action) {
-    var result = new CompletableFuture<T>();
-    pendingRequests.add(result);
-    result.whenComplete((_, _) -> pendingRequests.remove(result));
-    try {
-      if (isClosed.get()) {
-        throw createNotLeaderException();
-      }
-      action.accept(result);
-    } catch (TidemarkException e) {
-      result.completeExceptionally(e);
-    } catch (RuntimeException e) {
-      result.completeExceptionally(isClosed.get() ? createClosedException() : e);
-    }
-    return result;
-  }
-
   private long getLeaderTerm() {
-    return findLeaderTerm().orElseThrow(this::createNotLeaderException);
-  }
-
-  private Closure createClosure(CompletableFuture<Void> result) {
-    return status -> {
-      if (status.isOk()) {
-        result.complete(null);
-      } else {
-        result.completeExceptionally(toException(status));
-      }
-    };
-  }
-
-  private UnavailableException toException(Status status) {
-    return REFUSAL_MESSAGE.matcher(String.valueOf(status.getErrorMsg())).lookingAt()
-        ? createNotLeaderException()
-        : new UnavailableException("a request to group %s failed: %s".formatted(group, status));
-  }
-
-  private NotLeaderException createNotLeaderException() {
-    return new NotLeaderException(
-        group, findLeader().filter(leader -> !leader.equals(host.localNode())).orElse(null));
-  }
-
-  private UnavailableException createClosedException() {
-    return new UnavailableException("the replica of group %s is closed".formatted(group));
+    return findLeaderTerm().orElseThrow(requests::createNotLeaderException);
   }
 
   private static void checkMembers(List<String> members) {

@@ -7,6 +7,7 @@ import io.grpc.BindableService;
 import io.grpc.Channel;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Names;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.replication.transport.PeerStreams;
 import io.tidemark.replication.transport.RaftService;
@@ -83,18 +84,14 @@ public final class RaftReplicaHost implements ReplicaHost {
             stateMachine,
             listener,
             () -> unregisterReplica(group));
-    try {
-      replicaDirectory.createDirectories();
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot create " + replicaDirectory.path(), e);
-    }
     checkState(replicas.putIfAbsent(group, replica) == null, "group %s is already running", group);
     try {
       handlers.put(group, replica.startReplica());
       return replica;
-    } catch (RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       replica.close();
-      throw e;
+      throw new TidemarkException(
+          "cannot start the replica in %s: %s".formatted(replicaDirectory.path(), e), e);
     }
   }
 

@@ -8,12 +8,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.MoreFiles;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.UnavailableException;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RaftReplicaTest extends GroupTestBase {
   @Test
@@ -122,6 +127,26 @@ class RaftReplicaTest extends GroupTestBase {
         .hasMessageContaining("injected failure");
 
     assertThat(group.getState("a").getEvents()).endsWith("lost", "failed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"raft_meta", "values.txt"})
+  void failsToStartFromADamagedFileAndRecoversOnceDeleted(String fileName) throws IOException {
+    ReplicaHost host = group.getHost("c");
+    group.getReplica("c").saveSnapshot().join();
+    group.getReplica("c").close();
+    try (Stream<Path> paths = Files.walk(group.getDisk("c"))) {
+      Files.write(
+          paths.filter(path -> path.endsWith(fileName)).findFirst().orElseThrow(), new byte[] {-1});
+    }
+    var state = new ListStateMachine();
+
+    assertThatThrownBy(() -> host.startReplica(GROUP, TestGroup.MEMBERS, state, state))
+        .hasMessageContainingAll("group-7", "unreadable");
+
+    host.deleteReplica(GROUP);
+    host.startReplica(GROUP, TestGroup.MEMBERS, state, state);
+    awaitCondition().until(() -> state.getValues().equals(group.getState("a").getValues()));
   }
 
   @Test

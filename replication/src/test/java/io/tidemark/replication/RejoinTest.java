@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.runtime.PeriodicTask;
 import java.io.IOException;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -57,6 +59,19 @@ class RejoinTest extends GroupTestBase {
 
     group.startNodes("a");
     assertThat(group.awaitConvergence()).contains("acknowledged");
+  }
+
+  /** For all that b knows, a is a deposed leader and c was elected with b's forgotten vote. */
+  @Test
+  void restartedMemberAcknowledgesNothingWhileAnotherIsUnheard() throws IOException {
+    group.stopNodes("b");
+    group.eraseDisk("b");
+    group.isolateNode("c");
+    CompletableFuture<Integer> proposal = group.proposeValue("a", "value");
+
+    group.startNodes("b");
+
+    assertThatThrownBy(proposal::join).hasCauseInstanceOf(UnavailableException.class);
   }
 
   @Test

@@ -36,6 +36,7 @@ public final class FileLogStorage implements LogStorage {
   private final Path directory;
   private final long segmentBytes;
   private final List<LogSegment> segments = new ArrayList<>();
+  private final List<ConfigurationEntry> recoveredConfigurations = new ArrayList<>();
 
   /** Cached because SOFAJRaft reads the whole entry to get its term, for every message it sends. */
   private @Nullable LogEntry lastEntry;
@@ -52,10 +53,32 @@ public final class FileLogStorage implements LogStorage {
     this.segmentBytes = segmentBytes;
   }
 
+  /** Opens the files. Call it once, before SOFAJRaft calls {@link #init}. */
+  public synchronized void recoverSegments() throws IOException {
+    Files.createDirectories(directory);
+    List<Path> paths =
+        MoreFiles.listFiles(directory).stream()
+            .filter(path -> path.toString().endsWith(LogSegment.FILE_SUFFIX))
+            .sorted()
+            .toList();
+    for (Path path : paths) {
+      if (segments.isEmpty()
+          || segments.getLast().getNextIndex() == LogSegment.parseFirstIndex(path)) {
+        segments.add(LogSegment.recoverSegment(path, this::recoverEntry));
+      } else {
+        logger.warn("Discarding {}: entry {} is missing", path, segments.getLast().getNextIndex());
+        Files.delete(path);
+      }
+    }
+    syncDirectory();
+    removeEntriesAfter(getLastLogIndex());
+  }
+
   @Override
   public synchronized boolean init(LogStorageOptions options) {
     configurations = options.getConfigurationManager();
-    return tryOperation("open", this::recoverSegments);
+    recoveredConfigurations.forEach(configurations::add);
+    return true;
   }
 
   /** Returns SOFAJRaft's index of the configurations in this log and in the snapshot before it. */
@@ -143,26 +166,6 @@ public final class FileLogStorage implements LogStorage {
     segments.clear();
   }
 
-  private void recoverSegments() throws IOException {
-    Files.createDirectories(directory);
-    List<Path> paths =
-        MoreFiles.listFiles(directory).stream()
-            .filter(path -> path.toString().endsWith(LogSegment.FILE_SUFFIX))
-            .sorted()
-            .toList();
-    for (Path path : paths) {
-      if (segments.isEmpty()
-          || segments.getLast().getNextIndex() == LogSegment.parseFirstIndex(path)) {
-        segments.add(LogSegment.recoverSegment(path, this::recoverEntry));
-      } else {
-        logger.warn("Discarding {}: entry {} is missing", path, segments.getLast().getNextIndex());
-        Files.delete(path);
-      }
-    }
-    syncDirectory();
-    removeEntriesAfter(getLastLogIndex());
-  }
-
   private void recoverEntry(LogEntry entry) {
     lastEntry = entry;
     if (LogRecords.isConfiguration(entry)) {
@@ -170,10 +173,9 @@ public final class FileLogStorage implements LogStorage {
           entry.getOldPeers() == null
               ? new Configuration()
               : new Configuration(entry.getOldPeers());
-      getConfigurations()
-          .add(
-              new ConfigurationEntry(
-                  entry.getId(), new Configuration(entry.getPeers()), oldConfiguration));
+      recoveredConfigurations.add(
+          new ConfigurationEntry(
+              entry.getId(), new Configuration(entry.getPeers()), oldConfiguration));
     }
   }
 

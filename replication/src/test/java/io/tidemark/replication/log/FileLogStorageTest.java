@@ -1,6 +1,7 @@
 package io.tidemark.replication.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.conf.ConfigurationManager;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
@@ -31,9 +32,9 @@ class FileLogStorageTest {
   private FileLogStorage log;
 
   @BeforeEach
-  void createLog() {
+  void createLog() throws IOException {
     firstSegment = directory.resolve("00000000000000000001.log");
-    assertThat(openLog()).isTrue();
+    openLog();
   }
 
   @AfterEach
@@ -42,7 +43,7 @@ class FileLogStorageTest {
   }
 
   @Test
-  void agreesWithAMapThroughAppendsTruncationsAndRestarts() {
+  void agreesWithAMapThroughAppendsTruncationsAndRestarts() throws IOException {
     var random = new Random(1);
     var expected = new TreeMap<Long, LogEntry>();
     long nextIndex = 1;
@@ -104,12 +105,12 @@ class FileLogStorageTest {
     flipBit(FILE_HEADER_BYTES - 2);
     log.shutdown();
 
-    assertThat(openLog()).isFalse();
+    assertThatThrownBy(this::openLog).hasMessageContaining("format version 257");
     assertThat(firstSegment).hasSize(FILE_HEADER_BYTES + RECORD_BYTES);
   }
 
   @Test
-  void recoversAJointConfiguration() {
+  void recoversAJointConfiguration() throws IOException {
     var entry = new LogEntry(EntryType.ENTRY_TYPE_CONFIGURATION);
     entry.setId(new LogId(1, 1));
     entry.setOldPeers(List.of(new PeerId("a", 1)));
@@ -136,15 +137,16 @@ class FileLogStorageTest {
     Files.write(firstSegment, contents);
   }
 
-  private void reopenLog() {
+  private void reopenLog() throws IOException {
     log.shutdown();
-    assertThat(openLog()).isTrue();
+    openLog();
   }
 
-  private boolean openLog() {
+  private void openLog() throws IOException {
     var options = new LogStorageOptions();
     options.setConfigurationManager(new ConfigurationManager());
     log = new FileLogStorage(directory, SEGMENT_BYTES);
-    return log.init(options);
+    log.recoverSegments();
+    assertThat(log.init(options)).isTrue();
   }
 }
