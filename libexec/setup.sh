@@ -50,6 +50,7 @@ select_minio() {
 
 # Prints the path of the JVM's ahead-of-time cache for the JAR files in the directory $1, and creates
 # the cache if it is out of date. Fails if there is none; the program then only starts more slowly.
+# shellcheck disable=SC2094  # The directory is opened only to lock it.
 prepare_startup_cache() {
   local cache_id cache_file
   # A cache is specific to the JDK, the processor and the location of the JAR files.

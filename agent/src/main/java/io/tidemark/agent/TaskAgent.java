@@ -25,7 +25,6 @@ import java.util.concurrent.atomic.AtomicReference;
  * connection with another incarnation, so one task's fault cannot delay another. Thread-safe.
  */
 final class TaskAgent implements AutoCloseable {
-  
 
   private final Uploader uploader;
   private final ReportPublisher publisher;

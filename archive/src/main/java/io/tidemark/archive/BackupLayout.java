@@ -33,8 +33,6 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
     return getRootDirectory() + "window";
   }
 
-  
-
   public String getLogDirectory() {
     return getRootDirectory() + "log/";
   }

@@ -1,14 +1,10 @@
 package io.tidemark.launcher;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Lists;
-import io.tidemark.api.Key;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
-import io.tidemark.api.proto.InitializeClusterRequest;
-import io.tidemark.api.proto.NodeAdminGrpc;
 import io.tidemark.launcher.plan.ClusterPlan;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
@@ -18,10 +14,7 @@ import io.tidemark.launcher.process.Polling;
 import io.tidemark.launcher.process.ProcessControl;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.zookeeper.Document;
-import io.tidemark.runtime.Durations;
 import io.tidemark.runtime.config.ClusterConfig;
-import io.tidemark.runtime.rpc.ChannelPool;
-import io.tidemark.runtime.rpc.RpcErrors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -29,7 +22,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicReference;
 import org.apache.commons.io.input.ReversedLinesFileReader;
 
 /**
@@ -38,7 +30,6 @@ import org.apache.commons.io.input.ReversedLinesFileReader;
  */
 final class Startup {
   private static final int LOG_TAIL_LINES = 10;
-  private static final Duration INITIALIZE_ATTEMPT_TIMEOUT = Duration.ofSeconds(60);
 
   private final ClusterDirectory directory;
   private final ClusterPlan plan;
@@ -76,7 +67,7 @@ final class Startup {
         MetadataClient.connect(config, MetadataClient.DEFAULT_SESSION_TIMEOUT, stepTimeout)) {
       startStoppedProcesses(plan.processes());
       if (plan.nodeCount() > 0) {
-        initializeCluster(metadata.openDocument("initialized", Boolean.class, false));
+        initializeCluster(metadata);
       }
     }
     plan.processes().forEach(this::waitUntilHealthy);
@@ -109,7 +100,8 @@ final class Startup {
   }
 
   /** The machine of the first node initializes the cluster and tells the others through a flag. */
-  private void initializeCluster(Document<Boolean> initializedFlag) {
+  private void initializeCluster(MetadataClient metadata) {
+    Document<Boolean> initializedFlag = metadata.openDocument("initialized", Boolean.class, false);
     if (plan.processes().stream()
         .noneMatch(process -> process.name().equals(ClusterPlan.FIRST_NODE))) {
       waitFor(
@@ -122,52 +114,23 @@ final class Startup {
           });
       return;
     }
-    InitializeClusterRequest request =
-        InitializeClusterRequest.newBuilder()
-            .setNodeCount(plan.nodeCount())
-            .addAllSplitKeys(Lists.transform(directory.readSplitKeys(), Key::toByteString))
-            .build();
-    try (var channels = new ChannelPool(config)) {
-      var stub =
-          NodeAdminGrpc.newBlockingStub(
-              channels.getChannel(plan.getProcess(ClusterPlan.FIRST_NODE).getAddress()));
-      long attemptMillis = Math.min(INITIALIZE_ATTEMPT_TIMEOUT.toMillis(), stepTimeout.toMillis());
-      waitFor(
-          "the replication groups",
-          () -> {
-            RpcErrors.call(
-                () ->
-                    stub.withDeadlineAfter(attemptMillis, MILLISECONDS).initializeCluster(request));
-            initializedFlag.updateValue(_ -> true);
-          });
-    }
+    var initialization = new ClusterInitialization(plan.nodeCount(), directory.readSplitKeys());
+    waitFor(
+        "the replication groups",
+        () -> {
+          initialization.sendRequest(config, metadata.getMembership());
+          initializedFlag.updateValue(_ -> true);
+        });
   }
 
-  /** Repeats {@code step} until it completes without {@link UnavailableException}. */
   private void waitFor(String description, Runnable step) {
-    var lastError = new AtomicReference<String>();
-    boolean completed =
-        Polling.waitUntil(
-            stepTimeout,
-            () -> {
-              startedProcesses.forEach(this::checkAlive);
-              try {
-                step.run();
-                return true;
-              } catch (UnavailableException e) {
-                lastError.set(e.getMessage());
-                return false;
-              }
-            });
-    if (!completed) {
-      throw new UnavailableException(
-          "timed out after %s waiting for %s: %s; see the logs under %s"
-              .formatted(
-                  Durations.formatDuration(stepTimeout),
-                  description,
-                  lastError.get(),
-                  directory.getRoot()));
-    }
+    Polling.retryStep(
+        description,
+        stepTimeout,
+        () -> {
+          startedProcesses.forEach(this::checkAlive);
+          step.run();
+        });
   }
 
   private void checkAlive(ProcessSpec process, Process started) {

@@ -1,55 +1,77 @@
 package io.tidemark.systemtests;
 
-import io.tidemark.archive.audit.AuditEntry;
-import io.tidemark.archive.audit.AuditLog;
-import io.tidemark.testkit.fault.FaultCluster;
-import org.junit.jupiter.api.AfterEach;
-import io.tidemark.restore.catalog.Backup;
-import io.tidemark.testkit.bench.BackupDrill;
-import org.junit.jupiter.api.BeforeEach;
-import io.tidemark.testkit.workload.ChurnOptions;
-import io.tidemark.systemtests.fixture.Cli;
-import io.tidemark.systemtests.fixture.CliResult;
-import io.tidemark.launcher.plan.ClusterOptions;
-import java.util.Collections;
-import java.time.Duration;
-import io.tidemark.archive.encryption.Encryption;
-import io.tidemark.testkit.history.ExpectedState;
-import java.io.IOException;
-import io.tidemark.archive.encryption.Keysets;
-import io.tidemark.testkit.workload.LedgerOptions;
-import java.util.List;
-import com.google.common.collect.Lists;
-import io.tidemark.testkit.workload.LoadProfile;
-import io.tidemark.launcher.LocalCluster;
-import java.util.Map;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.tidemark.launcher.plan.ProcessRole;
-import java.util.Random;
-import io.tidemark.testkit.bench.RunningLoad;
-import io.tidemark.testkit.storage.StorageFault;
-import io.tidemark.testkit.workload.StressOptions;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.Lists;
+import io.tidemark.archive.audit.AuditEntry;
+import io.tidemark.archive.audit.AuditLog;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.Keysets;
+import io.tidemark.launcher.LocalCluster;
+import io.tidemark.launcher.plan.ClusterOptions;
+import io.tidemark.launcher.plan.ProcessRole;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.systemtests.fixture.Cli;
+import io.tidemark.systemtests.fixture.CliResult;
+import io.tidemark.testkit.bench.BackupDrill;
+import io.tidemark.testkit.bench.RunningLoad;
+import io.tidemark.testkit.fault.FaultCluster;
+import io.tidemark.testkit.history.ExpectedState;
+import io.tidemark.testkit.storage.StorageFault;
+import io.tidemark.testkit.workload.ChurnOptions;
+import io.tidemark.testkit.workload.LedgerOptions;
+import io.tidemark.testkit.workload.LoadProfile;
+import io.tidemark.testkit.workload.StressOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
-/** Compacts and truncates an encrypted backup under load and faults, then compares it with the history. */
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Compacts and truncates an encrypted backup under load and faults, then compares it with the
+ * history.
+ */
 class MaintenanceIT {
   private static final long SEED = 1;
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS) private Path directory;
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path directory;
+
   private BackupDrill drill;
   private FaultCluster proxies;
 
   @BeforeEach
   void startCluster() {
     Keysets.createKeyset(getKeysetFile());
-    drill = new BackupDrill(directory, new ClusterOptions().setNodeCount(3).setRegionCount(60)
-        .setProcessCount(ProcessRole.METADATA, 1).setProcessCount(ProcessRole.PLACEMENT, 1).setProcessCount(ProcessRole.COORDINATOR, 1)
-        .addConfigOverrides(Map.of("maintenance.compaction_interval", "2s", "maintenance.snapshot_interval", "6s", "maintenance.grace_period", "1s")), getKeysetFile());
+    drill =
+        new BackupDrill(
+            directory,
+            new ClusterOptions()
+                .setNodeCount(3)
+                .setRegionCount(60)
+                .setProcessCount(ProcessRole.METADATA, 1)
+                .setProcessCount(ProcessRole.PLACEMENT, 1)
+                .setProcessCount(ProcessRole.COORDINATOR, 1)
+                .addConfigOverrides(
+                    Map.of(
+                        "maintenance.compaction_interval",
+                        "2s",
+                        "maintenance.snapshot_interval",
+                        "6s",
+                        "maintenance.grace_period",
+                        "1s")),
+            getKeysetFile());
     proxies = FaultCluster.attachProxies(drill.getSource());
     drill.getSource().startCluster();
     drill.startTask(Duration.ofMillis(500));
@@ -67,7 +89,11 @@ class MaintenanceIT {
     String compactor = cluster.listProcesses(ProcessRole.COMPACTOR).getFirst().name();
     injectStorageFaults(compactor);
     var profile = new LoadProfile(400, Duration.ofSeconds(2), Duration.ofMinutes(20), 1);
-    try (var _ = new RunningLoad(drill, new LedgerOptions(profile, SEED, 1, StressOptions.NONE), new ChurnOptions(300, profile.getTotalDuration(), SEED))) {
+    try (var _ =
+        new RunningLoad(
+            drill,
+            new LedgerOptions(profile, SEED, 1, StressOptions.NONE),
+            new ChurnOptions(300, profile.getTotalDuration(), SEED))) {
       awaitNewSnapshot();
       cluster.killProcess("node-1");
       cluster.startProcess("node-1");
@@ -87,12 +113,21 @@ class MaintenanceIT {
 
     long earliestTs = openBackup().getEarliestTs();
     long beforeTs = (earliestTs + openBackup().getCheckpointTs()) / 2;
-    assertThat(runBackupCommand("truncate", "--before=" + beforeTs).readJson().get("dry_run").asBoolean()).isTrue();
+    assertThat(
+            runBackupCommand("truncate", "--before=" + beforeTs)
+                .readJson()
+                .get("dry_run")
+                .asBoolean())
+        .isTrue();
     assertThat(openBackup().getEarliestTs()).isEqualTo(earliestTs);
-    runBackupCommand("truncate", "--before=" + beforeTs, "--yes", "--grace-period=0s").assertSuccess();
+    runBackupCommand("truncate", "--before=" + beforeTs, "--yes", "--grace-period=0s")
+        .assertSuccess();
     assertThat(openBackup().getEarliestTs()).isEqualTo(beforeTs);
-    assertThat(drill.getStorage().listObjects(drill.getLayout().getSnapshotDirectory(earliestTs))).isEmpty();
-    assertThat(new AuditLog(drill.getStorage(), drill.getLayout()).listEntries()).extracting(AuditEntry::command).contains("backup truncate");
+    assertThat(drill.getStorage().listObjects(drill.getLayout().getSnapshotDirectory(earliestTs)))
+        .isEmpty();
+    assertThat(new AuditLog(drill.getStorage(), drill.getLayout()).listEntries())
+        .extracting(AuditEntry::command)
+        .contains("backup truncate");
 
     // A new owner must not need the base snapshot, which is gone.
     cluster.killProcess("coordinator-1");
@@ -100,35 +135,66 @@ class MaintenanceIT {
     long checkpointTs = drill.waitForCheckpoint();
     drill.destroySource();
     assertWindowMatchesHistory();
-    ExpectedState expected = drill.computeExpectedStates(List.of((beforeTs + checkpointTs) / 2)).getFirst();
-    assertThat(drill.restoreIntoNewCluster(new ClusterOptions().setNodeCount(3), expected.timestamp())).matches(expected::matchesChecksum);
+    ExpectedState expected =
+        drill.computeExpectedStates(List.of((beforeTs + checkpointTs) / 2)).getFirst();
+    assertThat(
+            drill.restoreIntoNewCluster(new ClusterOptions().setNodeCount(3), expected.timestamp()))
+        .matches(expected::matchesChecksum);
   }
 
   private void injectStorageFaults(String process) {
     var random = new Random(SEED);
-    List<StorageFault> faults = List.of(StorageFault.Reject.SLOW_DOWN, new StorageFault.LoseReply(), new StorageFault.ApplyLate(Duration.ofSeconds(5)));
-    proxies.storage().addRule(request -> request.source().equals(process) && request.isWrite() && random.nextInt(5) == 0
-        ? Optional.of(faults.get(random.nextInt(faults.size()))) : Optional.empty());
-    proxies.storage().addRule(request -> request.isList() ? Optional.of(new StorageFault.ShortPage(7)) : Optional.empty());
+    List<StorageFault> faults =
+        List.of(
+            StorageFault.Reject.SLOW_DOWN,
+            new StorageFault.LoseReply(),
+            new StorageFault.ApplyLate(Duration.ofSeconds(5)));
+    proxies
+        .storage()
+        .addRule(
+            request ->
+                request.source().equals(process) && request.isWrite() && random.nextInt(5) == 0
+                    ? Optional.of(faults.get(random.nextInt(faults.size())))
+                    : Optional.empty());
+    proxies
+        .storage()
+        .addRule(
+            request ->
+                request.isList() ? Optional.of(new StorageFault.ShortPage(7)) : Optional.empty());
   }
 
   private void awaitNewSnapshot() {
     long checkpointTs = drill.waitForCheckpoint();
-    await().atMost(TIMEOUT).until(() -> openBackup().window().getSnapshotsList().getLast().getSnapshotTs() > checkpointTs);
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                openBackup().window().getSnapshotsList().getLast().getSnapshotTs() > checkpointTs);
   }
 
   private void assertWindowMatchesHistory() throws IOException {
     runBackupCommand("verify").assertSuccess();
     Backup backup = openBackup();
     List<Long> timestamps = Lists.newArrayList(backup.getEarliestTs(), backup.getCheckpointTs());
-    new Random(SEED).longs(10, backup.getEarliestTs(), backup.getCheckpointTs()).forEach(timestamps::add);
+    new Random(SEED)
+        .longs(10, backup.getEarliestTs(), backup.getCheckpointTs())
+        .forEach(timestamps::add);
     for (ExpectedState expected : drill.computeExpectedStates(timestamps)) {
-      assertThat(drill.readBackupChecksum(expected.timestamp())).as("state at %d", expected.timestamp()).matches(expected::matchesChecksum);
+      assertThat(drill.readBackupChecksum(expected.timestamp()))
+          .as("state at %d", expected.timestamp())
+          .matches(expected::matchesChecksum);
     }
   }
 
   private CliResult runBackupCommand(String subcommand, String... options) {
-    List<String> arguments = Lists.newArrayList("backup", subcommand, "--json", "--storage=" + drill.getSource().getStorageUrl(), "--task=" + BackupDrill.TASK_NAME, "--encryption-keyset=" + getKeysetFile());
+    List<String> arguments =
+        Lists.newArrayList(
+            "backup",
+            subcommand,
+            "--json",
+            "--storage=" + drill.getSource().getStorageUrl(),
+            "--task=" + BackupDrill.TASK_NAME,
+            "--encryption-keyset=" + getKeysetFile());
     Collections.addAll(arguments, options);
     return Cli.forCluster(drill.getSource()).run(arguments.toArray(String[]::new));
   }

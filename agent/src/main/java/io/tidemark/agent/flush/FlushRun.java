@@ -46,9 +46,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FlushRun {
   /** Limits how many later footers become undecodable if one segment is lost. */
-public static final int FULL_REPORT_INTERVAL = 30;
+  public static final int FULL_REPORT_INTERVAL = 30;
 
-private static final int MAX_READ_BYTES = 1 << 20;
+  private static final int MAX_READ_BYTES = 1 << 20;
 
   /** The approximate heap size of a {@link Change} beyond its key and value. */
   private static final int RECORD_OVERHEAD_BYTES = 100;

@@ -1,14 +1,13 @@
 package io.tidemark.cli.backup;
 
-import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.api.Timestamps;
+import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.BaseCommand;
 import io.tidemark.cli.option.TimestampConverter;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.maintenance.BackupMaintainer;
 import io.tidemark.restore.maintenance.BackupMaintainer.TruncationPlan;
-
 import io.tidemark.runtime.JsonTimestamp;
 import java.util.OptionalLong;
 import picocli.CommandLine.Command;
@@ -57,9 +56,13 @@ final class BackupTruncateCommand extends BaseCommand {
       Backup backup = backupOptions.openBackup(store, OptionalLong.empty());
       BackupMaintainer maintainer = maintenanceOptions.createMaintainer();
       if (isConfirmed) {
-Backup truncated = maintainer.truncateWindow(backup, beforeTs);
-new AuditLog(store, backup.layout()).recordCommand(System.getProperty("user.name"), "backup truncate", "earliest time is " + Timestamps.format(truncated.getEarliestTs()));
-MaintenanceResult result = MaintenanceResult.collectGarbage(maintainer, truncated);
+        Backup truncated = maintainer.truncateWindow(backup, beforeTs);
+        new AuditLog(store, backup.layout())
+            .recordCommand(
+                System.getProperty("user.name"),
+                "backup truncate",
+                "earliest time is " + Timestamps.format(truncated.getEarliestTs()));
+        MaintenanceResult result = MaintenanceResult.collectGarbage(maintainer, truncated);
         printResult(result, result.formatText());
       } else {
         printPlan(backup, maintainer.planTruncation(backup, beforeTs));

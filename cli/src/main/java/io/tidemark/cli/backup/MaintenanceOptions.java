@@ -3,7 +3,6 @@ package io.tidemark.cli.backup;
 import io.tidemark.restore.maintenance.BackupMaintainer;
 import io.tidemark.runtime.config.MaintenanceConfig;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.Optional;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

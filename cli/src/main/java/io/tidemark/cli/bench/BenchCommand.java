@@ -11,6 +11,6 @@ import picocli.CommandLine.Command;
       RestoreBenchmarkCommand.class,
       GenerateBackupCommand.class,
       AdvancerCommand.class,
-CompactCommand.class,
+      CompactCommand.class,
     })
 public final class BenchCommand {}

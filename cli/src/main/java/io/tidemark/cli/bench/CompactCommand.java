@@ -1,24 +1,27 @@
 package io.tidemark.cli.bench;
 
-import io.tidemark.cli.BaseCommand;
-import io.tidemark.testkit.bench.compact.CompactionBenchmark;
-import java.time.Duration;
-import java.io.IOException;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
-import java.util.Optional;
+import io.tidemark.cli.BaseCommand;
 import io.tidemark.cli.workload.SeedOption;
 import io.tidemark.restore.sort.SortResources;
+import io.tidemark.testkit.bench.compact.CompactionBenchmark;
 import io.tidemark.testkit.bench.compact.SyntheticBackup;
-import io.tidemark.api.TidemarkException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code bench compact}. */
-@Command(name = "compact",
-    description = {"Measure compaction, garbage collection and a rolling snapshot.",
-      "Writes the log of a simulated cluster, maintains it in this process, and exits with status 1 if its state changed."},
+@Command(
+    name = "compact",
+    description = {
+      "Measure compaction, garbage collection and a rolling snapshot.",
+      "Writes the log of a simulated cluster, maintains it in this process, and exits with status 1 if its state changed."
+    },
     footer = "  tidemark bench compact --nodes 300 --regions 600000 --rate 400000 --duration 1m")
 final class CompactCommand extends BaseCommand {
   @Option(names = "--nodes", paramLabel = "N", description = "Simulated nodes. Default: 300.")
@@ -27,13 +30,22 @@ final class CompactCommand extends BaseCommand {
   @Option(names = "--regions", paramLabel = "R", description = "Regions. Default: 600000.")
   private int regionCount = 600_000;
 
-  @Option(names = "--rate", paramLabel = "WRITES_PER_S", description = "The write rate of the log. Default: 400000.")
+  @Option(
+      names = "--rate",
+      paramLabel = "WRITES_PER_S",
+      description = "The write rate of the log. Default: 400000.")
   private int rate = 400_000;
 
-  @Option(names = "--duration", paramLabel = "DURATION", description = "The length of the log. Default: 20s.")
+  @Option(
+      names = "--duration",
+      paramLabel = "DURATION",
+      description = "The length of the log. Default: 20s.")
   private Duration duration = Duration.ofSeconds(20);
 
-  @Option(names = "--storage", paramLabel = "URL", description = "Where to write the temporary backup. Default: the working directory.")
+  @Option(
+      names = "--storage",
+      paramLabel = "URL",
+      description = "Where to write the temporary backup. Default: the working directory.")
   private Optional<String> storageUrl = Optional.empty();
 
   @Mixin private WorkingDirectoryOption directory;
@@ -42,16 +54,29 @@ final class CompactCommand extends BaseCommand {
   @Override
   protected void execute() throws IOException, InterruptedException {
     var input = new SyntheticBackup(nodeCount, regionCount, rate, duration, seed.getSeed());
-    CompactionBenchmark.Result result = directory.runInDirectory(path -> {
-      try (ObjectStore store = ObjectStores.open(storageUrl.orElse("file://" + path))) {
-        return new CompactionBenchmark(input, SortResources.forProcess(path), this::printProgress).runBenchmark(store);
-      }
-    });
-    printResult(result, """
+    CompactionBenchmark.Result result =
+        directory.runInDirectory(
+            path -> {
+              try (ObjectStore store = ObjectStores.open(storageUrl.orElse("file://" + path))) {
+                return new CompactionBenchmark(
+                        input, SortResources.forProcess(path), this::printProgress)
+                    .runBenchmark(store);
+              }
+            });
+    printResult(
+        result,
+        """
         Compaction:         %,d records in %.1f s, %,d records/s
         Garbage collection: %,d objects to %,d in %.1f s
         Snapshot:           %.1f s"""
-        .formatted(result.recordCount(), result.compaction().elapsedSeconds(), result.compactedRecordsPerSecond(), result.initialObjectCount(), result.finalObjectCount(), result.garbageCollection().elapsedSeconds(), result.snapshot().elapsedSeconds()));
+            .formatted(
+                result.recordCount(),
+                result.compaction().elapsedSeconds(),
+                result.compactedRecordsPerSecond(),
+                result.initialObjectCount(),
+                result.finalObjectCount(),
+                result.garbageCollection().elapsedSeconds(),
+                result.snapshot().elapsedSeconds()));
     if (!result.restoreExact()) {
       throw new TidemarkException("the maintained backup differs from the log that was written");
     }

@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       ClusterStatusCommand.class,
       StartProcessCommand.class,
       StopProcessCommand.class,
-      ClusterDownCommand.class
+      ClusterDownCommand.class,
+      ClusterInitializeCommand.class
     })
 public final class ClusterCommand {}

@@ -2,7 +2,10 @@ package io.tidemark.launcher.process;
 
 import dev.failsafe.Failsafe;
 import dev.failsafe.RetryPolicy;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.runtime.Durations;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 
 /** Waits for state that sends no notification, such as the exit of another parent's process. */
@@ -25,5 +28,27 @@ public final class Polling {
                 .withMaxDuration(timeout.plus(POLL_INTERVAL).plusMillis(1))
                 .build())
         .get(condition::getAsBoolean);
+  }
+
+  /** Repeats {@code step} until it completes without {@link UnavailableException}. */
+  public static void retryStep(String description, Duration timeout, Runnable step) {
+    var lastError = new AtomicReference<String>();
+    boolean completed =
+        waitUntil(
+            timeout,
+            () -> {
+              try {
+                step.run();
+                return true;
+              } catch (UnavailableException e) {
+                lastError.set(e.getMessage());
+                return false;
+              }
+            });
+    if (!completed) {
+      throw new UnavailableException(
+          "timed out after %s waiting for %s: %s"
+              .formatted(Durations.formatDuration(timeout), description, lastError.get()));
+    }
   }
 }

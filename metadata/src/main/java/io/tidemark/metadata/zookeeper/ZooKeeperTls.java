@@ -7,6 +7,8 @@ import io.tidemark.runtime.config.TlsConfig;
 import io.tidemark.runtime.rpc.Caller;
 import io.tidemark.runtime.rpc.Role;
 import io.tidemark.runtime.rpc.TlsCredentials;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.util.Properties;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
@@ -14,6 +16,8 @@ import org.apache.curator.utils.ZookeeperFactory;
 import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ConnectStringParser;
+import org.apache.zookeeper.client.StaticHostProvider;
 import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxn;
@@ -64,9 +68,25 @@ public final class ZooKeeperTls {
         "zookeeper.ssl.context.supplier.class", ClientPortContext.class.getName());
     return (connectString, sessionTimeoutMillis, watcher, canBeReadOnly) -> {
       CREDENTIALS.set(credentials);
+      var hosts =
+          new StaticHostProvider(
+              new ConnectStringParser(connectString).getServerAddresses(),
+              ZooKeeperTls::resolveKeepingName);
       return new ZooKeeper(
-          connectString, sessionTimeoutMillis, watcher, canBeReadOnly, clientConfig);
+          connectString, sessionTimeoutMillis, watcher, canBeReadOnly, hosts, clientConfig);
     };
+  }
+
+  /**
+   * Resolves {@code host} to addresses that carry it as their name. For an IP address, ZooKeeper
+   * would otherwise verify the server's certificate against the result of a reverse DNS lookup.
+   */
+  private static InetAddress[] resolveKeepingName(String host) throws UnknownHostException {
+    InetAddress[] addresses = InetAddress.getAllByName(host);
+    for (int index = 0; index < addresses.length; index++) {
+      addresses[index] = InetAddress.getByAddress(host, addresses[index].getAddress());
+    }
+    return addresses;
   }
 
   /** Supplies the context of both ends of a client connection. */

@@ -30,21 +30,27 @@ public final class BackupMaintainer {
 
   private static final long SNAPSHOT_SLICE_BYTES = 64L << 30;
 
-private final MaintenanceConfig config;
+  private final MaintenanceConfig config;
   private final InstantSource clock;
   private final LogCompactor compactor;
   private final SnapshotBuilder snapshotBuilder;
 
-  /** Creates a maintainer whose operations each buffer output files in up to a quarter of the heap. */
+  /**
+   * Creates a maintainer whose operations each buffer output files in up to a quarter of the heap.
+   */
   public BackupMaintainer(MaintenanceConfig config, SortResources resources) {
     this(config, resources, Runtime.getRuntime().maxMemory() / 4, InstantSource.system());
   }
 
-  BackupMaintainer(MaintenanceConfig config, SortResources resources, long fileBufferBytes, InstantSource clock) {
+  BackupMaintainer(
+      MaintenanceConfig config,
+      SortResources resources,
+      long fileBufferBytes,
+      InstantSource clock) {
     this.config = config;
     this.clock = clock;
     var fileWriter = new SortedFileWriter(fileBufferBytes, resources.threadCount());
-compactor = new LogCompactor(resources, fileWriter, config.compactionInterval());
+    compactor = new LogCompactor(resources, fileWriter, config.compactionInterval());
     snapshotBuilder = new SnapshotBuilder(resources, fileWriter, SNAPSHOT_SLICE_BYTES);
   }
 

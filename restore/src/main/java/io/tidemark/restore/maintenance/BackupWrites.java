@@ -40,8 +40,6 @@ final class BackupWrites {
     return file.metadata().toReference(name);
   }
 
-  
-
   /**
    * Applies {@code transition} to the stored window atomically, and returns the resulting backup.
    * After a rejection or an unknown outcome it reads the window back and decides again.

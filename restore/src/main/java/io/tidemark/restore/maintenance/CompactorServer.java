@@ -24,7 +24,6 @@ import io.tidemark.runtime.PeriodicTask;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.config.MaintenanceConfig;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -48,7 +48,7 @@ final class LogCompactor {
 
   private final SortResources resources;
   private final SortedFileWriter fileWriter;
-private final Duration logSpan;
+  private final Duration logSpan;
 
   /**
    * {@code logSpan} is the most time that one compacted log covers, which bounds temporary disk
@@ -58,7 +58,7 @@ private final Duration logSpan;
 
     this.resources = resources;
     this.fileWriter = fileWriter;
-this.logSpan = logSpan;
+    this.logSpan = logSpan;
   }
 
   /**

@@ -39,7 +39,6 @@ import org.slf4j.LoggerFactory;
  */
 final class SnapshotBuilder {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotBuilder.class);
-  
 
   private record SnapshotFileKind(BackupLayout layout, long snapshotTs, KeyRanges ranges)
       implements SortedFileWriter.FileKind {
@@ -61,13 +60,13 @@ final class SnapshotBuilder {
 
   private final SortResources resources;
   private final SortedFileWriter fileWriter;
-private final long sliceBytes;
+  private final long sliceBytes;
 
   /** {@code sliceBytes} is the logical size of the input that is sorted at once. */
   SnapshotBuilder(SortResources resources, SortedFileWriter fileWriter, long sliceBytes) {
     this.resources = resources;
     this.fileWriter = fileWriter;
-this.sliceBytes = sliceBytes;
+    this.sliceBytes = sliceBytes;
   }
 
   /**
@@ -126,7 +125,8 @@ this.sliceBytes = sliceBytes;
       if (!ranges.isEmpty()) {
         try (ExternalSorter state = reader.sortState(snapshotTs, ranges)) {
           files.addAll(
-              fileWriter.writeFiles(backup, state, new SnapshotFileKind(backup.layout(), snapshotTs, ranges)));
+              fileWriter.writeFiles(
+                  backup, state, new SnapshotFileKind(backup.layout(), snapshotTs, ranges)));
         }
       }
     }

@@ -187,7 +187,10 @@ class BackupMaintainerTest {
     source.runWorkload(1, 1);
     compactWithoutGrace();
     Backup backup =
-        new SnapshotBuilder(new SortResources(directory, 64 << 20, 1), new SortedFileWriter(64 << 20, 1), 200_000)
+        new SnapshotBuilder(
+                new SortResources(directory, 64 << 20, 1),
+                new SortedFileWriter(64 << 20, 1),
+                200_000)
             .addSnapshot(source.openBackup(), source.openBackup().getCompactedTs());
     assertThat(backup.readSnapshotManifest(backup.window().getSnapshots(1)).getFilesList())
         .hasSizeGreaterThan(2);
@@ -235,6 +238,7 @@ class BackupMaintainerTest {
     return new BackupMaintainer(
         new MaintenanceConfig(compactionInterval, Duration.ofDays(1), gracePeriod),
         new SortResources(directory, 512 << 10, 2),
-        256 << 10, source::getNow);
+        256 << 10,
+        source::getNow);
   }
 }

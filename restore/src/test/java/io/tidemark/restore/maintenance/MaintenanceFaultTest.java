@@ -163,7 +163,8 @@ class MaintenanceFaultTest {
         new BackupMaintainer(
             new MaintenanceConfig(Duration.ofSeconds(3), Duration.ofDays(1), Duration.ZERO),
             createResources(),
-            1 << 20, source::getNow);
+            1 << 20,
+            source::getNow);
     maintainer.collectGarbage(
         maintainer.truncateWindow(
             maintainer.compactLog(backup),

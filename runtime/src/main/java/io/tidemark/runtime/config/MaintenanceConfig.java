@@ -21,8 +21,10 @@ public record MaintenanceConfig(
 
   /** Returns the defaults, for a command that runs without a cluster. */
   public static MaintenanceConfig loadDefaults() {
-    return ClusterConfig.create("defaults", List.of(), List.of(), List.of()).maintenance(); }
+    return ClusterConfig.create("defaults", List.of(), List.of(), List.of()).maintenance();
+  }
 
-public MaintenanceConfig withGracePeriod(Duration newGracePeriod) {
-return new MaintenanceConfig(compactionInterval, snapshotInterval, newGracePeriod); }
+  public MaintenanceConfig withGracePeriod(Duration newGracePeriod) {
+    return new MaintenanceConfig(compactionInterval, snapshotInterval, newGracePeriod);
+  }
 }
