@@ -115,7 +115,9 @@ final class GroupState {
 
   /** The only way in which a transaction's write takes effect, so the changelog misses none. */
   private void commitWrite(Lock lock, long commitTs) {
-    versions.putVersion(lock.key(), lock.startTs(), commitTs, lock.value());
+    var currentRow =
+        lock.cachedRow() != null ? lock.cachedRow() : versions.readLatestRow(lock.key());
+    versions.putVersion(lock.key(), currentRow, lock.startTs(), commitTs, lock.value());
     changelog.appendRecord(lock.key(), lock.startTs(), commitTs, lock.value());
     splitKeyFinder.recordWrite(lock.key(), lock.getLogicalBytes());
   }

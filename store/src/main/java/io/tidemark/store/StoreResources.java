@@ -80,6 +80,14 @@ public final class StoreResources implements AutoCloseable {
       format.setFilterPolicy(bloomFilter);
       options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.02);
     }
+    if (table == Table.LATEST) {
+      // The first two levels are small and are rewritten constantly. The others hold the data.
+      options.setCompressionPerLevel(
+          List.of(
+              CompressionType.NO_COMPRESSION,
+              CompressionType.NO_COMPRESSION,
+              CompressionType.LZ4_COMPRESSION));
+    }
     options.setTableFormatConfig(format);
     byte[] name =
         table == Table.LATEST ? RocksDB.DEFAULT_COLUMN_FAMILY : table.name().getBytes(UTF_8);

@@ -1,6 +1,8 @@
 package io.tidemark.store;
 
+import static io.tidemark.store.TestCommands.createBeginMove;
 import static io.tidemark.store.TestCommands.createCommit;
+import static io.tidemark.store.TestCommands.createFinishMove;
 import static io.tidemark.store.TestCommands.createForget;
 import static io.tidemark.store.TestCommands.createPrewrite;
 import static io.tidemark.store.TestCommands.createResolve;
@@ -16,6 +18,8 @@ import io.tidemark.api.proto.TransactionStatus;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.CommandBatch;
 import io.tidemark.store.proto.CreateRegions;
+import io.tidemark.store.proto.MoveSection;
+import io.tidemark.store.proto.OutgoingMove;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -50,7 +54,9 @@ class WriteCostBenchmark {
   @Test
   void measureCpuPerWrite(@TempDir Path directory) throws IOException {
     try (var resources = new StoreResources(64 << 20, 128 << 20);
-        var machine = GroupStateMachine.open(new GroupId(1), directory, resources)) {
+        var machine = GroupStateMachine.open(new GroupId(1), directory.resolve("1"), resources);
+        var moveTarget =
+            GroupStateMachine.open(new GroupId(2), directory.resolve("2"), resources)) {
       var group = new TestGroup(1, machine);
       var regions = CreateRegions.newBuilder().addRanges(KeyRange.ALL.toMessage());
       group.applyCommands(
@@ -63,7 +69,31 @@ class WriteCostBenchmark {
         measureRound(group);
       }
       assertThat(group.getOffsets().last()).isEqualTo((long) ROUND_COUNT * WRITES_PER_ROUND);
+      measureMoves(group, new TestGroup(2, moveTarget));
     }
+  }
+
+  /** Moves the 100 hottest regions. Both groups work on this thread; compactions are left out. */
+  private static void measureMoves(TestGroup source, TestGroup target) {
+    long start = getThreadCpuNanos();
+    long rowCount = 0;
+    for (int index = 0; index < 100; index++) {
+      var begin = createBeginMove(index + "/", target.id()).toBuilder();
+      begin.getBeginMoveBuilder().setReleaseTs(1);
+      OutgoingMove move = source.applyCommands(begin.build()).getMove();
+      for (var pages = source.machine().readMoveCommands(move, 512 << 10); pages.hasNext(); ) {
+        Command page = pages.next();
+        target.applyCommands(page);
+        rowCount +=
+            page.getImportMovePage().getSectionsList().stream()
+                .mapToInt(MoveSection::getKeysCount)
+                .sum();
+      }
+      source.applyCommands(createFinishMove(move));
+    }
+    System.out.printf(
+        "CPU microseconds per moved row: %.2f%n",
+        (getThreadCpuNanos() - start) / 1000.0 / rowCount);
   }
 
   private void measureRound(TestGroup group) throws IOException {

@@ -80,7 +80,12 @@ public final class RegionData {
         // it has then copied this version too.
         ChangelogRecord record = RowMessages.parseRow(ChangelogRecord.parser(), value);
         Change change = Changelog.toChange(record);
-        versions.putVersion(change.key(), record.getStartTs(), change.commitTs(), change.value());
+        versions.putVersion(
+            change.key(),
+            versions.readLatestRow(change.key()),
+            record.getStartTs(),
+            change.commitTs(),
+            change.value());
       }
       case STORED_OUTCOMES -> storage.putRow(Table.OUTCOMES, key, value.toByteArray());
       case PINNED_COMMITS -> outcomes.importPin(RowMessages.parseRow(PinnedCommit.parser(), value));

@@ -20,15 +20,29 @@ import org.jspecify.annotations.Nullable;
  * at or above the garbage collection timestamp depends on whether such a row still exists.
  */
 public final class VersionStore {
+  /** The result of looking up a key's newest version. {@code bytes} is null if it has none. */
+  public record LatestRow(byte @Nullable [] bytes) {
+    public @Nullable Version decodeVersion() {
+      return bytes == null ? null : decodeLatest(bytes);
+    }
+
+    public int getByteCount() {
+      return bytes == null ? 0 : bytes.length;
+    }
+  }
+
   private final Storage storage;
 
   public VersionStore(Storage storage) {
     this.storage = storage;
   }
 
+  public LatestRow readLatestRow(Key key) {
+    return new LatestRow(storage.findValue(Table.LATEST, key));
+  }
+
   public @Nullable Version findLatest(Key key) {
-    byte[] row = storage.findValue(Table.LATEST, key);
-    return row == null ? null : decodeLatest(row);
+    return readLatestRow(key).decodeVersion();
   }
 
   /** Decodes the value of a row of {@link Table#LATEST}. */
@@ -78,9 +92,10 @@ public final class VersionStore {
     return OptionalLong.empty();
   }
 
-  /** Makes a write the newest version of its key, unless the key already has one as new. */
-  public void putVersion(Key key, long startTs, long commitTs, @Nullable ByteString value) {
-    byte[] previousRow = storage.findValue(Table.LATEST, key);
+  /** Makes a write the newest version of its key, unless {@code currentRow} is as new. */
+  public void putVersion(
+      Key key, LatestRow currentRow, long startTs, long commitTs, @Nullable ByteString value) {
+    byte[] previousRow = currentRow.bytes();
     if (previousRow != null) {
       long previousTs = decodeLatest(previousRow).commitTs();
       if (previousTs >= commitTs) {

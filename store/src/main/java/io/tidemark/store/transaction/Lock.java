@@ -3,6 +3,7 @@ package io.tidemark.store.transaction;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
 import io.tidemark.api.proto.LockInfo;
+import io.tidemark.store.mvcc.VersionStore;
 import io.tidemark.store.proto.LockState;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param minCommitTs the write cannot commit below it; it never decreases
  * @param value null for a delete
+ * @param cachedRow what the prewrite found under the key, if this replica has kept it. The lock
+ *     excludes other writes, so the commit needs no second lookup.
  */
 public record Lock(
     Key key,
@@ -18,7 +21,8 @@ public record Lock(
     long startTs,
     long minCommitTs,
     long expiryTs,
-    @Nullable ByteString value) {
+    @Nullable ByteString value,
+    VersionStore.@Nullable LatestRow cachedRow) {
   /** Approximates the heap that a lock and its index entries take, apart from their bytes. */
   private static final int OVERHEAD_BYTES = 256;
 
@@ -30,7 +34,8 @@ public record Lock(
         info.getStartTs(),
         info.getMinCommitTs(),
         info.getExpiryTs(),
-        message.hasValue() ? message.getValue() : null);
+        message.hasValue() ? message.getValue() : null,
+        /* cachedRow= */ null);
   }
 
   public LockState toMessage() {
@@ -57,11 +62,13 @@ public record Lock(
   }
 
   Lock raiseMinCommitTs(long timestamp) {
-    return new Lock(key, primaryKey, startTs, Math.max(minCommitTs, timestamp), expiryTs, value);
+    return new Lock(
+        key, primaryKey, startTs, Math.max(minCommitTs, timestamp), expiryTs, value, cachedRow);
   }
 
   Lock raiseExpiryTs(long timestamp) {
-    return new Lock(key, primaryKey, startTs, minCommitTs, Math.max(expiryTs, timestamp), value);
+    return new Lock(
+        key, primaryKey, startTs, minCommitTs, Math.max(expiryTs, timestamp), value, cachedRow);
   }
 
   public int getLogicalBytes() {

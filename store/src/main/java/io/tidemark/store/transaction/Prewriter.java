@@ -17,11 +17,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The first phase of a commit: checks for conflicts and takes locks, on all keys or on none. */
 public final class Prewriter {
   /** Fits the largest transaction. It is not configurable, since all replicas must agree on it. */
-  static final long MAX_LOCK_BYTES = 2 * Limits.MAX_TRANSACTION_BYTES;
+  private static final long MAX_LOCK_BYTES = 2 * Limits.MAX_TRANSACTION_BYTES;
+
+  // Cached rows differ between replicas, so they cannot count towards MAX_LOCK_BYTES.
+  private static final int MAX_CACHED_ROW_COUNT = 8192;
+  private static final int MAX_CACHED_ROW_BYTES = 1024;
 
   private final AccessChecker access;
   private final GroupTimestamps timestamps;
@@ -47,7 +52,6 @@ public final class Prewriter {
     Key primaryKey = Key.of(request.getPrimaryKey());
     long startTs = request.getStartTs();
     AccessChecker.checkTimestamp("start_ts", startTs);
-    long minCommitTs = Math.max(startTs, timestamps.getClosedTs()) + 1;
     long largestMinCommitTs = startTs + 1;
     List<Lock> newLocks = new ArrayList<>(request.getMutationsCount());
     Map<Long, LockInfo> blockingLocks = new TreeMap<>();
@@ -59,9 +63,8 @@ public final class Prewriter {
         if (key.equals(primaryKey) && outcomes.isRolledBack(key, startTs)) {
           return TransactionStatuses.ROLLED_BACK;
         }
-        checkNoNewerVersion(key, startTs);
-        ByteString value = mutation.hasValue() ? mutation.getValue() : null;
-        lock = new Lock(key, primaryKey, startTs, minCommitTs, request.getExpiryTs(), value);
+        lock =
+            createLock(request, primaryKey, key, mutation.hasValue() ? mutation.getValue() : null);
         newLocks.add(lock);
       } else if (lock.startTs() != startTs) {
         blockingLocks.putIfAbsent(lock.startTs(), lock.toInfo());
@@ -76,15 +79,30 @@ public final class Prewriter {
     return TransactionStatuses.createPending(largestMinCommitTs);
   }
 
-  private void checkNoNewerVersion(Key key, long startTs) {
+  private Lock createLock(
+      PrewriteRequest request, Key primaryKey, Key key, @Nullable ByteString value) {
+    long startTs = request.getStartTs();
     access.checkReadable(key, startTs);
-    Version latest = versions.findLatest(key);
+    VersionStore.LatestRow row = versions.readLatestRow(key);
+    Version latest = row.decodeVersion();
     if (latest != null && latest.commitTs() > startTs) {
       throw new OperationFailedException(
           KvError.Code.WRITE_CONFLICT,
           key,
           "was written at commit_ts=" + latest.commitTs() + ", after start_ts=" + startTs);
     }
+    long minCommitTs = Math.max(startTs, timestamps.getClosedTs()) + 1;
+    boolean isCacheable =
+        locks.getLockCount() + request.getMutationsCount() <= MAX_CACHED_ROW_COUNT
+            && row.getByteCount() <= MAX_CACHED_ROW_BYTES;
+    return new Lock(
+        key,
+        primaryKey,
+        startTs,
+        minCommitTs,
+        request.getExpiryTs(),
+        value,
+        isCacheable ? row : null);
   }
 
   private void checkCapacity(List<Lock> newLocks) {
