@@ -13,6 +13,7 @@ import io.tidemark.simulation.check.CommitHistory;
 import io.tidemark.simulation.cluster.BackgroundWork;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.cluster.Group;
+import io.tidemark.simulation.cluster.MachineFactory;
 import io.tidemark.simulation.cluster.Workload;
 import io.tidemark.simulation.environment.Environment;
 import java.nio.file.Path;
@@ -24,7 +25,7 @@ import java.util.function.BooleanSupplier;
  * One seeded run. Safety is checked at each step that could violate it. Then the faults stop and
  * the checkpoints must advance under load; then the load stops and nothing may be left behind.
  */
-final class Simulation {
+final class Simulation implements AutoCloseable {
   private static final Duration FAULT_DURATION = Duration.ofSeconds(60);
 
   /** Delayed messages, outages and deposed owners last up to 15 seconds beyond the last fault. */
@@ -35,10 +36,11 @@ final class Simulation {
   private final Tasks tasks;
   private final Workload workload;
 
-  private Simulation(Environment environment, Path scratchDirectory) {
+  private Simulation(
+      Environment environment, MachineFactory machineFactory, Path scratchDirectory) {
     this.environment = environment;
     var history = new CommitHistory();
-    cluster = new Cluster(environment, history);
+    cluster = new Cluster(environment, history, machineFactory);
     environment.runFor(Duration.ofSeconds(1));
     tasks = new Tasks(environment, history);
     workload = new Workload(environment, cluster, history);
@@ -49,15 +51,20 @@ final class Simulation {
   }
 
   /** Returns the counters of the run, or throws an error that names the seed. */
-  static Multiset<String> runSeed(long seed, Path scratchDirectory) {
+  static Multiset<String> runSeed(long seed, MachineFactory machineFactory, Path scratchDirectory) {
     var environment = new Environment(seed);
-    try {
-      new Simulation(environment, scratchDirectory).runPhases();
+    try (var simulation = new Simulation(environment, machineFactory, scratchDirectory)) {
+      simulation.runPhases();
       return environment.getCounters();
     } catch (AssertionError | RuntimeException failure) {
       throw new AssertionError(
           "seed %d: %s (%s)".formatted(seed, failure.getMessage(), environment), failure);
     }
+  }
+
+  @Override
+  public void close() {
+    cluster.listReplicas().forEach(replica -> replica.getMachine().close());
   }
 
   private void runPhases() {

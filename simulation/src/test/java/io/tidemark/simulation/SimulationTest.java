@@ -7,7 +7,12 @@ import static org.assertj.core.api.Assertions.fail;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
+import io.tidemark.simulation.cluster.MachineFactory;
 import io.tidemark.simulation.environment.Fault;
+import io.tidemark.simulation.environment.InMemoryStorage;
+import io.tidemark.store.GroupStateMachine;
+import io.tidemark.store.StoreResources;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -33,9 +38,16 @@ class SimulationTest {
   }
 
   @Test
-  void seedDeterminesTheRun() {
-    for (long seed = 0; seed < 10; seed++) {
-      assertThat(runSeed(seed).entrySet()).isEqualTo(runSeed(seed).entrySet());
+  void seedDeterminesTheRunInMemoryAndOnRocksDb() {
+    try (var resources = new StoreResources(8 << 20, 64 << 20)) {
+      MachineFactory onRocksDb =
+          group ->
+              GroupStateMachine.open(
+                  group, Files.createTempDirectory(scratchDirectory, "replica"), resources);
+      for (long seed = 0; seed < 3; seed++) {
+        assertThat(Simulation.runSeed(seed, onRocksDb, scratchDirectory).entrySet())
+            .isEqualTo(runSeed(seed).entrySet());
+      }
     }
   }
 
@@ -62,6 +74,7 @@ class SimulationTest {
   }
 
   private Multiset<String> runSeed(long seed) {
-    return Simulation.runSeed(seed, scratchDirectory);
+    return Simulation.runSeed(
+        seed, group -> new GroupStateMachine(group, new InMemoryStorage()), scratchDirectory);
   }
 }

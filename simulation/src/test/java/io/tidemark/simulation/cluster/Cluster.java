@@ -32,7 +32,7 @@ public final class Cluster {
   private final CommitHistory history;
   private final List<Group> groups = new ArrayList<>();
 
-  public Cluster(Environment environment, CommitHistory history) {
+  public Cluster(Environment environment, CommitHistory history, MachineFactory machineFactory) {
     this.environment = environment;
     this.network = new Network(environment);
     this.history = history;
@@ -43,7 +43,8 @@ public final class Cluster {
               new GroupId(index),
               environment,
               NODES.get(index % NODES.size()),
-              NODES.get((index + 1) % NODES.size())));
+              NODES.get((index + 1) % NODES.size()),
+              machineFactory));
     }
     // Any further groups start without regions, like groups that are added to a running cluster.
     createRegion(groups.get(0), KeyRange.ofUtf8("", "d"));

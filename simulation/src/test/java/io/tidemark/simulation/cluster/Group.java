@@ -34,11 +34,16 @@ public final class Group {
   private Replica follower;
   private boolean isFollowerDeposedLeader;
 
-  Group(GroupId id, Environment environment, String leaderNode, String followerNode) {
+  Group(
+      GroupId id,
+      Environment environment,
+      String leaderNode,
+      String followerNode,
+      MachineFactory machineFactory) {
     this.id = id;
     this.environment = environment;
-    leader = new Replica(this, leaderNode);
-    follower = new Replica(this, followerNode);
+    leader = new Replica(this, leaderNode, machineFactory);
+    follower = new Replica(this, followerNode, machineFactory);
   }
 
   public GroupId getId() {

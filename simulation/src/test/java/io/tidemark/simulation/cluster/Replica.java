@@ -2,7 +2,6 @@ package io.tidemark.simulation.cluster;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.tidemark.simulation.environment.InMemoryStorage;
 import io.tidemark.store.GroupStateMachine;
 import io.tidemark.store.proto.CommandBatch;
 import io.tidemark.store.proto.CommandResult;
@@ -16,13 +15,15 @@ import java.util.List;
 public final class Replica {
   private final Group group;
   private final String node;
+  private final MachineFactory machineFactory;
   private GroupStateMachine machine;
   private int appliedCount;
 
-  Replica(Group group, String node) {
+  Replica(Group group, String node, MachineFactory machineFactory) {
+    this.machineFactory = machineFactory;
     this.group = group;
     this.node = node;
-    machine = new GroupStateMachine(group.getId(), new InMemoryStorage());
+    machine = openMachine();
   }
 
   public Group getGroup() {
@@ -52,10 +53,18 @@ public final class Replica {
       Path snapshot = Files.createTempDirectory(scratchDirectory, "snapshot");
       source.machine.saveSnapshot(snapshot);
       machine.close();
-      machine = new GroupStateMachine(group.getId(), new InMemoryStorage());
+      machine = openMachine();
       machine.loadSnapshot(snapshot);
       appliedCount = source.appliedCount;
       MoreFiles.deleteRecursively(snapshot, RecursiveDeleteOption.ALLOW_INSECURE);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private GroupStateMachine openMachine() {
+    try {
+      return machineFactory.openMachine(group.getId());
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
