@@ -52,21 +52,20 @@ select_minio() {
 # the cache if it is out of date. Fails if there is none; the program then only starts more slowly.
 # shellcheck disable=SC2094  # The directory is opened only to lock it.
 prepare_startup_cache() {
-  local cache_id cache_file
-  # A cache is specific to the JDK, the processor and the location of the JAR files.
-  cache_id=$(cksum <<<"$HOSTNAME $1 $(<"$JAVA_HOME/release")")
-  cache_file=$1/startup-${cache_id%% *}.aot
+  local cache_file=$1/startup.aot key_file=$1/startup.key cache_key
+  # A cache is specific to the processor, the JDK and the JAR files.
+  cache_key=$(stat --format "$HOSTNAME %n %s %y" "$JAVA_HOME/release" "$1"/*.jar | cksum)
   {
     flock 9
-    if [[ ! -f $cache_file || -n $(find "$1" -name '*.jar' -cnewer "$cache_file" -print -quit) ]]; then
+    if [[ ! -f $key_file || $(<"$key_file") != "$cache_key" ]]; then
       [[ -w $1 ]] || return 1
-      rm -f "$1"/startup-*.aot
-      # An empty file records a failure, so that later commands do not repeat the attempt.
-      "$JAVA_HOME/bin/java" "${common_java_options[@]}" "-XX:AOTCacheOutput=$cache_file.tmp" \
+      rm -f "$cache_file"
+      "$JAVA_HOME/bin/java" "${common_java_options[@]}" "-XX:AOTCacheOutput=$cache_file" \
         -cp "$1/tidemark-cli.jar" io.tidemark.cli.StartupTraining </dev/null &>"$1/startup.log" ||
-        : >"$cache_file.tmp"
-      mv "$cache_file.tmp" "$cache_file"
+        rm -f "$cache_file"
+      # Also after a failure, so that later commands do not repeat the attempt.
+      echo "$cache_key" >"$key_file"
     fi
   } 9<"$1"
-  [[ -s $cache_file ]] && echo "$cache_file"
+  [[ -f $cache_file ]] && echo "$cache_file"
 }

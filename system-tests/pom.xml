@@ -26,16 +26,43 @@
   <properties>
     <!-- Each test class runs a cluster of about ten JVMs: one class at a time per eight cores. -->
     <forkCount>0.125C</forkCount>
+    <program.directory>${project.parent.basedir}/cli/target/lib</program.directory>
   </properties>
 
   <build>
     <plugins>
+      <!-- The tests start hundreds of JVMs, so they use the start-up cache as bin/tidemark does. -->
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+        <version>3.6.4</version>
+        <configuration>
+          <skip>${skipITs}</skip>
+          <executable>bash</executable>
+          <arguments>
+            <argument>-c</argument>
+            <argument>source ../libexec/setup.sh; select_jdk; prepare_startup_cache "$0"</argument>
+            <argument>${program.directory}</argument>
+          </arguments>
+        </configuration>
+        <executions>
+          <execution>
+            <phase>pre-integration-test</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
+          <argLine>${argLine} -XX:TieredStopAtLevel=1 -XX:+UseSerialGC</argLine>
           <reuseForks>false</reuseForks>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <systemPropertyVariables>
+            <tidemark.class.path>${program.directory}/tidemark-cli.jar</tidemark.class.path>
+            <tidemark.startup.cache>${program.directory}/startup.aot</tidemark.startup.cache>
             <junit.jupiter.execution.timeout.default>20m</junit.jupiter.execution.timeout.default>
           </systemPropertyVariables>
           <environmentVariables>

@@ -64,6 +64,7 @@ class FleetOperationsIT {
   static void startCluster() throws IOException {
     ClusterOptions options =
         new ClusterOptions()
+            .setLightweight(true)
             .setRegionCount(120)
             .setProcessCount(ProcessRole.PLACEMENT, 2)
             .setProcessCount(ProcessRole.COORDINATOR, 2)

@@ -58,6 +58,7 @@ class MaintenanceIT {
         new BackupDrill(
             directory,
             new ClusterOptions()
+                .setLightweight(true)
                 .setNodeCount(3)
                 .setRegionCount(60)
                 .setProcessCount(ProcessRole.METADATA, 1)
@@ -138,7 +139,8 @@ class MaintenanceIT {
     ExpectedState expected =
         drill.computeExpectedStates(List.of((beforeTs + checkpointTs) / 2)).getFirst();
     assertThat(
-            drill.restoreIntoNewCluster(new ClusterOptions().setNodeCount(3), expected.timestamp()))
+            drill.restoreIntoNewCluster(
+                new ClusterOptions().setLightweight(true).setNodeCount(3), expected.timestamp()))
         .matches(expected::matchesChecksum);
   }
 

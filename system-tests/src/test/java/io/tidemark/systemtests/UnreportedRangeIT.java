@@ -44,7 +44,9 @@ class UnreportedRangeIT {
 
   @BeforeAll
   static void startCluster() {
-    faultCluster = FaultCluster.attachProxies(LocalCluster.create(directory, new ClusterOptions()));
+    faultCluster =
+        FaultCluster.attachProxies(
+            LocalCluster.create(directory, new ClusterOptions().setLightweight(true)));
     faultCluster.cluster().startCluster();
     client = TidemarkClient.connect(faultCluster.cluster().loadConfig());
   }

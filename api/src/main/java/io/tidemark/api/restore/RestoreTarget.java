@@ -6,6 +6,7 @@ import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Route;
+import io.tidemark.api.UnavailableException;
 import java.util.List;
 import java.util.Optional;
 

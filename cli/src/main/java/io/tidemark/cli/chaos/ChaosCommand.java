@@ -94,6 +94,7 @@ public final class ChaosCommand extends BaseCommand {
   private ChaosResult runFaults(Path directory) throws IOException, InterruptedException {
     ClusterOptions cluster =
         new ClusterOptions()
+            .setLightweight(true)
             .setNodeCount(nodeCount)
             .setTls(tls)
             .setRegionCount(regionCount)

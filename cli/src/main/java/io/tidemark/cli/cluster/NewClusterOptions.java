@@ -72,6 +72,12 @@ final class NewClusterOptions {
   @Mixin private ConfigOverrideOption overrideOption;
 
   @Option(
+      names = "--lightweight",
+      description =
+          "Use JVM settings that warm up with less CPU time but have a lower peak throughput.")
+  private boolean lightweight;
+
+  @Option(
       names = "--jvm-option",
       paramLabel = "ROLE:OPTION",
       description = "Add a JVM option to the processes of a role, such as node:-Xmx2g. Repeatable.")
@@ -115,6 +121,7 @@ final class NewClusterOptions {
         new ClusterOptions()
             .setObjectStore(!noObjectStore)
             .setInsecure(insecure)
+            .setLightweight(lightweight)
             .addConfigOverrides(overrideOption.getOverrides());
     applyProcessCounts(options);
     applyRegions(options);

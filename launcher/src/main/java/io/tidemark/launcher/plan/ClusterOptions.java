@@ -39,6 +39,7 @@ public final class ClusterOptions {
   @Nullable Path objectStoreDirectory;
   @Nullable CertificateAuthority authority;
   boolean insecure;
+  boolean lightweight;
 
   private boolean generatesAuthority;
   private List<Key> splitKeys = List.of();
@@ -130,6 +131,16 @@ public final class ClusterOptions {
   /** Sets whether a single-machine cluster uses mutual TLS with an authority of its own. */
   public ClusterOptions setTls(boolean enabled) {
     generatesAuthority = enabled;
+    return this;
+  }
+
+  /**
+   * Runs every JVM with the C1 compiler only, the serial collector and a small heap. That saves the
+   * CPU time of warming up. It is off by default because it lowers peak throughput; turn it on for
+   * short runs at low load, such as tests. See journal/launcher.md.
+   */
+  public ClusterOptions setLightweight(boolean enabled) {
+    lightweight = enabled;
     return this;
   }
 

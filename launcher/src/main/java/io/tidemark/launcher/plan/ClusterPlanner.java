@@ -132,7 +132,9 @@ public final class ClusterPlanner {
             assignment.port(),
             role == OBJECT_STORE ? assignment.port() : assignment.port() + 1,
             role == OBJECT_STORE ? listAddresses(OBJECT_STORE) : listServerArguments(assignment),
-            role == OBJECT_STORE ? List.of() : machine.selectJvmOptions(role, localNodeCount),
+            role == OBJECT_STORE
+                ? List.of()
+                : machine.selectJvmOptions(role, localNodeCount, options.lightweight),
             Map.of());
     if (config.tls() == null && !options.insecure) {
       ServerSettings.checkLoopback(

@@ -13,6 +13,7 @@ import java.util.Map;
 public record Machine(int coreCount, long memoryMebibytes) {
   private static final int MIN_HEAP_MEBIBYTES = 256;
   private static final int MAX_HEAP_MEBIBYTES = 4096;
+  private static final int MAX_LIGHTWEIGHT_HEAP_MEBIBYTES = 1536;
 
   /** A lower count would select the JDK's single-processor thread pools. */
   private static final int MIN_PROCESSOR_COUNT = 2;
@@ -26,13 +27,17 @@ public record Machine(int coreCount, long memoryMebibytes) {
   }
 
   /** Returns the JVM options of {@code role} when the machine runs {@code nodeCount} nodes. */
-  List<String> selectJvmOptions(ProcessRole role, int nodeCount) {
+  List<String> selectJvmOptions(ProcessRole role, int nodeCount, boolean lightweightRequested) {
     // Nodes divide the machine among themselves. A control process can use a quarter of it.
     int shareCount = role == ProcessRole.NODE ? nodeCount : 4;
-    boolean lightweight = role == ProcessRole.METADATA || shareCount > coreCount;
+    boolean lightweight =
+        lightweightRequested || role == ProcessRole.METADATA || shareCount > coreCount;
     // The other two thirds of a share are for RocksDB, network buffers and the page cache.
     int heapMebibytes =
-        Math.clamp(memoryMebibytes / shareCount / 3, MIN_HEAP_MEBIBYTES, MAX_HEAP_MEBIBYTES);
+        Math.clamp(
+            memoryMebibytes / shareCount / 3,
+            MIN_HEAP_MEBIBYTES,
+            lightweight ? MAX_LIGHTWEIGHT_HEAP_MEBIBYTES : MAX_HEAP_MEBIBYTES);
     // Twice the fair share, because load is skewed.
     int processorCount =
         lightweight

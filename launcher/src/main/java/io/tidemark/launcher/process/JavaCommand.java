@@ -10,12 +10,12 @@ import io.tidemark.launcher.plan.ProcessSpec;
 import io.tidemark.runtime.Addresses;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.management.ManagementFactory;
 import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.util.Environment;
 
 /** Builds commands that run {@code tidemark} with the JDK and the class path of this process. */
@@ -23,6 +23,14 @@ public final class JavaCommand {
   private static final String JAVA =
       Path.of(System.getProperty("java.home"), "bin", "java").toString();
   private static final String MAIN_CLASS = "io.tidemark.cli.Main";
+
+  /** A test JVM sets the property to the packaged program, because its own class path differs. */
+  private static final String CLASS_PATH =
+      System.getProperty("tidemark.class.path", System.getProperty("java.class.path"));
+
+  /** The ahead-of-time cache that was created for {@link #CLASS_PATH}. */
+  private static final @Nullable String STARTUP_CACHE =
+      System.getProperty("tidemark.startup.cache");
 
   private JavaCommand() {}
 
@@ -74,11 +82,11 @@ public final class JavaCommand {
                 "--sun-misc-unsafe-memory-access=allow",
                 "-XX:+UseCompactObjectHeaders",
                 "-Xlog:disable",
-                "-Xlog:all=warning:stderr",
-                "--class-path=" + System.getProperty("java.class.path")));
-    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-        .filter(option -> option.startsWith("-XX:AOTCache="))
-        .forEach(options::add);
+                "-Xlog:all=warning,aot*=off,cds*=off:stderr",
+                "--class-path=" + CLASS_PATH));
+    if (STARTUP_CACHE != null) {
+      options.add("-XX:AOTCache=" + STARTUP_CACHE);
+    }
     return options;
   }
 

@@ -78,6 +78,7 @@ public final class Demo {
 
   private static ClusterOptions createClusterOptions() {
     return new ClusterOptions()
+        .setLightweight(true)
         .setNodeCount(NODE_COUNT)
         .setRegionCount(REGION_COUNT)
         .setProcessCount(ProcessRole.METADATA, 1)
@@ -131,7 +132,8 @@ public final class Demo {
     drill.destroySource();
     progress.accept("8. Restoring to " + Timestamps.toInstant(restoreTs) + " in a new cluster");
     StateChecksum restored =
-        drill.restoreIntoNewCluster(new ClusterOptions().setNodeCount(NODE_COUNT), restoreTs);
+        drill.restoreIntoNewCluster(
+            new ClusterOptions().setLightweight(true).setNodeCount(NODE_COUNT), restoreTs);
     ExpectedState expected = drill.computeExpectedStates(List.of(restoreTs)).getFirst();
     return new DemoResult(
         expected.matchesChecksum(restored) && restored.keyCount() > 0,
