@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Parameters;
 
 /** {@code group describe}. */
 @Command(
@@ -20,8 +19,7 @@ import picocli.CommandLine.Parameters;
     description = "Show a group's timestamps, changelog offsets, stream cursors and lock count.",
     footer = "  tidemark group describe 3")
 final class DescribeGroupCommand extends BaseCommand {
-  @Parameters(paramLabel = "GROUP", description = "The group, as shown by 'group list'.")
-  private GroupId group;
+  @Mixin private GroupParameter groupParameter;
 
   @Mixin private ClusterOption clusterOption;
 
@@ -54,6 +52,7 @@ final class DescribeGroupCommand extends BaseCommand {
   @Override
   protected void execute() {
     try (TidemarkClient client = TidemarkClient.connect(clusterOption.loadConfig())) {
+      GroupId group = groupParameter.getListedGroup(client.getAdmin());
       DescribeGroupResponse response = client.getAdmin().describeGroup(group);
       var result =
           new Result(

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** {@code group transfer-leader}. */
 @Command(
@@ -21,8 +20,7 @@ import picocli.CommandLine.Parameters;
       "  tidemark group transfer-leader 3 --to node-2"
     })
 final class TransferLeaderCommand extends BaseCommand {
-  @Parameters(paramLabel = "GROUP", description = "The group, as shown by 'group list'.")
-  private GroupId group;
+  @Mixin private GroupParameter groupParameter;
 
   @Option(
       names = "--to",
@@ -38,6 +36,7 @@ final class TransferLeaderCommand extends BaseCommand {
   @Override
   protected void execute() {
     try (TidemarkClient client = TidemarkClient.connect(clusterOption.loadConfig())) {
+      GroupId group = groupParameter.getListedGroup(client.getAdmin());
       String leader = client.getAdmin().transferLeader(group, Optional.ofNullable(targetNode));
       printResult(new Result(group.value(), leader), "%s leads group %s.".formatted(leader, group));
     }

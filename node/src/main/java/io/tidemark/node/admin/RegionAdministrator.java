@@ -63,7 +63,8 @@ public final class RegionAdministrator {
   }
 
   GroupAdminResponse moveRegion(MoveRegionRequest request) {
-    Key key = Key.of(request.getKey());
+    // The empty key, which starts the first region, is a valid way to name that region.
+    Key key = request.getKey().isEmpty() ? Key.MINIMUM : parseKey(request.getKey());
     HostedGroup source = getLedGroup(request.getGroup());
     boolean isChange = request.getTargetGroup() != request.getGroup();
     if (!isChange) {

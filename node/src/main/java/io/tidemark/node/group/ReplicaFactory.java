@@ -2,6 +2,8 @@ package io.tidemark.node.group;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.tidemark.api.GroupId;
 import io.tidemark.metadata.topology.GroupAssignment;
 import io.tidemark.node.batch.BatchExecutors;
@@ -13,6 +15,7 @@ import io.tidemark.store.GroupStateMachine;
 import io.tidemark.store.StoreResources;
 import io.tidemark.store.proto.CommandResult;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -44,8 +47,7 @@ final class ReplicaFactory implements AutoCloseable {
         Stream.concat(Stream.of(assignment.preferredLeader()), assignment.replicas().stream())
             .distinct()
             .toList();
-    GroupStateMachine store =
-        GroupStateMachine.open(id, storeDirectory.resolve(id.toString()), resources);
+    GroupStateMachine store = GroupStateMachine.open(id, getWorkingDirectory(id), resources);
     var recentKeys = new RecentKeys();
     try {
       Replica<List<CommandResult>> replica =
@@ -58,10 +60,22 @@ final class ReplicaFactory implements AutoCloseable {
     }
   }
 
+  /** Deletes every file of a stopped replica. The Raft files go last, so a crash repeats this. */
+  void deleteReplica(GroupId id) throws IOException {
+    if (Files.exists(getWorkingDirectory(id))) {
+      MoreFiles.deleteRecursively(getWorkingDirectory(id), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    replicaHost.deleteReplica(id);
+  }
+
   /** Releases the shared resources. The caller has stopped every replica. */
   @Override
   public void close() {
     executors.close();
     resources.close();
+  }
+
+  private Path getWorkingDirectory(GroupId id) {
+    return storeDirectory.resolve("group-" + id);
   }
 }

@@ -73,7 +73,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     factory.close();
   }
 
-  private synchronized void reconcileReplicas() {
+  private synchronized void reconcileReplicas() throws IOException {
     if (isClosed) {
       return;
     }
@@ -91,7 +91,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
       // A deletion cannot be undone, so the cached table is not enough to decide it.
       if (isAssignedElsewhere(table, id) && isAssignedElsewhere(groupTable.readValue(), id)) {
         stopReplica(id);
-        replicaHost.deleteReplica(id);
+        factory.deleteReplica(id);
         logger.info("Deleted the replica of group {}, which is assigned to other nodes", id);
       }
     }

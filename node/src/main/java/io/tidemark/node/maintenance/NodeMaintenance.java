@@ -16,7 +16,7 @@ import java.util.function.LongSupplier;
 
 /** Schedules a node's periodic work. Each job has its own thread, so one cannot delay another. */
 public final class NodeMaintenance implements AutoCloseable {
-  private static final Duration SHORT_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration SHORT_INTERVAL = Duration.ofSeconds(2);
   private static final Duration LONG_INTERVAL = Duration.ofSeconds(30);
 
   private final HostedGroups groups;
@@ -45,7 +45,7 @@ public final class NodeMaintenance implements AutoCloseable {
                 () -> groups.forEachLedGroup(this::splitLargeRegions)),
             PeriodicTask.start(
                 "abandoned-locks",
-                SHORT_INTERVAL,
+                LONG_INTERVAL,
                 () -> groups.forEachLedGroup(closer::resolveAbandonedLocks)),
             PeriodicTask.start(
                 "backlog-limit", SHORT_INTERVAL, () -> limiter.enforceLimit(groups.listGroups())),

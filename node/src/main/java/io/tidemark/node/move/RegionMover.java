@@ -32,7 +32,7 @@ public final class RegionMover implements AutoCloseable {
   private static final long PRECOPY_THRESHOLD_BYTES = MoveDriver.PAGE_BYTES / 2;
 
   /** Each running move holds one page in memory. */
-  private static final int MAX_RUNNING_MOVES = 64;
+  private static final int MAX_RUNNING_MOVES = 32;
 
   private static final Duration MOVE_TIMEOUT = Duration.ofMinutes(10);
 
