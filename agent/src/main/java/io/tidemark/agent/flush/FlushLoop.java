@@ -1,5 +1,6 @@
 package io.tidemark.agent.flush;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Sets;
 import io.tidemark.agent.flush.WatermarkCollector.ClosedStream;
 import io.tidemark.agent.metrics.AgentCounters;
@@ -52,6 +53,14 @@ public final class FlushLoop implements AutoCloseable {
   private final Uploader uploader;
   private final Consumer<FlushReport> reportConsumer;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+
+  /**
+   * Sealing a backlog on a virtual thread would occupy one of the node's few carriers for seconds.
+   */
+  private final ExecutorService sealExecutor =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("seal-segments").daemon().factory());
+
   private final Semaphore flushRequests = new Semaphore(0);
   private final WatermarkCollector collector;
   private final CursorCommitter cursorCommitter;
@@ -100,6 +109,7 @@ public final class FlushLoop implements AutoCloseable {
   @Override
   public void close() {
     runTask.close();
+    sealExecutor.shutdownNow();
     executor.shutdownNow();
     cursorCommitter.close();
   }
@@ -115,7 +125,7 @@ public final class FlushLoop implements AutoCloseable {
         flushUntilNextTick(run);
       }
     } catch (RuntimeException | ExecutionException e) {
-      runError = e.getMessage();
+      runError = Throwables.getRootCause(e).getMessage();
       throw e;
     }
   }
@@ -164,7 +174,7 @@ public final class FlushLoop implements AutoCloseable {
     Deque<Future<Long>> uploads = new ArrayDeque<>();
     try {
       while (run.isFlushing()) {
-        Callable<Long> upload = sealSegment(run);
+        Callable<Long> upload = sealExecutor.submit(() -> sealSegment(run)).get();
         // The last segment waits for the others, so that a report in storage is true by itself.
         int maxUploadCount = run.isFlushing() ? MAX_PARALLEL_UPLOADS - 1 : 0;
         awaitUploads(run, uploads, maxUploadCount);

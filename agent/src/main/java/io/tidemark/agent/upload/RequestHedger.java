@@ -44,9 +44,6 @@ final class RequestHedger {
       // connection.
       copies.submit(request, true);
       result = copies.take();
-      if (result.state() == Future.State.FAILED) {
-        result = copies.take();
-      }
     }
     if (result.state() == Future.State.FAILED) {
       Throwables.throwIfUnchecked(result.exceptionNow());

@@ -10,11 +10,15 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.RegionSet;
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.ChangeBatch;
 import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.feed.StreamFlush;
+import io.tidemark.api.feed.Watermark;
 import io.tidemark.api.proto.FlushReportMessage;
+import io.tidemark.archive.BackupLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -123,6 +127,17 @@ class FlushRunTest {
         .map(FlushReportMessage::hasParentSequence)
         .containsExactly(false, true, true, false);
     assertThat(reports.get(2).getParentSequence()).isEqualTo(reports.get(1).getSequence());
+  }
+
+  @Test
+  void writesFullReportOnceTheChainSpanHasPassed() {
+    long laterTs =
+        Timestamps.plus(sealFlush(GROUP).getFirst().closedTs(), BackupLayout.MAX_REPORT_CHAIN_SPAN);
+    run.beginFlush(
+        List.of(
+            new Watermark(GROUP, 0, laterTs, 0, RegionSet.EMPTY, List.of(), List.of(), List.of())));
+    assertThat(run.sealSegment(feed::readChanges).footer().getReport().hasParentSequence())
+        .isFalse();
   }
 
   private List<Segment> sealFlush(GroupId... groups) {

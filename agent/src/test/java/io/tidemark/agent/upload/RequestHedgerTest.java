@@ -31,16 +31,16 @@ class RequestHedgerTest {
   }
 
   @Test
-  void failsIfBothRequestsFail() {
+  void failureOfTheSecondRequestDoesNotWaitForTheFirst() {
     Runnable request =
         () -> {
           if (requestCount.incrementAndGet() == 1) {
             Uninterruptibles.awaitUninterruptibly(firstRequestRelease);
           }
-          firstRequestRelease.countDown();
           throw new UnavailableException("503");
         };
     assertThatThrownBy(() -> hedger.sendRequest(request)).isInstanceOf(UnavailableException.class);
+    firstRequestRelease.countDown();
     assertThat(requestCount).hasValue(2);
   }
 

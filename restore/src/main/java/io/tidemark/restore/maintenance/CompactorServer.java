@@ -3,6 +3,7 @@ package io.tidemark.restore.maintenance;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
+import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
@@ -13,6 +14,7 @@ import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.election.Candidate;
 import io.tidemark.metadata.election.ElectionListener;
 import io.tidemark.metadata.election.Term;
+import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskIntent;
 import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.metadata.task.TaskSpec;
@@ -110,14 +112,23 @@ public final class CompactorServer implements ElectionListener {
   private void compactLogs() {
     List<Backup> backups;
     do {
-      backups = maintainBackups(maintainer::runLogSchedule);
-      UNCOMPACTED_SECONDS.clear();
-      for (Backup backup : backups) {
-        UNCOMPACTED_SECONDS
-            .labelValues(backup.layout().task().value())
-            .set(Timestamps.toMillis(backup.getCheckpointTs() - backup.getCompactedTs()) / 1000.0);
-      }
+      backups =
+          maintainBackups(
+              backup -> recordBacklog(maintainer.runLogSchedule(recordBacklog(backup))));
+      RegistryState state = registry.getCachedState();
+      UNCOMPACTED_SECONDS.removeIf(
+          labels -> state.findTask(new TaskName(labels.getFirst())).isEmpty());
     } while (backups.stream().anyMatch(maintainer::isCompactionDue));
+  }
+
+  /**
+   * Also called before a step, so that the gauge rises while steps fail. Returns {@code backup}.
+   */
+  private static Backup recordBacklog(Backup backup) {
+    UNCOMPACTED_SECONDS
+        .labelValues(backup.layout().task().value())
+        .set(Timestamps.toMillis(backup.getCheckpointTs() - backup.getCompactedTs()) / 1000.0);
+    return backup;
   }
 
   /**
