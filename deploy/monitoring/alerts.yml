@@ -1,0 +1,108 @@
+groups:
+  - name: tidemark
+    rules:
+      # The threshold is 30 s at the default flush interval.
+      - alert: TidemarkCheckpointLagging
+        expr: >-
+          max by (task) (tidemark_task_lag_seconds > 28 + tidemark_task_flush_interval_seconds)
+          and on (task) tidemark_task_state{state="running"}
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Task {{ $labels.task }} is {{ $value | humanizeDuration }} behind."
+          runbook: "docs/runbook.md#first-step"
+
+      - alert: TidemarkTaskBlocked
+        expr: max by (task, reason) (tidemark_task_blocked{reason!~"snapshot|paused|failed"})
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Task {{ $labels.task }} is blocked by {{ $labels.reason }}."
+          runbook: "docs/runbook.md#{{ $labels.reason }}"
+
+      - alert: TidemarkTaskFailed
+        expr: max by (task) (tidemark_task_state{state="failed"})
+        labels: {severity: critical}
+        annotations:
+          summary: "Task {{ $labels.task }} has failed; new writes are not backed up."
+          runbook: "docs/runbook.md#failed"
+
+      - alert: TidemarkTaskNotRunning
+        expr: max by (task, state) (tidemark_task_state{state=~"snapshotting|paused|removing"})
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "Task {{ $labels.task }} has been {{ $labels.state }} for two hours."
+          runbook: "docs/runbook.md#first-step"
+
+      - alert: TidemarkNoTask
+        expr: absent(tidemark_task_state)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "No coordinator reports a backup task."
+          runbook: "docs/runbook.md#no-task"
+
+      - alert: TidemarkNoOwner
+        expr: absent(tidemark_coordinator_owner == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No coordinator is elected, so no checkpoint advances."
+          runbook: "docs/runbook.md#no_owner"
+
+      - alert: TidemarkBacklogNearLimit
+        expr: >-
+          max(tidemark_node_backlog_ratio) > 0.5
+          or min(tidemark_task_backlog_remaining_seconds) < 3600
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A backlog is over half of its limit, or will reach it within an hour."
+          runbook: "docs/runbook.md#backlog"
+
+      - alert: TidemarkReportsRejected
+        expr: sum(increase(tidemark_coordinator_rejected_reports_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The owner has rejected a malformed or impossible flush report."
+          runbook: "docs/runbook.md#rejected-reports"
+
+      - alert: TidemarkNoPlacementLeader
+        expr: absent(tidemark_placement_is_leader == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No placement server issues timestamps, so transactions and flushes fail."
+          runbook: "docs/runbook.md#processes"
+
+      - alert: TidemarkProcessDown
+        expr: up{job="tidemark"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.role }} {{ $labels.instance }} does not answer."
+          runbook: "docs/runbook.md#processes"
+
+      - alert: TidemarkReplicaNotVoting
+        expr: tidemark_raft_rejoining_replicas > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A restarted replica on {{ $labels.instance }} has not caught up."
+          runbook: "docs/runbook.md#processes"
+
+      - alert: TidemarkCompactionLagging
+        expr: max by (task) (tidemark_compactor_uncompacted_seconds) > 3600
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Task {{ $labels.task }} has over an hour of uncompacted log, which slows a restore."
+          runbook: "docs/runbook.md#processes"
+
+      - alert: TidemarkCertificateExpiring
+        expr: tidemark_tls_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 14 days."
+          runbook: "docs/runbook.md#processes"

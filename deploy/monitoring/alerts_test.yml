@@ -1,0 +1,170 @@
+# Run with: promtool test rules alerts_test.yml
+# Each alert must be silent at minute 9, and firing at minute 200.
+rule_files:
+  - alerts.yml
+
+evaluation_interval: 1m
+
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'tidemark_task_lag_seconds{task="a"}', values: 2x9 90x200}
+      - {series: 'tidemark_task_flush_interval_seconds{task="a"}', values: 2x210}
+      - {series: 'tidemark_task_state{task="a",state="running"}', values: 1x210}
+      - {series: 'tidemark_task_lag_seconds{task="new"}', values: 900x210}
+      - {series: 'tidemark_task_flush_interval_seconds{task="new"}', values: 2x210}
+      - {series: 'tidemark_task_state{task="new",state="snapshotting"}', values: 1x210}
+    alert_rule_test:
+      - {alertname: TidemarkCheckpointLagging, eval_time: 9m}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TidemarkCheckpointLagging"}
+        eval_time: 200m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TidemarkCheckpointLagging",alertstate="firing",severity="critical",task="a"}'
+            value: 1
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidemark_task_blocked{task="a",reason="lock"}', values: _x10 1x200}
+      - {series: 'tidemark_task_blocked{task="b",reason="paused"}', values: 1x210}
+    alert_rule_test:
+      - {alertname: TidemarkTaskBlocked, eval_time: 9m}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TidemarkTaskBlocked"}
+        eval_time: 200m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TidemarkTaskBlocked",alertstate="firing",severity="warning",task="a",reason="lock"}'
+            value: 1
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidemark_task_state{task="a",state="failed"}', values: _x10 1x200}
+    alert_rule_test:
+      - {alertname: TidemarkTaskFailed, eval_time: 9m}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TidemarkTaskFailed"}
+        eval_time: 200m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TidemarkTaskFailed",alertstate="firing",severity="critical",task="a"}'
+            value: 1
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidemark_task_state{task="a",state="paused"}', values: 1x210}
+    alert_rule_test:
+      - {alertname: TidemarkTaskNotRunning, eval_time: 9m}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TidemarkTaskNotRunning"}
+        eval_time: 200m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TidemarkTaskNotRunning",alertstate="firing",severity="warning",task="a",state="paused"}'
+            value: 1
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidemark_task_state{task="a",state="running"}', values: 1x9}
+    alert_rule_test:
+      - {alertname: TidemarkNoTask, eval_time: 9m}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TidemarkNoTask"}
+        eval_time: 200m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TidemarkNoTask",alertstate="firing",severity="critical"}'
+            value: 1
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidemark_coordinator_owner{instance="a"}', values: 1x9 stale}
+      - {series: 'tidemark_coordinator_owner{instance="b"}', values: 0x210}
+    alert_rule_test:
+      - {alertname: TidemarkNoOwner, eval_time: 9m}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TidemarkNoOwner"}
+        eval_time: 200m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TidemarkNoOwner",alertstate="firing",severity="critical"}'
+            value: 1
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidemark_node_backlog_ratio{instance="a"}', values: 0.1x9 0.6x200}
+    alert_rule_test:
+      - {alertname: TidemarkBacklogNearLimit, eval_time: 9m}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TidemarkBacklogNearLimit"}
+        eval_time: 200m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TidemarkBacklogNearLimit",alertstate="firing",severity="critical"}'
+            value: 1
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidemark_coordinator_rejected_reports_total', values: 0x9 1+1x200}
+    alert_rule_test:
+      - {alertname: TidemarkReportsRejected, eval_time: 9m}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TidemarkReportsRejected"}
+        eval_time: 200m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TidemarkReportsRejected",alertstate="firing",severity="warning"}'
+            value: 1
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidemark_placement_is_leader', values: 1x9 0x200}
+    alert_rule_test:
+      - {alertname: TidemarkNoPlacementLeader, eval_time: 9m}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TidemarkNoPlacementLeader"}
+        eval_time: 200m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TidemarkNoPlacementLeader",alertstate="firing",severity="critical"}'
+            value: 1
+
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="tidemark",role="node",instance="a"}', values: 1x9 0x200}
+    alert_rule_test:
+      - {alertname: TidemarkProcessDown, eval_time: 9m}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TidemarkProcessDown"}
+        eval_time: 200m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TidemarkProcessDown",alertstate="firing",severity="warning",job="tidemark",role="node",instance="a"}'
+            value: 1
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidemark_raft_rejoining_replicas{instance="a"}', values: 1x210}
+    alert_rule_test:
+      - {alertname: TidemarkReplicaNotVoting, eval_time: 9m}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TidemarkReplicaNotVoting"}
+        eval_time: 200m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TidemarkReplicaNotVoting",alertstate="firing",severity="warning",instance="a"}'
+            value: 1
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidemark_compactor_uncompacted_seconds{task="a"}', values: 0+60x210}
+    alert_rule_test:
+      - {alertname: TidemarkCompactionLagging, eval_time: 9m}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TidemarkCompactionLagging"}
+        eval_time: 200m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TidemarkCompactionLagging",alertstate="firing",severity="warning",task="a"}'
+            value: 1
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidemark_tls_certificate_expiry_timestamp_seconds{instance="a"}', values: 1213200x210}
+    alert_rule_test:
+      - {alertname: TidemarkCertificateExpiring, eval_time: 9m}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TidemarkCertificateExpiring"}
+        eval_time: 200m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TidemarkCertificateExpiring",alertstate="firing",severity="warning",instance="a"}'
+            value: 1

@@ -1,0 +1,103 @@
+package io.tidemark.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.cli.ExitCode;
+import io.tidemark.systemtests.fixture.Cli;
+import io.tidemark.systemtests.fixture.ClusterExtension;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The {@code task} commands as an operator runs them. */
+class TaskCommandsIT {
+  @RegisterExtension static final ClusterExtension fixture = new ClusterExtension();
+
+  private final Cli cli = fixture.getCli();
+  private final String storage = "--storage=" + fixture.getCluster().getStorageUrl();
+
+  @Test
+  void runsAndAuditsTheWholeLifecycle() {
+    JsonNode started =
+        cli.run("task", "start", "payments", storage, "--range=a..c", "--prefix=x", "--json")
+            .readJson();
+    cli.run("task", "start", "payments", storage)
+        .assertFailure(ExitCode.FAILURE, "task 'payments' already exists");
+    long reachedTs =
+        cli.run("task", "wait", "payments", "--until=now", "--json")
+            .readJson()
+            .get("checkpoint_ts")
+            .asLong();
+
+    JsonNode status = cli.run("task", "status", "payments", "--json").readJson();
+    assertThat(status.get("incarnation")).isEqualTo(started.get("incarnation"));
+    assertThat(status.get("start_ts").stringValue())
+        .isEqualTo(started.get("start_ts").stringValue());
+    assertThat(status.get("state").asString()).isEqualTo("running");
+    assertThat(status.get("checkpoint_ts").asLong()).isGreaterThanOrEqualTo(reachedTs);
+    assertThat(status.get("owner").asString()).startsWith("coordinator-");
+    assertThat(status.get("ranges").findValuesAsString("start_key")).containsExactly("61", "78");
+
+    cli.run("task", "pause", "payments").assertSuccess();
+    assertThat(cli.run("task", "list").assertSuccess().stdout())
+        .containsPattern("payments +paused");
+    cli.run("task", "wait", "payments", "--until=now", "--timeout=3s")
+        .assertFailure(ExitCode.FAILURE, "timed out");
+    cli.run("task", "resume", "payments").assertSuccess();
+    cli.run("task", "remove", "payments").assertSuccess();
+
+    cli.run("task", "status", "payments")
+        .assertFailure(ExitCode.FAILURE, "task 'payments' does not exist");
+    cli.run("backup", "verify", storage, "--task=payments").assertSuccess();
+    assertThat(
+            cli.run("backup", "audit", storage, "--task=payments", "--json")
+                .readJson()
+                .findValuesAsString("command"))
+        .containsExactly("task start", "task pause", "task resume", "task remove");
+  }
+
+  @Test
+  void refusesBadInputAndWritesNothing() {
+    cli.run("task", "start", "../refused", storage)
+        .assertFailure(ExitCode.USAGE_ERROR, "task name must be");
+    cli.run("task", "start", "refused", storage, "--range=z..a")
+        .assertFailure(ExitCode.USAGE_ERROR, "must be less than");
+    cli.run("task", "start", "refused", storage, "--start-ts=2999-01-01T00:00:00Z")
+        .assertFailure(ExitCode.FAILURE, "is in the future");
+    cli.run("task", "start", "refused", storage, "--flush-interval=0s")
+        .assertFailure(ExitCode.FAILURE, "flush interval");
+    cli.run("task", "start", "refused", storage, "--encryption-keyset=missing.json")
+        .assertFailure(ExitCode.FAILURE, "missing.json");
+    cli.run("task", "start", "refused", "--storage=s3://missing-bucket/x")
+        .assertFailure(ExitCode.FAILURE, "cannot use storage");
+    cli.run("task", "start", "refused", storage, "--start-ts=-1d")
+        .assertFailure(ExitCode.FAILURE, "below the retained history");
+    cli.run("task", "pause", "refused")
+        .assertFailure(ExitCode.FAILURE, "task 'refused' does not exist");
+
+    try (ObjectStore store = fixture.getCluster().openStorage()) {
+      assertThat(store.listObjects("refused/")).isEmpty();
+    }
+  }
+
+  @Test
+  void removesTaskWhoseStorageIsGoneOnlyByForce(@TempDir Path directory) throws IOException {
+    JsonNode started =
+        cli.run("task", "start", "orphan", "--storage=file://" + directory, "--json").readJson();
+    cli.run("task", "pause", "orphan").assertSuccess();
+    Files.delete(
+        directory.resolve("orphan", started.get("incarnation").asString(), "checkpoint.json"));
+
+    cli.run("task", "remove", "orphan", "--timeout=5s")
+        .assertFailure(ExitCode.FAILURE, "timed out");
+    cli.run("task", "remove", "orphan", "--force").assertSuccess();
+
+    assertThat(cli.run("task", "list", "--json").readJson().findValuesAsString("name"))
+        .doesNotContain("orphan");
+  }
+}
