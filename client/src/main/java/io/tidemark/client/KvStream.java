@@ -48,6 +48,11 @@ final class KvStream implements ClientResponseObserver<KvRequestBatch, KvRespons
     return Optional.ofNullable(failure);
   }
 
+  /** Returns whether no operation awaits its result. */
+  boolean isIdle() {
+    return resultsById.isEmpty();
+  }
+
   /** Sends the requests that are in {@code queue} now, as far as flow control permits. */
   void sendRequests(Queue<Request> queue) {
     int remainingCount = queue.size();

@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import com.google.common.base.Stopwatch;
 import io.grpc.Channel;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
@@ -18,11 +19,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class NodeConnection implements AutoCloseable {
   private static final int MAX_QUEUED_REQUESTS = 1 << 17;
-  private static final Duration IDLE_INTERVAL = Duration.ofMinutes(1);
+
+  /**
+   * An unused stream is ended after this time. Every node resolves locks at every other node now
+   * and then, and open streams would keep all those connections and their pings alive.
+   */
+  private static final Duration IDLE_INTERVAL = Duration.ofSeconds(30);
 
   private final Channel channel;
   private final Duration batchInterval;
   private final Queue<KvStream.Request> queue = new LinkedBlockingQueue<>(MAX_QUEUED_REQUESTS);
+  private final Stopwatch idleTime = Stopwatch.createStarted();
   private final PeriodicTask sender;
 
   /** Confined to the thread of {@link #sender} until that has stopped. */
@@ -61,14 +68,23 @@ final class NodeConnection implements AutoCloseable {
       stream = null;
     }
     if (queue.isEmpty()) {
+      endIdleStream();
       return;
     }
+    idleTime.reset().start();
     if (stream == null) {
       stream = new KvStream(channel, sender::requestRun);
     }
     stream.sendRequests(queue);
     discardCancelledRequests();
     Thread.sleep(batchInterval);
+  }
+
+  private void endIdleStream() {
+    if (stream != null && stream.isIdle() && idleTime.elapsed().compareTo(IDLE_INTERVAL) >= 0) {
+      stream.cancelCall(new UnavailableException("the stream was idle"));
+      stream = null;
+    }
   }
 
   /** Requests time out in about their queue order, so only the head needs to be examined. */

@@ -44,8 +44,7 @@ public final class TimestampClient implements AutoCloseable {
   /** Returns a new timestamp, or throws {@link UnavailableException} at {@code deadline}. */
   public long fetchTimestamp(Deadline deadline) {
     return Deadlines.awaitResult(fetchTimestampAsync(), deadline)
-        .orElseThrow(
-            () -> new UnavailableException("timed out: no placement server issued a timestamp"));
+        .orElseThrow(() -> new UnavailableException("timed out: " + placement.describeFailure()));
   }
 
   /** Never blocks. Stages that depend on the result must not block either. */

@@ -61,6 +61,9 @@ final class LagBenchmarkOptions {
   @Option(names = "--encrypt", description = "Encrypt the backup with a new keyset.")
   private boolean encrypted;
 
+  @Option(names = "--tls", description = "Use mutual TLS between all Tidemark processes.")
+  private boolean tls;
+
   @Option(
       names = "--node-jvm-option",
       paramLabel = "OPTION",
@@ -76,6 +79,7 @@ final class LagBenchmarkOptions {
         new ClusterOptions()
             .setNodeCount(nodeCount)
             .setRegionCount(regionCount)
+            .setTls(tls)
             .addConfigOverrides(overrides.getOverrides());
     nodeJvmOptions.forEach(option -> cluster.addJvmOption(ProcessRole.NODE, option));
     var load =

@@ -8,8 +8,11 @@ import io.tidemark.runtime.rpc.ChannelPool;
 import io.tidemark.runtime.rpc.RpcErrors;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Calls the elected placement server, which it finds by trying each address. Thread-safe. */
 public final class PlacementClient {
@@ -19,10 +22,18 @@ public final class PlacementClient {
   private final List<String> addresses;
   private final ChannelPool channels;
   private final AtomicInteger leaderIndex = new AtomicInteger();
+  private final Map<String, String> lastFailureByAddress = new ConcurrentSkipListMap<>();
 
   public PlacementClient(List<String> addresses, ChannelPool channels) {
     this.addresses = List.copyOf(addresses);
     this.channels = channels;
+  }
+
+  /** Returns the message for a timeout, with the latest error of each server. */
+  public String describeFailure() {
+    return addresses.stream()
+        .map(address -> address + ": " + lastFailureByAddress.getOrDefault(address, "no response"))
+        .collect(Collectors.joining("; ", "no placement server answers (", ")"));
   }
 
   /** Runs the idempotent {@code rpc}, and retries transient failures until {@code deadline}. */
@@ -41,9 +52,10 @@ public final class PlacementClient {
       try {
         return RpcErrors.call(() -> rpc.apply(stub));
       } catch (UnavailableException e) {
+        lastFailureByAddress.put(address, String.valueOf(e.getMessage()));
         leaderIndex.compareAndSet(index, (index + 1) % addresses.size());
         if (attempt % addresses.size() == 0 || deadline.isExpired()) {
-          backoff.awaitRetry("no placement server answers; " + address + ": " + e.getMessage());
+          backoff.awaitRetry(describeFailure());
           attemptTimeout = INITIAL_ATTEMPT_TIMEOUT.multipliedBy(2);
         }
       }

@@ -29,6 +29,7 @@ public record LedgerResult(
     return """
         Writes/s: %.0f committed of %.0f offered
         Payments: %d committed, %d aborted, %d unknown, %d dropped; %d retries
+        Long, bulk and orphaned transactions: %d committed, %d not
         Commit latency: p50 %.3f s, p99 %.3f s, max %.3f s\
         """
         .formatted(
@@ -39,6 +40,8 @@ public record LedgerResult(
             unknownCount,
             droppedCount,
             retryCount,
+            stressCommittedCount,
+            stressUncommittedCount,
             commitLatencyP50Seconds,
             commitLatencyP99Seconds,
             commitLatencyMaxSeconds);

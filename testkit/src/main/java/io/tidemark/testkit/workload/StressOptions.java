@@ -15,4 +15,16 @@ public record StressOptions(
     @Nullable Duration orphanInterval,
     @Nullable Duration bulkInterval) {
   public static final StressOptions NONE = new StressOptions(null, null, null);
+
+  public StressOptions {
+    checkPositive("long transaction duration", longTransactionDuration);
+    checkPositive("orphan interval", orphanInterval);
+    checkPositive("bulk interval", bulkInterval);
+  }
+
+  private static void checkPositive(String name, @Nullable Duration duration) {
+    if (duration != null) {
+      Schedule.checkPositive(name, duration);
+    }
+  }
 }
