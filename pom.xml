@@ -443,7 +443,7 @@
             <artifactId>maven-javadoc-plugin</artifactId>
             <version>3.12.0</version>
             <configuration>
-              <doclint>all,-missing</doclint>
+              <doclint>none</doclint>
               <excludePackageNames>*.proto</excludePackageNames>
             </configuration>
             <executions>

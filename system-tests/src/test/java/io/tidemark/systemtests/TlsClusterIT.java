@@ -82,7 +82,8 @@ class TlsClusterIT {
                 assertThat(cluster.getLogFile("node-1"))
                     .content()
                     .contains("is not the private key"));
-    assertThat(readServerSubject(cluster.getProcess("node-1").port())).isEqualTo("CN=node,OU=node");
+    assertThat(readServerSubject(cluster.getProcess("node-1").port(), renewed))
+        .isEqualTo("CN=node,OU=node");
 
     Files.copy(
         renewed.certificateFile(), authority.getFiles("node").certificateFile(), REPLACE_EXISTING);
@@ -94,7 +95,7 @@ class TlsClusterIT {
     for (int port : ports) {
       await("port " + port)
           .atMost(TIMEOUT)
-          .until(() -> readServerSubject(port), "CN=renewed,OU=node"::equals);
+          .until(() -> readServerSubject(port, renewed), "CN=renewed,OU=node"::equals);
     }
     admin.run("kv", "put", "after-renewal", "value").assertSuccess();
   }
@@ -147,25 +148,22 @@ class TlsClusterIT {
   private void assertRefused(int port, Role role) {
     assertThatThrownBy(
             () -> {
-              try (SSLSocket socket = openSocket(port, role)) {
+              try (SSLSocket socket = openSocket(port, authority.getFiles(role.toString()))) {
                 socket.getInputStream().read();
               }
             })
         .isInstanceOfAny(SSLException.class, SocketException.class);
   }
 
-  private String readServerSubject(int port) throws IOException {
-    try (SSLSocket socket = openSocket(port, Role.READER)) {
+  private String readServerSubject(int port, TlsConfig client) throws IOException {
+    try (SSLSocket socket = openSocket(port, client)) {
       socket.startHandshake();
       return socket.getSession().getPeerPrincipal().getName();
     }
   }
 
-  private SSLSocket openSocket(int port, Role role) throws IOException {
-    var factory =
-        TlsCredentials.forConfig(authority.getFiles(role.toString()))
-            .createSslContext(Role.NODE)
-            .getSocketFactory();
+  private SSLSocket openSocket(int port, TlsConfig client) throws IOException {
+    var factory = TlsCredentials.forConfig(client).createSslContext(Role.NODE).getSocketFactory();
     var socket = (SSLSocket) factory.createSocket(Addresses.LOOPBACK_HOST, port);
     socket.setSoTimeout(Math.toIntExact(TIMEOUT.toMillis()));
     return socket;

@@ -21,10 +21,13 @@ import java.util.stream.IntStream;
 public final class PortReservation implements AutoCloseable {
   private static final int BLOCK_SIZE = 100;
 
-  /** The blocks end below Linux's ephemeral ports, which outgoing connections take at random. */
-  private static final int FIRST_PORT = 20_000;
+  /**
+   * The blocks end below the ephemeral ports, which start at 16384 on some machines. An outgoing
+   * connection could otherwise take the port of a stopped process.
+   */
+  private static final int FIRST_PORT = 2000;
 
-  private static final int BLOCK_COUNT = 120;
+  private static final int BLOCK_COUNT = 90;
 
   private final List<DatagramSocket> locks = new ArrayList<>();
 

@@ -1,6 +1,7 @@
 package io.tidemark.metadata.zookeeper;
 
 import io.tidemark.api.Names;
+import io.tidemark.api.UnavailableException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
