@@ -20,16 +20,17 @@ record ClientContext(
 
   static ClientContext open(ClusterConfig cluster, ChannelPool channels) {
     ClientConfig config = cluster.client();
-    var placement = new PlacementClient(cluster.placementAddresses(), channels);
-    var timestamps = new TimestampClient(placement, config);
-    var routes = new RouteCache(placement);
+    // Separate, so that a route lookup that times out does not divert timestamp requests.
+    var timestamps =
+        new TimestampClient(new PlacementClient(cluster.placementAddresses(), channels), config);
+    var routes = new RouteCache(new PlacementClient(cluster.placementAddresses(), channels));
     var dispatcher = new KvDispatcher(routes, channels, config);
     return new ClientContext(
         config,
         timestamps,
         routes,
         dispatcher,
-        new LockResolver(dispatcher, timestamps),
+        new LockResolver(dispatcher, timestamps, routes),
         new BackgroundTasks(config.lockTtl()));
   }
 

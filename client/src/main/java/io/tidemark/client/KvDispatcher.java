@@ -56,6 +56,30 @@ final class KvDispatcher implements AutoCloseable {
     return executeRequest(request, List.of(key), LockHandler.NONE, deadline).getFirst().result();
   }
 
+  /**
+   * Executes an operation that no lock can block, and that names at most one key, on {@code
+   * firstGroup}. It needs a route only if that group does not hold the key.
+   */
+  @CanIgnoreReturnValue
+  KvResult executeAtGroup(
+      GroupId firstGroup, Supplier<KvOperation.Builder> factory, Deadline deadline) {
+    var backoff = new Backoff(deadline);
+    GroupId group = firstGroup;
+    while (true) {
+      List<KvResult> results =
+          attemptOperations(
+              List.of(factory.get().setGroup(group.value())), LockHandler.NONE, deadline);
+      KvResult result = results.getFirst();
+      if (!result.hasError()) {
+        return result;
+      }
+      if (result.getError().getCode() == KvError.Code.WRONG_GROUP) {
+        group = routes.findGroup(Key.of(result.getError().getKey()), deadline);
+      }
+      backoff.awaitRetry(describeFirstError(results).orElseThrow());
+    }
+  }
+
   /** Executes {@code request} on all groups in parallel, until it has succeeded for every key. */
   @CanIgnoreReturnValue
   List<Reply> executeRequest(

@@ -11,14 +11,14 @@ import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.LockInfo;
 import io.tidemark.api.proto.ResolveLocksRequest;
 import io.tidemark.api.proto.TransactionStatus;
-import io.tidemark.client.routing.Backoff;
 import io.tidemark.client.routing.Deadlines;
+import io.tidemark.client.routing.RouteCache;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 
 /**
  * Resolves other transactions' locks by asking their primaries: a committed transaction is
@@ -34,10 +34,12 @@ public final class LockResolver {
 
   private final KvDispatcher dispatcher;
   private final TimestampClient timestamps;
+  private final RouteCache routes;
 
-  LockResolver(KvDispatcher dispatcher, TimestampClient timestamps) {
+  LockResolver(KvDispatcher dispatcher, TimestampClient timestamps, RouteCache routes) {
     this.dispatcher = dispatcher;
     this.timestamps = timestamps;
+    this.routes = routes;
   }
 
   /**
@@ -131,25 +133,20 @@ public final class LockResolver {
             .setCurrentTs(currentTs)
             .setLockExpiryTs(lock.getExpiryTs())
             .setPush(mode == Mode.PUSH);
-    return dispatcher
-        .executeAtKey(
-            Key.of(lock.getPrimaryKey()),
-            () -> KvOperation.newBuilder().setCheckTransaction(request),
-            deadline)
-        .getStatus();
+    Supplier<KvOperation.Builder> factory =
+        () -> KvOperation.newBuilder().setCheckTransaction(request);
+    var hintedGroup = new GroupId(lock.getPrimaryGroup());
+    GroupId group =
+        routes.containsGroup(hintedGroup)
+            ? hintedGroup
+            : routes.findGroup(Key.of(lock.getPrimaryKey()), deadline);
+    return dispatcher.executeAtGroup(group, factory, deadline).getStatus();
   }
 
   private void applyStatus(
       GroupId group, long startTs, TransactionStatus status, Deadline deadline) {
     var request = ResolveLocksRequest.newBuilder().setStartTs(startTs).setStatus(status);
-    var backoff = new Backoff(deadline);
-    Optional<String> error;
-    do {
-      var operation = KvOperation.newBuilder().setGroup(group.value()).setResolveLocks(request);
-      error =
-          KvDispatcher.describeFirstError(
-              dispatcher.attemptOperations(List.of(operation), LockHandler.NONE, deadline));
-      error.ifPresent(backoff::awaitRetry);
-    } while (error.isPresent());
+    dispatcher.executeAtGroup(
+        group, () -> KvOperation.newBuilder().setResolveLocks(request), deadline);
   }
 }

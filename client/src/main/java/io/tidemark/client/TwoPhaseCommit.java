@@ -65,11 +65,13 @@ final class TwoPhaseCommit {
   void prewriteKeys() {
     lease.startRenewal();
     try {
+      Deadline deadline = context.createOperationDeadline();
+      GroupId primaryGroup = context.routes().findGroup(primaryKey, deadline);
       var request =
           KeyedRequest.createBatched(
-              this::buildPrewrite, key -> getMutation(key).getSerializedSize());
+              keys -> buildPrewrite(keys, primaryGroup),
+              key -> getMutation(key).getSerializedSize());
       LockHandler lockHandler = context.lockResolver().createWriteHandler(startTs);
-      Deadline deadline = context.createOperationDeadline();
       for (KvDispatcher.Reply reply :
           context.dispatcher().executeRequest(request, mutations.keySet(), lockHandler, deadline)) {
         TransactionStatus status = reply.result().getStatus();
@@ -138,12 +140,13 @@ final class TwoPhaseCommit {
     return new CommitResult.Aborted(cause);
   }
 
-  private KvOperation.Builder buildPrewrite(List<Key> keys) {
+  private KvOperation.Builder buildPrewrite(List<Key> keys, GroupId primaryGroup) {
     return KvOperation.newBuilder()
         .setPrewrite(
             PrewriteRequest.newBuilder()
                 .setStartTs(startTs)
                 .setPrimaryKey(primaryKey.toByteString())
+                .setPrimaryGroup(primaryGroup.value())
                 .setExpiryTs(lease.computeExpiryTs())
                 .addAllMutations(Lists.transform(keys, this::getMutation)));
   }

@@ -46,6 +46,7 @@ final class FakeCluster implements AutoCloseable {
   volatile Handler handler = (_, operation) -> createSuccess(operation);
   volatile List<RangeRoute> routes = List.of(createRoute("", "m", 1), createRoute("m", "", 2));
   volatile boolean isPlacementAvailable = true;
+  volatile Runnable beforeListRoutes = () -> {};
 
   private final List<KvOperation> operations = new CopyOnWriteArrayList<>();
   private final List<RpcServer> servers = new ArrayList<>();
@@ -157,7 +158,12 @@ final class FakeCluster implements AutoCloseable {
                       .addAllReplicas(nodes));
         }
       }
-      RpcErrors.respond(observer, response::build);
+      RpcErrors.respond(
+          observer,
+          () -> {
+            beforeListRoutes.run();
+            return response.build();
+          });
     }
   }
 

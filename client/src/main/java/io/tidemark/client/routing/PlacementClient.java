@@ -1,7 +1,10 @@
 package io.tidemark.client.routing;
 
 import io.grpc.Deadline;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.PlacementGrpc;
 import io.tidemark.runtime.rpc.ChannelPool;
@@ -50,9 +53,17 @@ public final class PlacementClient {
           PlacementGrpc.newBlockingStub(channels.getChannel(address))
               .withDeadline(deadline.minimum(Deadlines.createDeadline(attemptTimeout)));
       try {
-        return RpcErrors.call(() -> rpc.apply(stub));
-      } catch (UnavailableException e) {
-        lastFailureByAddress.put(address, String.valueOf(e.getMessage()));
+        return rpc.apply(stub);
+      } catch (StatusRuntimeException e) {
+        if (e.getStatus().getCode() == Status.Code.RESOURCE_EXHAUSTED) {
+          backoff.awaitRetry("placement server " + address + " is overloaded");
+          continue;
+        }
+        TidemarkException failure = RpcErrors.fromThrowable(e);
+        if (!(failure instanceof UnavailableException)) {
+          throw failure;
+        }
+        lastFailureByAddress.put(address, String.valueOf(failure.getMessage()));
         leaderIndex.compareAndSet(index, (index + 1) % addresses.size());
         if (attempt % addresses.size() == 0 || deadline.isExpired()) {
           backoff.awaitRetry(describeFailure());

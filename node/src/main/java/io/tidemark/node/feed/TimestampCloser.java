@@ -31,7 +31,9 @@ public final class TimestampCloser {
   private static final Duration ABANDONED_LOCK_AGE = Duration.ofSeconds(10);
 
   private static final Duration PUSH_TIMEOUT = Duration.ofSeconds(2);
-  private static final int MAX_TRANSACTIONS_PER_PUSH = 2048;
+
+  /** The oldest ones. When the cluster is slow every lock is old, and pushes add to its load. */
+  private static final int MAX_TRANSACTIONS_PER_PUSH = 256;
 
   private static final Counter PUSHED_TRANSACTIONS =
       Counter.builder()

@@ -1,6 +1,7 @@
 package io.tidemark.store.transaction;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.proto.LockInfo;
 import io.tidemark.store.mvcc.VersionStore;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A prewritten, unresolved write.
  *
+ * @param primaryGroup where the client expected the primary; only a routing hint
  * @param minCommitTs the write cannot commit below it; it never decreases
  * @param value null for a delete
  * @param cachedRow what the prewrite found under the key, if this replica has kept it. The lock
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record Lock(
     Key key,
     Key primaryKey,
+    GroupId primaryGroup,
     long startTs,
     long minCommitTs,
     long expiryTs,
@@ -31,6 +34,7 @@ public record Lock(
     return new Lock(
         Key.of(info.getKey()),
         Key.of(info.getPrimaryKey()),
+        new GroupId(info.getPrimaryGroup()),
         info.getStartTs(),
         info.getMinCommitTs(),
         info.getExpiryTs(),
@@ -50,6 +54,7 @@ public record Lock(
     return LockInfo.newBuilder()
         .setKey(key.toByteString())
         .setPrimaryKey(primaryKey.toByteString())
+        .setPrimaryGroup(primaryGroup.value())
         .setStartTs(startTs)
         .setMinCommitTs(minCommitTs)
         .setExpiryTs(expiryTs)
@@ -63,12 +68,26 @@ public record Lock(
 
   Lock raiseMinCommitTs(long timestamp) {
     return new Lock(
-        key, primaryKey, startTs, Math.max(minCommitTs, timestamp), expiryTs, value, cachedRow);
+        key,
+        primaryKey,
+        primaryGroup,
+        startTs,
+        Math.max(minCommitTs, timestamp),
+        expiryTs,
+        value,
+        cachedRow);
   }
 
   Lock raiseExpiryTs(long timestamp) {
     return new Lock(
-        key, primaryKey, startTs, minCommitTs, Math.max(expiryTs, timestamp), value, cachedRow);
+        key,
+        primaryKey,
+        primaryGroup,
+        startTs,
+        minCommitTs,
+        Math.max(expiryTs, timestamp),
+        value,
+        cachedRow);
   }
 
   public int getLogicalBytes() {

@@ -1,6 +1,7 @@
 package io.tidemark.store.transaction;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.Limits;
 import io.tidemark.api.proto.KvError;
@@ -98,6 +99,7 @@ public final class Prewriter {
     return new Lock(
         key,
         primaryKey,
+        new GroupId(request.getPrimaryGroup()),
         startTs,
         minCommitTs,
         request.getExpiryTs(),

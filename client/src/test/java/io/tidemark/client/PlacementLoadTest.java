@@ -1,0 +1,86 @@
+package io.tidemark.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.Key;
+import io.tidemark.api.proto.KvError;
+import io.tidemark.api.proto.KvOperation;
+import io.tidemark.api.proto.LockInfo;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Checks that a client's demand on placement does not grow with its number of operations. */
+class PlacementLoadTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  @AutoClose private final FakeCluster cluster = new FakeCluster();
+
+  @AutoClose
+  private final TidemarkClient client =
+      cluster.connectClient(Map.of("client.attempt_timeout", "30s"));
+
+  private final AtomicInteger lookupCount = new AtomicInteger();
+
+  @Test
+  void concurrentMissesShareLookupsOfSlowPlacement() {
+    cluster.beforeListRoutes =
+        () -> {
+          lookupCount.incrementAndGet();
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(300));
+        };
+
+    List<CompletableFuture<CommitResult>> results =
+        IntStream.range(0, 1000)
+            .mapToObj(index -> Key.ofUtf8("key" + index))
+            .map(key -> client.runTransactionAsync(transaction -> transaction.delete(key)))
+            .toList();
+
+    assertThat(results)
+        .map(CompletableFuture::join)
+        .hasOnlyElementsOfType(CommitResult.Committed.class);
+    assertThat(lookupCount).hasValueLessThan(10);
+  }
+
+  @Test
+  void retriesLookupThatPlacementSheds() {
+    cluster.beforeListRoutes =
+        () -> {
+          if (lookupCount.incrementAndGet() < 3) {
+            throw Status.RESOURCE_EXHAUSTED.asRuntimeException();
+          }
+        };
+
+    assertThat(client.openSnapshot().get(Key.ofUtf8("a"))).isEmpty();
+  }
+
+  @Test
+  void looksUpPrimaryOnlyIfHintIsWrong() {
+    assertThat(client.openSnapshot().get(Key.ofUtf8("x"))).isEmpty(); // Caches only group 2.
+    cluster.beforeListRoutes = lookupCount::incrementAndGet;
+    var group = new GroupId(2);
+    ByteString primaryKey = ByteString.copyFromUtf8("a");
+    List<LockInfo> locks =
+        List.of(LockInfo.newBuilder().setPrimaryKey(primaryKey).setPrimaryGroup(2).build());
+
+    assertThat(client.getLockResolver().pushLocks(group, locks, 9, TIMEOUT)).isEmpty();
+    assertThat(lookupCount).hasValue(0);
+
+    cluster.scriptResults(
+        KvOperation::hasCheckTransaction,
+        FakeCluster.createError(KvError.Code.WRONG_GROUP, error -> error.setKey(primaryKey)));
+    assertThat(client.getLockResolver().pushLocks(group, locks, 9, TIMEOUT)).isEmpty();
+    assertThat(cluster.listOperations(KvOperation::hasCheckTransaction))
+        .map(KvOperation::getGroup)
+        .containsExactly(2, 2, 1);
+  }
+}
