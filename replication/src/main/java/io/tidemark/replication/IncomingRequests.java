@@ -16,6 +16,7 @@ import io.tidemark.replication.transport.PeerResponse;
 import io.tidemark.replication.transport.RequestHandler;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ final class IncomingRequests implements RequestHandler {
   private final RejoinGate gate;
   private final LongSupplier appliedIndex;
   private final Executor executor;
+  private final AtomicReference<@Nullable Message> unansweredInstall = new AtomicReference<>();
 
   /** Keeps pipelined appends in order. Other requests can block for long and run beside it. */
   private final Executor appendExecutor;
@@ -44,6 +46,9 @@ final class IncomingRequests implements RequestHandler {
       responder.accept(PeerResponse.ofError(RaftError.EBUSY, "the replica is rejoining"));
       return;
     }
+    if (request instanceof InstallSnapshotRequest) {
+      unansweredInstall.set(request);
+    }
     (request instanceof AppendEntriesRequest ? appendExecutor : executor)
         .execute(() -> processRequest(request, responder));
   }
@@ -60,14 +65,18 @@ final class IncomingRequests implements RequestHandler {
   private void processRequest(Message request, Consumer<PeerResponse> responder) {
     var closure =
         new ResponseClosure(
-            response -> responder.accept(new PeerResponse(response, findAppliedIndex())));
+            response -> {
+              responder.accept(
+                  new PeerResponse(response, findAppliedIndex(), unansweredInstall.get() != null));
+              unansweredInstall.compareAndSet(request, null);
+            });
     try {
       Message response = dispatchRequest(request, closure);
       if (response != null) {
         closure.sendResponse(response);
       }
     } catch (RuntimeException e) {
-      responder.accept(PeerResponse.ofError(RaftError.EINTERNAL, e.toString()));
+      closure.sendResponse(PeerResponse.ofError(RaftError.EINTERNAL, e.toString()).message());
     }
   }
 

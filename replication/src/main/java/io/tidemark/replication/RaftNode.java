@@ -55,7 +55,7 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
     log =
         new FileLogStorage(
             directory.getLogPath(), host.config().snapshotLogBytes() / SEGMENTS_PER_SNAPSHOT);
-    termStorage = new LocalRaftMetaStorage(directory.path().toString(), protocolOptions);
+    termStorage = createTermStorage();
   }
 
   /** Recovers from disk and starts the timers. */
@@ -101,7 +101,7 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
     log.recoverSegments();
     var options = new RaftMetaStorageOptions();
     options.setNode(this);
-    if (!termStorage.init(options)) {
+    if (!createTermStorage().init(options)) {
       throw new IOException("its file raft_meta is unreadable");
     }
   }
@@ -165,6 +165,10 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
             .setTerm(term)
             .build(),
         new ResponseClosure(_ -> {}));
+  }
+
+  private RaftMetaStorage createTermStorage() {
+    return new LocalRaftMetaStorage(directory.path().toString(), protocolOptions);
   }
 
   private List<String> listOldAndNewMembers() {

@@ -204,9 +204,9 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
       return;
     }
     isClosed = true;
-    requests.closeRequests(node::stopNode);
     surveyThread.interrupt();
     joinUninterruptibly(surveyThread);
+    requests.closeRequests(node::stopNode);
     closeListener.run();
   }
 
@@ -217,6 +217,7 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
     driver.prepareSnapshot();
     node.snapshot(
         status -> {
+          snapshotTrigger.finishSnapshot();
           if (!status.isOk()) {
             logger.warn("Group {} skipped a snapshot: {}", group, status);
           }

@@ -9,7 +9,7 @@ import java.time.Duration;
 final class RaftSettings {
   private static final int SNAPSHOT_CHUNK_BYTES = 1 << 20;
 
-  /** Long enough for any group's data. A dead peer fails the call through its stream. */
+  /** Long enough for any group's data. OutgoingRequests detects a lost call sooner. */
   private static final Duration SNAPSHOT_INSTALL_TIMEOUT = Duration.ofHours(6);
 
   private RaftSettings() {}

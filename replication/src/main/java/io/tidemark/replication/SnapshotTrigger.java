@@ -18,6 +18,7 @@ final class SnapshotTrigger {
   private final BooleanSupplier hasLaggingFollower;
   private long thresholdBytes;
   private long logBytes;
+  private volatile boolean isSaving;
 
   SnapshotTrigger(long meanThresholdBytes, BooleanSupplier hasLaggingFollower) {
     this.meanThresholdBytes = meanThresholdBytes;
@@ -29,13 +30,20 @@ final class SnapshotTrigger {
   boolean recordEntry(int byteCount) {
     logBytes += byteCount + ENTRY_OVERHEAD_BYTES;
     boolean isDue =
-        logBytes >= thresholdBytes
+        !isSaving
+            && logBytes >= thresholdBytes
             && (logBytes / MAX_DEFERRAL_FACTOR >= thresholdBytes
                 || !hasLaggingFollower.getAsBoolean());
     if (isDue) {
+      isSaving = true;
       startInterval();
     }
     return isDue;
+  }
+
+  /** Allows the next snapshot, whether or not this one succeeded. Any thread may call it. */
+  void finishSnapshot() {
+    isSaving = false;
   }
 
   /** Draws a random threshold, so that equally loaded replicas do not all flush at once. */

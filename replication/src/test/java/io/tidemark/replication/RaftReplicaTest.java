@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.MoreFiles;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.replication.proto.RaftMethod;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,7 +87,7 @@ class RaftReplicaTest extends GroupTestBase {
   }
 
   @Test
-  void truncatesTheLogAndSendsASnapshotToALaggingFollower() {
+  void truncatesTheLogAndRetriesALostSnapshotForALaggingFollower() {
     group.stopNodes("c");
     Path logDirectory = group.getDisk("a").resolve("group-7/log");
     awaitCondition()
@@ -97,6 +98,7 @@ class RaftReplicaTest extends GroupTestBase {
                   .noneMatch(path -> path.endsWith("00000000000000000001.log"));
             });
 
+    group.dropNextRequest(RaftMethod.RAFT_METHOD_INSTALL_SNAPSHOT);
     group.startNodes("c");
 
     group.awaitConvergence();

@@ -12,7 +12,9 @@ class SnapshotTriggerTest {
     var trigger = new SnapshotTrigger(THRESHOLD_BYTES, () -> false);
 
     assertThat(countEntriesUntilSnapshot(trigger)).isBetween(75, 125);
+    trigger.finishSnapshot();
     assertThat(countEntriesUntilSnapshot(trigger)).isBetween(75, 125);
+    assertThat(trigger.recordEntry(2 * THRESHOLD_BYTES)).as("while saving").isFalse();
   }
 
   @Test

@@ -14,6 +14,8 @@ import io.grpc.ClientInterceptors;
 import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.MethodDescriptor;
 import io.tidemark.api.GroupId;
+import io.tidemark.replication.proto.RaftMethod;
+import io.tidemark.replication.proto.RaftRequest;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
 import io.tidemark.runtime.rpc.Role;
@@ -44,6 +46,7 @@ final class TestGroup implements AutoCloseable {
   private final ChannelPool channels;
   private final Map<String, RunningNode> nodes = new ConcurrentHashMap<>();
   private final Set<String> isolatedNodes = ConcurrentHashMap.newKeySet();
+  private final Set<RaftMethod> methodsToDrop = ConcurrentHashMap.newKeySet();
 
   TestGroup(Path directory) {
     this.directory = directory;
@@ -93,6 +96,10 @@ final class TestGroup implements AutoCloseable {
   /** Silently drops every request to and from the node, while its streams stay open. */
   void isolateNode(String name) {
     isolatedNodes.add(name);
+  }
+
+  void dropNextRequest(RaftMethod method) {
+    methodsToDrop.add(method);
   }
 
   void healNetwork() {
@@ -202,7 +209,9 @@ final class TestGroup implements AutoCloseable {
             return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
               @Override
               public void sendMessage(Q message) {
-                if (!isolatedNodes.contains(sender) && !isolatedNodes.contains(receiver)) {
+                if (!isolatedNodes.contains(sender)
+                    && !isolatedNodes.contains(receiver)
+                    && !methodsToDrop.remove(((RaftRequest) message).getMethod())) {
                   super.sendMessage(message);
                 }
               }

@@ -3,9 +3,11 @@ package io.tidemark.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.proto.FleetStatus;
 import io.tidemark.api.proto.NodeStatus;
 import io.tidemark.cli.ExitCode;
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.admin.FleetAdmin;
 import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ClusterOptions;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -68,6 +71,9 @@ class FleetOperationsIT {
             .setRegionCount(120)
             .setProcessCount(ProcessRole.PLACEMENT, 2)
             .setProcessCount(ProcessRole.COORDINATOR, 2)
+            // Short logs make new members start from a snapshot.
+            .addConfigOverrides(
+                Map.of("store.snapshot_log_bytes", Long.toString(5000L * WRITES_PER_SECOND)))
             .addConfigOverrides(
                 Map.of("store.replacement_delay", "5s", "store.leader_return_delay", "2s"));
     drill = new BackupDrill(directory, options, null);
@@ -89,6 +95,11 @@ class FleetOperationsIT {
     load.close();
     System.out.println(load.awaitLedger().formatSummary());
     checkedTimestamps.add(drill.waitForCheckpoint());
+    try (var client = TidemarkClient.connect(cluster.loadConfig())) {
+      long lastTs = checkedTimestamps.getLast();
+      assertThat(client.openSnapshot(lastTs).computeChecksum(KeyRanges.ALL))
+          .isEqualTo(drill.readBackupChecksum(lastTs));
+    }
     drill.destroySource();
     for (ExpectedState state : drill.computeExpectedStates(checkedTimestamps)) {
       assertThat(drill.readBackupChecksum(state.timestamp())).matches(state::matchesChecksum);
@@ -192,6 +203,26 @@ class FleetOperationsIT {
         .isNotEmpty()
         .isEqualTo(
             cli.run("export", oldStorage, "--task=ledger", "--to=" + overlapTs).readJsonLines());
+  }
+
+  @Test
+  @Order(7)
+  void replacesTheDiskOfEveryNodeInTurn() throws InterruptedException {
+    measureLag(
+        "new disks",
+        () -> {
+          for (NodeStatus node : fleet.describeFleet().getNodesList()) {
+            cluster.killProcess(node.getName());
+            assertThat(FileUtils.deleteQuietly(cluster.getDataDirectory(node.getName()).toFile()))
+                .isTrue();
+            cluster.changePort(node.getName());
+            waitUntilFleet(
+                status ->
+                    assertThat(status.getUnsettledGroupsCount()).isEqualTo(node.getReplicaCount()));
+            cluster.startProcess(node.getName());
+            fleet.waitUntilSettled(TIMEOUT);
+          }
+        });
   }
 
   private static void addNode(String name) {

@@ -9,6 +9,7 @@ import io.tidemark.metadata.topology.GroupAssignment;
 import io.tidemark.metadata.topology.GroupTable;
 import io.tidemark.metadata.topology.ReplicaChange;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +30,7 @@ final class FleetPlanner {
   private final FleetView view;
   private final int groupsPerNode;
   private final List<String> eligibleNodes;
+  private final long bestIsolation;
   private final Multiset<String> replicaCounts = HashMultiset.create();
   private final Multiset<String> leaderCounts = HashMultiset.create();
 
@@ -37,6 +39,7 @@ final class FleetPlanner {
     this.view = view;
     this.groupsPerNode = groupsPerNode;
     eligibleNodes = view.listEligibleNodes();
+    bestIsolation = view.scoreIsolation(eligibleNodes);
     for (GroupAssignment group : table.groups()) {
       replicaCounts.addAll(group.listTargetMembers());
       leaderCounts.add(group.preferredLeader());
@@ -123,7 +126,7 @@ final class FleetPlanner {
 
   /** Moves a follower if that spreads the group wider, or evens the load and spreads it no less. */
   private Optional<GroupAssignment> balanceReplicas(GroupAssignment group) {
-    if (!isHealthy(group)) {
+    if (!isHealthy(group) || isOptimal(group)) {
       return Optional.empty();
     }
     for (String departing : group.listReplicasWithout(group.preferredLeader())) {
@@ -157,6 +160,14 @@ final class FleetPlanner {
 
   private long scoreWith(List<String> replicas, String node) {
     return view.scoreIsolation(Stream.concat(replicas.stream(), Stream.of(node)).toList());
+  }
+
+  /** Saves scoring every node for every group, each second, in a balanced cluster. */
+  private boolean isOptimal(GroupAssignment group) {
+    String leastLoaded = Collections.min(eligibleNodes, comparingInt(replicaCounts::count));
+    return view.scoreIsolation(group.replicas()) == bestIsolation
+        && group.replicas().stream()
+            .noneMatch(node -> isImbalanced(replicaCounts, node, leastLoaded));
   }
 
   private boolean isHealthy(GroupAssignment group) {

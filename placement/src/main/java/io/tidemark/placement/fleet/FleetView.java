@@ -1,5 +1,7 @@
 package io.tidemark.placement.fleet;
 
+import static io.tidemark.metadata.topology.GroupAssignment.REPLICA_COUNT;
+
 import io.tidemark.api.GroupId;
 import io.tidemark.api.proto.GroupRoute;
 import io.tidemark.metadata.topology.Member;
@@ -40,11 +42,14 @@ record FleetView(
     return route != null && route.getCaughtUpMembersList().contains(node);
   }
 
-  /** Scores how many zones, and then how many hosts, {@code replicas} span. Higher is better. */
+  /**
+   * Scores how many zones, and then how many hosts, {@code replicas} span. Higher is better. For
+   * more nodes than a group has, it is an upper bound for any group on them.
+   */
   long scoreIsolation(List<String> replicas) {
     List<Member> members = replicas.stream().filter(nodes::containsKey).map(nodes::get).toList();
     long zoneCount = members.stream().map(Member::getZone).distinct().count();
     long hostCount = members.stream().map(Member::getHost).distinct().count();
-    return zoneCount * replicas.size() + hostCount;
+    return Math.min(zoneCount, REPLICA_COUNT) * REPLICA_COUNT + Math.min(hostCount, REPLICA_COUNT);
   }
 }

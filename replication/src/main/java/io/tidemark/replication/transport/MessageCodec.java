@@ -79,7 +79,10 @@ enum MessageCodec {
   }
 
   static RaftResponse encodeResponse(long callId, PeerResponse response) {
-    RaftResponse.Builder envelope = RaftResponse.newBuilder().setCallId(callId);
+    RaftResponse.Builder envelope =
+        RaftResponse.newBuilder()
+            .setCallId(callId)
+            .setIsInstallingSnapshot(response.isInstallingSnapshot());
     response.appliedIndex().ifPresent(envelope::setAppliedIndex);
     ByteString payload = response.message().toByteString();
     return response.message() instanceof ErrorResponse
@@ -98,7 +101,8 @@ enum MessageCodec {
             : parsePayload(responsePrototype, envelope.getPayload()),
         envelope.hasAppliedIndex()
             ? OptionalLong.of(envelope.getAppliedIndex())
-            : OptionalLong.empty());
+            : OptionalLong.empty(),
+        envelope.getIsInstallingSnapshot());
   }
 
   /** Parses without copying the entry data or file content inside {@code payload}. */

@@ -10,11 +10,14 @@ import java.util.OptionalLong;
  *
  * @param message the method's response, or an {@link ErrorResponse}
  * @param appliedIndex the member's last applied entry; empty unless it runs and has rejoined
+ * @param isInstallingSnapshot whether the member has yet to answer an InstallSnapshot call
  */
-public record PeerResponse(Message message, OptionalLong appliedIndex) {
+public record PeerResponse(
+    Message message, OptionalLong appliedIndex, boolean isInstallingSnapshot) {
   public static PeerResponse ofError(RaftError error, String description) {
     return new PeerResponse(
         ErrorResponse.newBuilder().setErrorCode(error.getNumber()).setErrorMsg(description).build(),
-        OptionalLong.empty());
+        OptionalLong.empty(),
+        /* isInstallingSnapshot= */ false);
   }
 }

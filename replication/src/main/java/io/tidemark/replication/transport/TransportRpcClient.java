@@ -1,5 +1,6 @@
 package io.tidemark.replication.transport;
 
+import static com.google.common.util.concurrent.MoreExecutors.newSequentialExecutor;
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.ReplicatorGroup;
@@ -11,6 +12,9 @@ import com.alipay.sofa.jraft.rpc.RpcClient;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.Message;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * holding the node's lock, and one unreachable member would delay each election by a timeout.
  */
 final class TransportRpcClient implements RpcClient {
+  /** Keeps each peer's responses in order: a replicator restarts if too many overtake one. */
+  private final Map<Endpoint, Executor> callbackExecutors = new ConcurrentHashMap<>();
+
   private volatile @Nullable TransportNodeOptions options;
 
   @Override
@@ -37,11 +44,14 @@ final class TransportRpcClient implements RpcClient {
       long timeoutMillis)
       throws RemotingException {
     TransportNodeOptions nodeOptions = requireNonNull(options, "the client is not initialized");
+    Executor callbackExecutor =
+        callbackExecutors.computeIfAbsent(
+            endpoint, _ -> newSequentialExecutor(nodeOptions.getCallbackExecutor()));
     try {
       nodeOptions
           .getCaller()
           .callPeer(endpoint.getIp(), (Message) request, Duration.ofMillis(timeoutMillis))
-          .whenCompleteAsync(callback::complete, nodeOptions.getCallbackExecutor());
+          .whenCompleteAsync(callback::complete, callbackExecutor);
     } catch (RuntimeException e) {
       // An unchecked exception would leave the calling replicator locked.
       throw new RemotingException(e);
