@@ -1,5 +1,7 @@
 package io.tidemark.agent;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.tidemark.api.feed.HistoryUnavailableException;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.ListMultimap;
@@ -27,7 +29,9 @@ public final class InMemoryFeed implements ChangeFeed {
   public final Set<GroupId> ledGroups = ConcurrentHashMap.newKeySet();
   public final Set<GroupId> unavailableGroups = ConcurrentHashMap.newKeySet();
 
-  private final ListMultimap<GroupId, Change> changelogs = ArrayListMultimap.create();
+  public final AtomicBoolean failsNextRead = new AtomicBoolean();
+
+private final ListMultimap<GroupId, Change> changelogs = ArrayListMultimap.create();
   private final Table<GroupId, IncarnationId, Long> cursors = HashBasedTable.create();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private long lastTs = Timestamps.fromMillis(1000);
@@ -83,7 +87,8 @@ public final class InMemoryFeed implements ChangeFeed {
   /** Returns one record at a time. */
   @Override
   public synchronized ChangeBatch readChanges(GroupId group, OffsetRange offsets, int maxBytes) {
-    return new ChangeBatch(
+    if (failsNextRead.getAndSet(false)) { throw new HistoryUnavailableException("offsets " + offsets + " have been truncated"); }
+return new ChangeBatch(
         offsets.first(), List.of(changelogs.get(group).get((int) offsets.first())));
   }
 
