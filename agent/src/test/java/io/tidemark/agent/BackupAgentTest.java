@@ -1,6 +1,5 @@
 package io.tidemark.agent;
 
-import io.tidemark.archive.encryption.Keysets;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -35,6 +34,7 @@ import io.tidemark.api.proto.SnapshotRangesResponse;
 import io.tidemark.api.proto.SubscribeRequest;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.Keysets;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
@@ -297,34 +297,47 @@ class BackupAgentTest {
   }
 
   @Test
-void failedReadStartsANewRunAtTheCommittedCursor() {
-  TaskSpec spec = startTask("ledger", SHORT_INTERVAL);
-  Iterator<AgentUpdate> updates = subscribeTo(spec);
-  long firstRunId = awaitOffset(updates, GROUP, 0).getRunId();
-  feed.failsNextRead.set(true);
-  Change expected = feed.commitWrite(GROUP, "key");
+  void failedReadStartsANewRunAtTheCommittedCursor() {
+    TaskSpec spec = startTask("ledger", SHORT_INTERVAL);
+    Iterator<AgentUpdate> updates = subscribeTo(spec);
+    long firstRunId = awaitOffset(updates, GROUP, 0).getRunId();
+    feed.failsNextRead.set(true);
+    Change expected = feed.commitWrite(GROUP, "key");
 
-  FlushReportMessage report = awaitOffset(updates, GROUP, 1);
-  assertThat(report.getRunId()).isNotEqualTo(firstRunId);
-  assertThat(report.hasParentSequence()).isFalse();
-  assertThat(readLog(spec)).containsExactly(expected);
-}
+    FlushReportMessage report = awaitOffset(updates, GROUP, 1);
+    assertThat(report.getRunId()).isNotEqualTo(firstRunId);
+    assertThat(report.hasParentSequence()).isFalse();
+    assertThat(readLog(spec)).containsExactly(expected);
+  }
 
-@Test
-void missingKeysetStallsTheTaskUntilItAppears(@TempDir Path keysetDirectory) {
-  Path keysetFile = keysetDirectory.resolve("keyset.json");
-  var spec = new TaskSpec(new TaskName("ledger"), IncarnationId.generate(), storageUrl, 1, KeyRanges.ALL, SHORT_INTERVAL, null, keysetFile.toString());
-  updateRegistry(state -> state.registerTask(spec));
-  Iterator<AgentUpdate> updates = subscribeTo(spec);
-  assertThat(Iterators.find(updates, update -> update.getStatus().hasUploadError()).getStatus().getUploadError()).contains(keysetFile.toString());
-  assertThat(store.listObjects("")).isEmpty();
+  @Test
+  void missingKeysetStallsTheTaskUntilItAppears(@TempDir Path keysetDirectory) {
+    Path keysetFile = keysetDirectory.resolve("keyset.json");
+    var spec =
+        new TaskSpec(
+            new TaskName("ledger"),
+            IncarnationId.generate(),
+            storageUrl,
+            1,
+            KeyRanges.ALL,
+            SHORT_INTERVAL,
+            null,
+            keysetFile.toString());
+    updateRegistry(state -> state.registerTask(spec));
+    Iterator<AgentUpdate> updates = subscribeTo(spec);
+    assertThat(
+            Iterators.find(updates, update -> update.getStatus().hasUploadError())
+                .getStatus()
+                .getUploadError())
+        .contains(keysetFile.toString());
+    assertThat(store.listObjects("")).isEmpty();
 
-  Keysets.createKeyset(keysetFile);
-  awaitOffset(updates, GROUP, 0);
-  assertThatThrownBy(() -> readLog(spec)).hasMessageContaining("is encrypted");
-}
+    Keysets.createKeyset(keysetFile);
+    awaitOffset(updates, GROUP, 0);
+    assertThatThrownBy(() -> readLog(spec)).hasMessageContaining("is encrypted");
+  }
 
-private ObjectStore createInterceptedStore() {
+  private ObjectStore createInterceptedStore() {
     return Reflection.newProxy(
         ObjectStore.class,
         (_, method, arguments) -> {

@@ -1,7 +1,5 @@
 package io.tidemark.agent;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.tidemark.api.feed.HistoryUnavailableException;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.ListMultimap;
@@ -17,12 +15,14 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.ChangeBatch;
 import io.tidemark.api.feed.ChangeFeed;
+import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.feed.Watermark;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Changelogs in memory, each for a group that reports the whole key space. Thread-safe. */
 public final class InMemoryFeed implements ChangeFeed {
@@ -31,7 +31,7 @@ public final class InMemoryFeed implements ChangeFeed {
 
   public final AtomicBoolean failsNextRead = new AtomicBoolean();
 
-private final ListMultimap<GroupId, Change> changelogs = ArrayListMultimap.create();
+  private final ListMultimap<GroupId, Change> changelogs = ArrayListMultimap.create();
   private final Table<GroupId, IncarnationId, Long> cursors = HashBasedTable.create();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private long lastTs = Timestamps.fromMillis(1000);
@@ -87,8 +87,10 @@ private final ListMultimap<GroupId, Change> changelogs = ArrayListMultimap.creat
   /** Returns one record at a time. */
   @Override
   public synchronized ChangeBatch readChanges(GroupId group, OffsetRange offsets, int maxBytes) {
-    if (failsNextRead.getAndSet(false)) { throw new HistoryUnavailableException("offsets " + offsets + " have been truncated"); }
-return new ChangeBatch(
+    if (failsNextRead.getAndSet(false)) {
+      throw new HistoryUnavailableException("offsets " + offsets + " have been truncated");
+    }
+    return new ChangeBatch(
         offsets.first(), List.of(changelogs.get(group).get((int) offsets.first())));
   }
 

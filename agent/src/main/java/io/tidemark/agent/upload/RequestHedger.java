@@ -31,9 +31,9 @@ final class RequestHedger {
   private final EvictingQueue<Long> latenciesMillis = EvictingQueue.create(SAMPLE_COUNT);
 
   /**
-   * Returns or throws as the first copy of {@code request} to finish does. After a failure it does not wait
- * for the other copy, which may hang until its timeout; the caller retries instead.
- */
+   * Returns or throws as the first copy of {@code request} to finish does. After a failure it does
+   * not wait for the other copy, which may hang until its timeout; the caller retries instead.
+   */
   void sendRequest(Runnable request) throws InterruptedException {
     var copies = new ExecutorCompletionService<Boolean>(Thread::startVirtualThread);
     var stopwatch = Stopwatch.createStarted();

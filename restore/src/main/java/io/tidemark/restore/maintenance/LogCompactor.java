@@ -1,6 +1,5 @@
 package io.tidemark.restore.maintenance;
 
-import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.format.BlockFileWriter;
@@ -77,6 +76,15 @@ final class LogCompactor {
    * Adds one log that ends at or before {@code limitTs}, unless a concurrent run adds one first.
    */
   Backup compactNextSpan(Backup backup, long limitTs) {
+    // A concurrent run may delete this run's inputs or outputs.
+    return backup.readWithCurrentWindow(
+        current ->
+            current.getCompactedTs() > backup.getCompactedTs()
+                ? current
+                : addLog(current, limitTs));
+  }
+
+  private Backup addLog(Backup backup, long limitTs) {
     long afterTs = backup.getCompactedTs();
     long untilTs = Math.min(limitTs, Timestamps.plus(afterTs, logSpan));
     String directory = backup.layout().generateCompactedLogDirectory(afterTs, untilTs);
@@ -87,24 +95,18 @@ final class LogCompactor {
             .setManifestName(directory + "manifest")
             .build();
     UnaryOperator<Window> transition = window -> WindowTransitions.addCompactedLog(window, entry);
-    try {
-      writeLog(backup, entry, directory);
-      // The segments will be deleted, so their replacement is read back before it is named.
-      ScanTotals totals =
-          new BackupReader(backup.withWindow(transition.apply(backup.window())), resources)
-              .verifyCompactedLog(entry);
-      LOG.info(
-          "Compacted task {} up to {}: {} records in {} files",
-          backup.layout().task(),
-          Timestamps.format(untilTs),
-          totals.recordCount(),
-          totals.objectCount());
-    } catch (DamagedBackupException e) {
-      // A concurrent run that finished first may have deleted this run's inputs or outputs.
-      if (BackupWrites.reopenBackup(backup).getCompactedTs() <= afterTs) {
-        throw e;
-      }
-    }
+    writeLog(backup, entry, directory);
+    // The segments will be deleted, so their replacement is read back before it is named.
+    ScanTotals totals =
+        new BackupReader(backup.withWindow(transition.apply(backup.window())), resources)
+            .verifyCompactedLog(entry);
+    LOG.info(
+        "Compacted task {} up to {}: {} records in {} files",
+        backup.layout().task(),
+        Timestamps.format(untilTs),
+        totals.recordCount(),
+        totals.objectCount());
+
     return BackupWrites.updateWindow(backup, transition);
   }
 

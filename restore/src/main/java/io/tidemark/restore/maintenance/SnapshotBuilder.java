@@ -2,7 +2,6 @@ package io.tidemark.restore.maintenance;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
@@ -79,31 +78,36 @@ final class SnapshotBuilder {
         "snapshotTs=%s is after compactedTs=%s",
         snapshotTs,
         backup.getCompactedTs());
-    if (isObsolete(backup, snapshotTs)) {
-      return backup;
+    try {
+      // A concurrent run may delete this run's inputs or outputs, or truncate snapshotTs.
+      return backup.readWithCurrentWindow(
+          current ->
+              isObsolete(current, snapshotTs) ? current : buildSnapshot(current, snapshotTs));
+    } catch (InvalidInputException e) {
+      Backup current = BackupWrites.reopenBackup(backup);
+      if (!isObsolete(current, snapshotTs)) {
+        throw e;
+      }
+      return current;
     }
+  }
+
+  private Backup buildSnapshot(Backup backup, long snapshotTs) {
     // Concurrent attempts share the directory, so each has its own manifest.
     var entry =
         SnapshotEntry.newBuilder()
             .setSnapshotTs(snapshotTs)
             .setManifestName(backup.layout().getManifestName(snapshotTs) + "-" + UUID.randomUUID())
             .build();
-    try {
-      writeSnapshot(backup, entry);
-      ScanTotals totals = new BackupReader(backup, resources).verifySnapshot(entry);
-      LOG.info(
-          "Built a snapshot of task {} at {}: {} records in {} files",
-          backup.layout().task(),
-          Timestamps.format(snapshotTs),
-          totals.recordCount(),
-          totals.objectCount());
-    } catch (DamagedBackupException | InvalidInputException e) {
-      // A concurrent run that finished first may have deleted this run's files or truncated its
-      // time.
-      if (!isObsolete(BackupWrites.reopenBackup(backup), snapshotTs)) {
-        throw e;
-      }
-    }
+    writeSnapshot(backup, entry);
+    ScanTotals totals = new BackupReader(backup, resources).verifySnapshot(entry);
+    LOG.info(
+        "Built a snapshot of task {} at {}: {} records in {} files",
+        backup.layout().task(),
+        Timestamps.format(snapshotTs),
+        totals.recordCount(),
+        totals.objectCount());
+
     return BackupWrites.updateWindow(
         backup, window -> WindowTransitions.addSnapshot(window, entry));
   }

@@ -83,6 +83,18 @@ class MaintenanceFaultTest {
   }
 
   @Test
+  void concurrentRunThatStopsAtAnEarlierTimeIsHarmless() {
+    injectAtEachRequest(
+        (source, _, request) -> {
+          BackupMaintainer maintainer = createMaintainer(source);
+          maintainer.collectGarbage(
+              maintainer.truncateWindow(source.openBackup(), AgentWrittenBackup.START_TS + 1));
+          return request.call();
+        },
+        this::runMaintenance);
+  }
+
+  @Test
   void writeWhoseReplyIsLostAndThatIsReplayedMuchLaterIsHarmless() {
     List<Callable<Object>> lateWrites = new CopyOnWriteArrayList<>();
     injectAtEachRequest(
@@ -159,16 +171,19 @@ class MaintenanceFaultTest {
 
   /** Compacts, truncates all but the last second, and collects garbage. */
   private void runMaintenance(AgentWrittenBackup source, Backup backup) {
-    var maintainer =
-        new BackupMaintainer(
-            new MaintenanceConfig(Duration.ofSeconds(3), Duration.ofDays(1), Duration.ZERO),
-            createResources(),
-            1 << 20,
-            source::getNow);
+    BackupMaintainer maintainer = createMaintainer(source);
     maintainer.collectGarbage(
         maintainer.truncateWindow(
             maintainer.compactLog(backup),
             Timestamps.minus(backup.getCheckpointTs(), Duration.ofSeconds(1))));
+  }
+
+  private BackupMaintainer createMaintainer(AgentWrittenBackup source) {
+    return new BackupMaintainer(
+        new MaintenanceConfig(Duration.ofSeconds(3), Duration.ofDays(1), Duration.ZERO),
+        createResources(),
+        1 << 20,
+        source::getNow);
   }
 
   private SortResources createResources() {
