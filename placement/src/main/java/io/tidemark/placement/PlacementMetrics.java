@@ -20,6 +20,12 @@ final class PlacementMetrics {
           .name("tidemark_placement_reported_regions_total")
           .help("Regions listed in heartbeats. It follows churn and leader changes.")
           .register();
+  static final Counter REJECTED_CALLS =
+      Counter.builder()
+          .name("tidemark_placement_rejected_calls_total")
+          .help("Calls refused because too many of their kind were in progress.")
+          .labelNames("kind")
+          .register();
 
   private PlacementMetrics() {}
 }

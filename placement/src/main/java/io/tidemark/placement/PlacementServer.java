@@ -34,7 +34,7 @@ public final class PlacementServer implements AutoCloseable {
     PlacementMetrics.IS_LEADER.set(0);
     context
         .getRpcServer()
-        .addService(
+        .addDirectService(
             new PlacementService(this::getCurrentTerm),
             Role.READER,
             Map.of(

@@ -25,11 +25,23 @@ import io.tidemark.placement.routing.RoutingTable;
 import java.time.Duration;
 import java.util.function.Supplier;
 
-/** Answers placement calls from the state of the current term. */
+/**
+ * Answers placement calls from the state of the current term. The methods run on the event loop:
+ * timestamps are issued there, and every other call goes to a bounded queue for its kind.
+ */
 final class PlacementService extends PlacementGrpc.PlacementImplBase {
   private static final int MAX_PAGE_SIZE = 20_000;
   private static final int MAX_WAIT_MILLIS = 10_000;
+  private static final int MAX_LOOKUP_SIZE = 256;
 
+  /** Each watcher delays by this times the number of watchers, which bounds their total rate. */
+  private static final Duration DELAY_PER_WATCHER = Duration.ofNanos(500_000);
+
+  private final CallQueue lookups = new CallQueue("lookup", 1, 512);
+  private final CallQueue downloads = new CallQueue("download", 1, 32);
+  private final CallQueue watches = new CallQueue("watch", 512, 1024);
+  private final CallQueue heartbeats = new CallQueue("heartbeat", 1, 1024);
+  private final CallQueue fleetCalls = new CallQueue("fleet", 2, 32);
   private final Supplier<PlacementTerm> termSupplier;
 
   /** {@code termSupplier} throws if this server is not the leader. */
@@ -53,22 +65,33 @@ final class PlacementService extends PlacementGrpc.PlacementImplBase {
   public void listRoutes(ListRoutesRequest request, StreamObserver<ListRoutesResponse> observer) {
     int limit =
         request.getLimit() > 0 ? Math.min(request.getLimit(), MAX_PAGE_SIZE) : MAX_PAGE_SIZE;
-    respond(
-        observer,
-        () -> getRoutingTable().listRoutes(KeyRange.fromMessage(request.getRange()), limit));
+    (limit <= MAX_LOOKUP_SIZE ? lookups : downloads)
+        .submitCall(
+            observer,
+            () -> getRoutingTable().listRoutes(KeyRange.fromMessage(request.getRange()), limit));
   }
 
   @Override
   public void getRouteChanges(
       GetRouteChangesRequest request, StreamObserver<GetRouteChangesResponse> observer) {
     Duration timeout = Duration.ofMillis(Math.clamp(request.getWaitMillis(), 0, MAX_WAIT_MILLIS));
-    respond(observer, () -> getRoutingTable().awaitChanges(request.getSince(), timeout));
+    if (timeout.isZero()) {
+      lookups.submitCall(
+          observer, () -> getRoutingTable().awaitChanges(request.getSince(), timeout));
+      return;
+    }
+    watches.submitCall(
+        observer,
+        () -> {
+          Thread.sleep(DELAY_PER_WATCHER.multipliedBy(watches.getCallCount()));
+          return getRoutingTable().awaitChanges(request.getSince(), timeout);
+        });
   }
 
   @Override
   public void listGroupRoutes(
       ListGroupRoutesRequest request, StreamObserver<ListGroupRoutesResponse> observer) {
-    respond(
+    lookups.submitCall(
         observer,
         () ->
             ListGroupRoutesResponse.newBuilder()
@@ -79,17 +102,17 @@ final class PlacementService extends PlacementGrpc.PlacementImplBase {
   @Override
   public void reportGroups(
       ReportGroupsRequest request, StreamObserver<ReportGroupsResponse> observer) {
-    respond(observer, () -> applyHeartbeats(request));
+    heartbeats.submitCall(observer, () -> applyHeartbeats(request));
   }
 
   @Override
   public void describeFleet(DescribeFleetRequest request, StreamObserver<FleetStatus> observer) {
-    respond(observer, () -> termSupplier.get().getFleet().describeFleet());
+    fleetCalls.submitCall(observer, () -> termSupplier.get().getFleet().describeFleet());
   }
 
   @Override
   public void drainNode(DrainNodeRequest request, StreamObserver<FleetStatus> observer) {
-    respond(
+    fleetCalls.submitCall(
         observer,
         () -> {
           FleetController fleet = termSupplier.get().getFleet();
@@ -104,7 +127,7 @@ final class PlacementService extends PlacementGrpc.PlacementImplBase {
 
   @Override
   public void removeNode(RemoveNodeRequest request, StreamObserver<FleetStatus> observer) {
-    respond(
+    fleetCalls.submitCall(
         observer,
         () -> {
           FleetController fleet = termSupplier.get().getFleet();

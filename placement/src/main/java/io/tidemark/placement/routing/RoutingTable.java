@@ -24,7 +24,7 @@ import java.util.function.Function;
 
 /** The routes and group leaders known to one placement term. Thread-safe. */
 public final class RoutingTable {
-  private static final int RETAINED_CHANGE_COUNT = 20_000;
+  private static final int RETAINED_CHANGE_COUNT = 5_000;
 
   /**
    * After this silence a group's heartbeat is accepted whatever its term, because a group that was

@@ -77,10 +77,7 @@ public final class RpcServer implements AutoCloseable {
   /** As {@link #addService(BindableService, Role)}, with other roles for some methods. */
   public void addService(
       BindableService service, Role requiredRole, Map<MethodDescriptor<?, ?>, Role> methodRoles) {
-    for (ServerMethodDefinition<?, ?> method : service.bindService().getMethods()) {
-      Role role = methodRoles.getOrDefault(method.getMethodDescriptor(), requiredRole);
-      addMethod(method, role, Transport.VIRTUAL_THREADS);
-    }
+    addMethods(service, requiredRole, methodRoles, Transport.VIRTUAL_THREADS);
   }
 
   /**
@@ -88,7 +85,13 @@ public final class RpcServer implements AutoCloseable {
    * They must never block: all connections of the process share as few as one event loop thread.
    */
   public void addDirectService(BindableService service, Role requiredRole) {
-    service.bindService().getMethods().forEach(method -> addMethod(method, requiredRole, null));
+    addDirectService(service, requiredRole, Map.of());
+  }
+
+  /** As {@link #addDirectService(BindableService, Role)}, with other roles for some methods. */
+  public void addDirectService(
+      BindableService service, Role requiredRole, Map<MethodDescriptor<?, ?>, Role> methodRoles) {
+    addMethods(service, requiredRole, methodRoles, null);
   }
 
   /** Lets calls that are about to complete do so, cancels the others and releases the port. */
@@ -101,6 +104,17 @@ public final class RpcServer implements AutoCloseable {
     } catch (InterruptedException _) {
       server.shutdownNow();
       Thread.currentThread().interrupt();
+    }
+  }
+
+  private void addMethods(
+      BindableService service,
+      Role requiredRole,
+      Map<MethodDescriptor<?, ?>, Role> methodRoles,
+      @Nullable Executor executor) {
+    for (ServerMethodDefinition<?, ?> method : service.bindService().getMethods()) {
+      addMethod(
+          method, methodRoles.getOrDefault(method.getMethodDescriptor(), requiredRole), executor);
     }
   }
 
