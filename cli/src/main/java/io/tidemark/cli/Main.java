@@ -6,10 +6,13 @@ import io.tidemark.cli.option.Converters;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
+import java.util.Arrays;
 import picocli.CommandLine;
 
 /** The entry point of the {@code tidemark} program. */
 public final class Main {
+  private static final String REPLACEMENT_CHARACTER = "\ufffd";
+
   private Main() {}
 
   public static void main(String[] arguments) {
@@ -20,6 +23,12 @@ public final class Main {
 
   /** Runs one command and returns its {@link ExitCode}. */
   public static int runCommand(PrintWriter out, PrintWriter err, String... arguments) {
+    // The JVM has replaced invalid bytes, so a key in such an argument is not the intended one.
+    if (Arrays.stream(arguments).anyMatch(argument -> argument.contains(REPLACEMENT_CHARACTER))) {
+      err.println(
+          "error: an argument is not valid UTF-8; pass binary keys and values with --encoding hex");
+      return ExitCode.USAGE_ERROR;
+    }
     int exitCode = createCommandLine(arguments).setOut(out).setErr(err).execute(arguments);
     if (out.checkError() && exitCode == ExitCode.SUCCESS) {
       err.println("error: cannot write to standard output; the output is incomplete");

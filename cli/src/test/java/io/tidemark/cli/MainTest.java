@@ -50,13 +50,14 @@ class MainTest {
   @ParameterizedTest
   @CsvSource({
     "cluster, Missing required subcommand",
+    "kv get \ufffd, --encoding hex",
     "cluster stauts, cluster status",
     "cluster up --directory unused --nodes 0, node count must be between 1 and",
     "cluster up --directory unused --timeout 5, duration must be"
   })
   void usageErrorExitsWithStatusTwo(String arguments, String expectedMessage) {
     assertThat(runCommand(new PrintWriter(out), arguments)).isEqualTo(ExitCode.USAGE_ERROR);
-    assertThat(err.toString()).contains(expectedMessage, "--help");
+    assertThat(err.toString()).startsWith("error: ").contains(expectedMessage);
     assertThat(out.toString()).isEmpty();
   }
 

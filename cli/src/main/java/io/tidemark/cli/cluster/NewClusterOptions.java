@@ -108,7 +108,7 @@ final class NewClusterOptions {
   @Option(
       names = "--insecure",
       description =
-          "Allow --hosts without mutual TLS. Anyone who can connect then has full access.")
+          "Allow ports without TLS on --hosts: MinIO's, and without --tls-directory all others. Anyone who can connect to those others has full access.")
   private boolean insecure;
 
   @Nullable Integer getNodeCount() {

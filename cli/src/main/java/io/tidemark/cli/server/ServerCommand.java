@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 /** The {@code server} command group. */
 @Command(
     name = "server",
-    description = "Run one server process in the foreground.",
+    description = "Run one server process in the foreground. With --json, it logs JSON Lines.",
     subcommands = {
       PlacementServerCommand.class,
       NodeServerCommand.class,

@@ -9,7 +9,9 @@ import dev.failsafe.Failsafe;
 import dev.failsafe.RetryPolicy;
 import io.grpc.Deadline;
 import io.tidemark.api.IncarnationId;
+import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TaskName;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.ChangeTaskRequest;
@@ -201,6 +203,11 @@ public final class TaskAdminClient implements AutoCloseable {
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
         throw unavailable;
+      } catch (TidemarkException e) {
+        // Only the first failure shows a cause such as a refused certificate.
+        throw e instanceof InvalidInputException
+            ? e
+            : new UnavailableException(unavailable.getMessage() + "; " + e.getMessage(), e);
       }
     }
   }

@@ -6,6 +6,7 @@ import static io.tidemark.launcher.plan.ProcessRole.NODE;
 import static io.tidemark.launcher.plan.ProcessRole.OBJECT_STORE;
 import static io.tidemark.launcher.plan.ProcessRole.PLACEMENT;
 
+import io.tidemark.api.InvalidInputException;
 import io.tidemark.launcher.plan.HostList.Host;
 import io.tidemark.runtime.Addresses;
 import io.tidemark.runtime.ServerSettings;
@@ -136,11 +137,21 @@ public final class ClusterPlanner {
                 ? List.of()
                 : machine.selectJvmOptions(role, localNodeCount, options.lightweight),
             Map.of());
-    if (config.tls() == null && !options.insecure) {
-      ServerSettings.checkLoopback(
-          process.name(), Addresses.formatAddress(process.getListenHost(), process.port()));
+    if (!options.insecure) {
+      checkSecure(process);
     }
     return process.withJvmOptions(options.jvmOptions.get(role));
+  }
+
+  private void checkSecure(ProcessSpec process) {
+    String listenAddress = Addresses.formatAddress(process.getListenHost(), process.port());
+    if (config.tls() == null) {
+      ServerSettings.checkLoopback(process.name(), listenAddress);
+    } else if (process.role() == OBJECT_STORE && !Addresses.isLoopback(listenAddress)) {
+      throw new InvalidInputException(
+          "MinIO would serve plain HTTP on %s; pass --no-object-store to use other storage, or --insecure"
+              .formatted(listenAddress));
+    }
   }
 
   private List<String> listServerArguments(Assignment assignment) {

@@ -1,5 +1,8 @@
 package io.tidemark.launcher.process;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import com.google.common.primitives.Longs;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TidemarkException;
@@ -10,6 +13,7 @@ import io.tidemark.runtime.TextFiles;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,7 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * Starts and signals the processes of one cluster directory. It keeps no state of its own, so it
@@ -50,6 +54,19 @@ public final class ProcessControl {
 
   /** Starts {@code process} in a new session, so that it outlives the caller's terminal. */
   public Process startProcess(ClusterPlan plan, ProcessSpec process) {
+    Path runDirectory = directory.getRunDirectory(process);
+    // Without the lock, a concurrent launcher could overwrite the PID file with that of a
+    // duplicate.
+    try (var lockFile =
+            FileChannel.open(Files.createDirectories(runDirectory).resolve("lock"), CREATE, WRITE);
+        var _ = lockFile.lock()) {
+      return startLockedProcess(plan, process);
+    } catch (IOException e) {
+      throw new TidemarkException("cannot start %s: %s".formatted(process.name(), e), e);
+    }
+  }
+
+  private Process startLockedProcess(ClusterPlan plan, ProcessSpec process) throws IOException {
     Optional<ProcessHandle> running = findHandle(process);
     if (running.isPresent()) {
       throw new InvalidInputException(
@@ -58,18 +75,14 @@ public final class ProcessControl {
     if (!Polling.waitUntil(PORT_RELEASE_TIMEOUT, () -> Ports.findBindError(process).isEmpty())) {
       Ports.checkFree(process);
     }
+    Process started = createBuilder(plan, process).start();
     try {
-      Process started = createBuilder(plan, process).start();
-      try {
-        Files.writeString(getPidFile(process), started.pid() + "\n");
-      } catch (IOException e) {
-        started.destroyForcibly(); // Without its PID file it could never be stopped.
-        throw e;
-      }
-      return started;
+      Files.writeString(getPidFile(process), started.pid() + "\n");
     } catch (IOException e) {
-      throw new TidemarkException("cannot start %s: %s".formatted(process.name(), e), e);
+      started.destroyForcibly(); // Without its PID file it could never be stopped.
+      throw e;
     }
+    return started;
   }
 
   /** Sends the signal {@code signalName}, such as {@code STOP}, to a running process. */
@@ -87,7 +100,7 @@ public final class ProcessControl {
 
   /** Sends SIGKILL to those of {@code processes} that run, and waits until they have exited. */
   public void killProcesses(List<ProcessSpec> processes) {
-    if (!signalAndWait(processes, KILL_TIMEOUT, (_, handle) -> handle.destroyForcibly())) {
+    if (!signalAndWait(processes, KILL_TIMEOUT, ProcessHandle::destroyForcibly)) {
       throw new TidemarkException("not all of %s exited after SIGKILL".formatted(processes));
     }
   }
@@ -98,7 +111,7 @@ public final class ProcessControl {
         signalAndWait(
             processes,
             timeout,
-            (_, handle) -> {
+            handle -> {
               handle.destroy();
               sendSignal(handle, "CONT");
             });
@@ -108,13 +121,11 @@ public final class ProcessControl {
   }
 
   private boolean signalAndWait(
-      List<ProcessSpec> processes,
-      Duration timeout,
-      BiConsumer<ProcessSpec, ProcessHandle> signal) {
+      List<ProcessSpec> processes, Duration timeout, Consumer<ProcessHandle> signal) {
     Map<ProcessSpec, ProcessHandle> handles = new HashMap<>();
     processes.forEach(
         process -> findHandle(process).ifPresent(handle -> handles.put(process, handle)));
-    handles.forEach(signal);
+    handles.values().forEach(signal);
     return Polling.waitUntil(
         timeout,
         () -> {
@@ -132,7 +143,7 @@ public final class ProcessControl {
   private ProcessBuilder createBuilder(ClusterPlan plan, ProcessSpec process) throws IOException {
     Path logFile = directory.getLogFile(process);
     Files.createDirectories(logFile.getParent());
-    Files.createDirectories(directory.getRunDirectory(process));
+
     ProcessBuilder builder =
         new ProcessBuilder("setsid")
             .redirectInput(new File("/dev/null"))

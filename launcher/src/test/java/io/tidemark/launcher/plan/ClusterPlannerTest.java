@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
+import io.tidemark.launcher.tls.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,6 +70,8 @@ class ClusterPlannerTest {
         .hasMessageContaining("MINIO_ROOT_PASSWORD");
     assertThatThrownBy(() -> createPlan(options.setInsecure(false)))
         .hasMessageContaining("--insecure");
+    assertThatThrownBy(() -> createPlan(options.setAuthority(new CertificateAuthority(directory))))
+        .hasMessageContaining("MinIO would serve plain HTTP");
   }
 
   @Test
