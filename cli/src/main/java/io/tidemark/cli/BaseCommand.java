@@ -1,8 +1,10 @@
 package io.tidemark.cli;
 
+import io.tidemark.api.TidemarkException;
 import io.tidemark.runtime.Json;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -19,6 +21,11 @@ import picocli.CommandLine.Spec;
     requiredOptionMarker = '*',
     footerHeading = "%nExamples:%n")
 public abstract class BaseCommand implements Callable<Integer> {
+  /** Checking for a write error flushes the output, so it is not done for every line. */
+  private static final int LINES_PER_OUTPUT_CHECK = 1024;
+
+  private final AtomicLong jsonLineCount = new AtomicLong();
+
   @Spec private CommandSpec commandSpec;
 
   @Option(names = "--json", order = Integer.MAX_VALUE, description = "Print the result as JSON.")
@@ -51,9 +58,15 @@ public abstract class BaseCommand implements Callable<Integer> {
     getOut().flush();
   }
 
-  /** Prints one line of a JSON Lines stream, without flushing. Thread-safe. */
+  /**
+   * Prints one line of a JSON Lines stream, without flushing. Throws soon after the output is
+   * closed or its disk is full. Thread-safe.
+   */
   protected final void printJsonLine(Object document) {
     getOut().println(Json.MAPPER.writeValueAsString(document));
+    if (jsonLineCount.incrementAndGet() % LINES_PER_OUTPUT_CHECK == 0 && getOut().checkError()) {
+      throw new TidemarkException(Main.OUTPUT_ERROR);
+    }
   }
 
   /** Prints a line to standard error. */

@@ -11,6 +11,8 @@ import picocli.CommandLine;
 
 /** The entry point of the {@code tidemark} program. */
 public final class Main {
+  static final String OUTPUT_ERROR = "cannot write to standard output; the output is incomplete";
+
   private static final String REPLACEMENT_CHARACTER = "\ufffd";
 
   private Main() {}
@@ -31,7 +33,7 @@ public final class Main {
     }
     int exitCode = createCommandLine(arguments).setOut(out).setErr(err).execute(arguments);
     if (out.checkError() && exitCode == ExitCode.SUCCESS) {
-      err.println("error: cannot write to standard output; the output is incomplete");
+      err.println("error: " + OUTPUT_ERROR);
       return ExitCode.FAILURE;
     }
     return exitCode;

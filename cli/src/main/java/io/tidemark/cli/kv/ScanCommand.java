@@ -15,8 +15,6 @@ import picocli.CommandLine.Mixin;
     description = "Print keys and values as JSON Lines, in key order.",
     footer = {"  tidemark kv scan --prefix user/", "  tidemark kv scan --range a..m --at -1m"})
 final class ScanCommand extends ClientCommand {
-  /** Checking for a closed pipe flushes the output, so it is not done for every line. */
-  private static final int LINES_PER_OUTPUT_CHECK = 1024;
 
   @Mixin private SnapshotOption at;
   @Mixin private RangeOptions rangeOptions;
@@ -27,14 +25,11 @@ final class ScanCommand extends ClientCommand {
     Encoding encoding = rangeOptions.getEncoding();
     KeyRanges ranges = rangeOptions.getRanges();
     Iterator<KeyValue> pairs = at.openSnapshot(client).scan(ranges).iterator();
-    for (long lineCount = 1; pairs.hasNext(); lineCount++) {
+    while (pairs.hasNext()) {
       KeyValue pair = pairs.next();
       printJsonLine(
           new Line(
               encoding.formatKey(pair.key()), encoding.formatBytes(pair.value().toByteArray())));
-      if (lineCount % LINES_PER_OUTPUT_CHECK == 0 && getOut().checkError()) {
-        return; // Main reports the write error.
-      }
     }
   }
 }

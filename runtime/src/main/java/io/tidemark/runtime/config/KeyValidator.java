@@ -15,7 +15,7 @@ import tools.jackson.databind.PropertyNamingStrategies;
 /** Compares the keys of a document with the components of {@code rootType} and its sections. */
 record KeyValidator(Class<? extends Record> rootType) {
 
-  /** Throws {@link InvalidInputException} for the first unknown or missing key. */
+  /** Throws {@link InvalidInputException} for the first unknown, missing or empty key. */
   void checkKeys(JsonNode root) {
     checkTable(root, rootType, "");
   }
@@ -28,16 +28,20 @@ record KeyValidator(Class<? extends Record> rootType) {
             "unknown key '%s'; did you mean '%s'?".formatted(prefix + key, findClosestKey(key)));
       }
     }
-    components.forEach(
-        (key, component) -> {
-          JsonNode value = table.get(key);
-          if (value == null && !component.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
-            throw new InvalidInputException("missing key '%s'".formatted(prefix + key));
-          }
-          if (value != null && value.isObject() && component.getType().isRecord()) {
-            checkTable(value, component.getType(), prefix + key + ".");
-          }
-        });
+    components.forEach((key, component) -> checkValue(prefix + key, table.get(key), component));
+  }
+
+  private void checkValue(String key, @Nullable JsonNode value, RecordComponent component) {
+    if (value == null) {
+      if (!component.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
+        throw new InvalidInputException("missing key '%s'".formatted(key));
+      }
+    } else if (value.isString() && value.stringValue().isBlank()) {
+      // Jackson would bind it as null.
+      throw new InvalidInputException("key '%s' has an empty value".formatted(key));
+    } else if (value.isObject() && component.getType().isRecord()) {
+      checkTable(value, component.getType(), key + ".");
+    }
   }
 
   /** Searches all sections, because a correct name in the wrong section is a common mistake. */

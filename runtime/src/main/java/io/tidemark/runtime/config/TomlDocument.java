@@ -13,6 +13,7 @@ import java.util.Map;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.toml.TomlMapper;
 
@@ -56,7 +57,7 @@ final class TomlDocument {
   TomlDocument override(Map<String, String> values) {
     TomlDocument document = this;
     for (Map.Entry<String, String> entry : values.entrySet()) {
-      boolean isList = root.at("/" + entry.getKey().replace('.', '/')).isArray();
+      boolean isList = getValue(entry.getKey()).isArray();
       Object nested = isList ? LIST_SPLITTER.splitToList(entry.getValue()) : entry.getValue();
       for (String name : List.of(entry.getKey().split("\\.", -1)).reversed()) {
         nested = Map.of(name, nested);
@@ -110,10 +111,7 @@ final class TomlDocument {
               .map(JacksonException.Reference::getPropertyName)
               .filter(name -> name != null)
               .collect(joining("."));
-      String reason =
-          e.getCause() instanceof InvalidInputException cause
-              ? cause.getMessage()
-              : e.getOriginalMessage();
+      String reason = describeFailure(e, key);
       throw new InvalidInputException(
           source + ": " + (key.isEmpty() ? "" : key + ": ") + reason, e);
     }
@@ -122,6 +120,20 @@ final class TomlDocument {
   @Override
   public String toString() {
     return MAPPER.writeValueAsString(root);
+  }
+
+  private String describeFailure(JacksonException failure, String dottedKey) {
+    if (failure.getCause() instanceof InvalidInputException cause) {
+      return String.valueOf(cause.getMessage());
+    }
+    return failure instanceof MismatchedInputException mismatch
+        ? "expected a value of type %s: %s"
+            .formatted(mismatch.getTargetType().getSimpleName(), getValue(dottedKey))
+        : failure.getOriginalMessage();
+  }
+
+  private JsonNode getValue(String dottedKey) {
+    return root.at("/" + dottedKey.replace('.', '/'));
   }
 
   private TomlDocument getSection(String key) {

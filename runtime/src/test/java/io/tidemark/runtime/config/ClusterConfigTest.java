@@ -81,6 +81,9 @@ class ClusterConfigTest {
           [stor]                      | unknown key 'stor'; did you mean 'store'?
           store.history_window = 60   | store.history_window: duration must be an integer followed by
           store.history_window = "0s" | history_window must be positive
+          store.history_window = ""   | key 'store.history_window' has an empty value
+          store.groups_per_node = 1.5 | store.groups_per_node: expected a value of type int: 1.5
+          store = 1                   | store: expected a value of type
           tls.ca_file = "ca.pem"      | missing key 'tls.certificate_file'
           store.history_window = 1m   | invalid TOML at line 5
           """)
