@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import io.tidemark.replication.transport.PeerResponse;
 import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 
@@ -18,7 +19,7 @@ final class FollowerTracker {
   private final Duration responseTimeout;
   private final Map<String, Observation> observations = new ConcurrentHashMap<>();
 
-  private record Observation(long timeNanos, boolean isCaughtUp) {}
+  private record Observation(long timeNanos, OptionalLong appliedIndex, boolean isCaughtUp) {}
 
   FollowerTracker(LongSupplier leaderAppliedIndex, Duration responseTimeout) {
     this.leaderAppliedIndex = leaderAppliedIndex;
@@ -31,7 +32,8 @@ final class FollowerTracker {
           response.appliedIndex().isPresent()
               && leaderAppliedIndex.getAsLong() - response.appliedIndex().getAsLong()
                   <= MAX_CAUGHT_UP_LAG_ENTRIES;
-      observations.put(node, new Observation(System.nanoTime(), isCaughtUp));
+      observations.put(
+          node, new Observation(System.nanoTime(), response.appliedIndex(), isCaughtUp));
     }
   }
 
@@ -44,6 +46,14 @@ final class FollowerTracker {
   boolean hasLaggingFollower() {
     return observations.values().stream()
         .anyMatch(observation -> isRecent(observation) && !observation.isCaughtUp());
+  }
+
+  /** Returns the lowest applied index of the leader and of the followers that answer with one. */
+  long getMinimumAppliedIndex() {
+    return observations.values().stream()
+        .filter(this::isRecent)
+        .flatMapToLong(observation -> observation.appliedIndex().stream())
+        .reduce(leaderAppliedIndex.getAsLong(), Math::min);
   }
 
   private boolean isRecent(Observation observation) {

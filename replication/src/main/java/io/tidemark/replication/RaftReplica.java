@@ -59,7 +59,7 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
     driver = new StateMachineDriver<>(host, group, stateMachine, listener, this);
     followers = new FollowerTracker(driver::getAppliedIndex, host.config().electionTimeout());
     snapshotTrigger =
-        new SnapshotTrigger(host.config().snapshotLogBytes(), followers::hasLaggingFollower);
+        new SnapshotTrigger(host.config().snapshotLogBytes(), this::hasLaggingFollower);
     node = new RaftNode(host, group, directory, gate, driver::getSnapshotLogId);
     requests =
         new RequestTracker(
@@ -182,6 +182,22 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   @Override
   public CompletableFuture<Void> saveSnapshot() {
     return requests.submitRequest(result -> node.snapshot(requests.createClosure(result)));
+  }
+
+  @Override
+  public long getFollowerLagEntries() {
+    return isLeader()
+        ? Math.max(0, driver.getAppliedIndex() - followers.getMinimumAppliedIndex())
+        : 0;
+  }
+
+  /**
+   * A snapshot truncates the log up to the previous snapshot. With large entries, a follower that
+   * is only a few entries behind can still need that part.
+   */
+  private boolean hasLaggingFollower() {
+    return followers.hasLaggingFollower()
+        || followers.getMinimumAppliedIndex() < driver.getSnapshotLogId().getIndex();
   }
 
   @Override

@@ -56,6 +56,12 @@ public interface Replica<R> extends AutoCloseable {
    */
   List<String> listCaughtUpMembers();
 
+  /**
+   * On a leader, returns how many applied entries the slowest answering follower has yet to apply.
+   * On a follower, returns zero. Never blocks.
+   */
+  long getFollowerLagEntries();
+
   /** Throws {@link UnavailableException} if the replica has failed or is closed. */
   ReplicaStatus getStatus();
 

@@ -5,12 +5,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.Window;
 import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.StoredObject;
 import java.util.Optional;
 
 /**
@@ -26,8 +28,7 @@ public record StoredWindow(Window window, String etag) {
         .getObject(name)
         .map(
             object -> {
-              FileFooter footer =
-                  BlockFileReader.decodeObject(store, name, object, Encryption.NONE).getFooter();
+              FileFooter footer = decodeFooter(store, name, object);
               if (!footer.getIncarnation().equals(layout.incarnation().value())
                   || !isWellFormed(footer.getWindow())) {
                 throw new DamagedObjectException(
@@ -35,6 +36,14 @@ public record StoredWindow(Window window, String etag) {
               }
               return new StoredWindow(footer.getWindow(), object.etag());
             });
+  }
+
+  private static FileFooter decodeFooter(ObjectStore store, String name, StoredObject object) {
+    try {
+      return BlockFileReader.decodeObject(store, name, object, Encryption.NONE).getFooter();
+    } catch (KeysetException e) {
+      throw new DamagedObjectException(name, "has been replaced by an encrypted file");
+    }
   }
 
   private static boolean isWellFormed(Window window) {

@@ -4,6 +4,8 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.failsafe.Failsafe;
+import dev.failsafe.RetryPolicy;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
@@ -17,6 +19,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -29,6 +32,15 @@ public final class StoreRestoreSink implements RestoreSink {
 
   /** Half of a group's queue, so that the clients of its other ranges are not refused. */
   private static final int MAX_REPLICATING_BYTES = (int) (HostedGroup.MAX_OUTSTANDING_BYTES / 2);
+
+  /** Polls until the followers have caught up, but lets a very slow one only delay each file. */
+  private static final RetryPolicy<Boolean> FOLLOWER_WAIT_POLICY =
+      RetryPolicy.<Boolean>builder()
+          .handleResult(false)
+          .withDelay(Duration.ofMillis(10))
+          .withMaxAttempts(-1)
+          .withMaxDuration(Duration.ofSeconds(2))
+          .build();
 
   private final HostedGroups groups;
   private final ClusterRestoreTarget cluster;
@@ -52,16 +64,29 @@ public final class StoreRestoreSink implements RestoreSink {
     int permits = Math.min(contents.size(), MAX_REPLICATING_BYTES);
     replicatingBytes.acquireUninterruptibly(permits); // Every holder has a timeout.
     try {
-      groups
-          .getLedGroup(group)
-          .executeCommand(
-              GroupRestoreService.createIngestCommand(restoreId, contents), Urgency.IMMEDIATE);
+      HostedGroup ledGroup = groups.getLedGroup(group);
+      waitForFollowers(ledGroup, contents.size());
+      ledGroup.executeCommand(
+          GroupRestoreService.createIngestCommand(restoreId, contents), Urgency.IMMEDIATE);
     } catch (UnavailableException e) {
       logger.debug("Forwarding a file to the leader of group {}: {}", group, e.getMessage());
       cluster.ingestFile(restoreId, group, contents);
     } finally {
       replicatingBytes.release(permits);
     }
+  }
+
+  /**
+   * A commit waits only for a quorum's logs. Without this wait, unapplied files would fill a slow
+   * follower's heap, or the follower would have to download the whole group as a snapshot.
+   */
+  private static void waitForFollowers(HostedGroup group, int fileBytes) {
+    var _ =
+        Failsafe.with(FOLLOWER_WAIT_POLICY)
+            .get(
+                () ->
+                    group.getReplica().getFollowerLagEntries() * fileBytes
+                        <= HostedGroup.MAX_OUTSTANDING_BYTES);
   }
 
   private ByteString buildFile(Consumer<VersionWriter> producer) {

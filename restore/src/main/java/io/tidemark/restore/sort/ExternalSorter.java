@@ -30,7 +30,10 @@ public final class ExternalSorter implements AutoCloseable {
   /** The heap that a merge needs for each run. */
   private static final int MERGE_INPUT_BYTES = 64 << 10;
 
-  private static final int SLICES_PER_THREAD = 4;
+  /** Consolidation needs extra disk space for the output of one round. */
+  private static final int CONSOLIDATION_ROUNDS = 8;
+
+  private static final long MIN_SLICE_BYTES = 256 << 10;
 
   private final SortResources resources;
   private final VersionPolicy policy;
@@ -94,7 +97,8 @@ public final class ExternalSorter implements AutoCloseable {
 
   /**
    * Merges the runs in parallel until they are disjoint, so that opening a cursor costs one block
-   * instead of one block per run. Needs disk space for a second copy meanwhile.
+   * instead of one block per run. It works from the highest keys down, and truncates the inputs
+   * after each round.
    */
   public void consolidateRuns() {
     if (isConsolidated) {
@@ -102,10 +106,13 @@ public final class ExternalSorter implements AutoCloseable {
     }
     List<SortedRun> inputs = List.copyOf(openRuns);
     long sliceBytes =
-        KeySample.sumBytes(listSamples()) / ((long) SLICES_PER_THREAD * resources.threadCount());
+        KeySample.sumBytes(listSamples()) / ((long) CONSOLIDATION_ROUNDS * resources.threadCount());
+    List<KeyRange> slices = splitKeySpace(Math.max(sliceBytes, MIN_SLICE_BYTES));
     try (var pool = new ThreadPool("restore-merge", resources.threadCount())) {
-      pool.mapAll(
-          splitKeySpace(sliceBytes), slice -> mergeRuns(findOverlapping(inputs, slice), slice));
+      for (List<KeyRange> round : Lists.partition(slices, resources.threadCount()).reversed()) {
+        pool.mapAll(round, slice -> mergeRuns(findOverlapping(inputs, slice), slice));
+        pool.mapAll(inputs, run -> run.discardFrom(round.getFirst().startKey()));
+      }
     }
     inputs.forEach(this::closeRun);
     isConsolidated = true;

@@ -1,6 +1,7 @@
 package io.tidemark.restore.sort;
 
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.TidemarkException;
@@ -136,6 +137,21 @@ final class SortedRun implements AutoCloseable {
               return index == firstIndex || index == lastIndex ? clipBlock(block, range) : block;
             })
         .iterator();
+  }
+
+  /** Frees the blocks that have no key below {@code key}. Must not overlap with any other call. */
+  @CanIgnoreReturnValue
+  SortedRun discardFrom(Key key) {
+    int keptCount = findBlock(key) + 1;
+    if (keptCount < blocks.size()) {
+      try {
+        channel.truncate(blocks.get(keptCount).position());
+      } catch (IOException e) {
+        throw translateFailure(directory, e);
+      }
+      blocks.subList(keptCount, blocks.size()).clear();
+    }
+    return this;
   }
 
   /** Returns the index of the first block whose last key is at least {@code key}. */
