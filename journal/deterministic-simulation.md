@@ -43,19 +43,20 @@ is repeatable only at or below the closed timestamp. Fresh reads rely on placeme
 ## The rarest catches
 
 Threads start at multiples of 500, so the offset of the failing seed shows roughly how many seeds a
-bug needs. One run each.
+bug needs. The new fault changed what every seed does, which gave a second sample.
 
-| Bug | Offset of the failing seed |
-|---|---|
-| `advancer-ignores-retention` | 81 |
-| `publish-without-claim` | 81 |
-| `move-accepts-stale-page` | 51 |
-| `move-forgets-closed-ts` | 43 |
-| `commit-record-not-pinned` | 19 |
-| All others | 7 or less |
+| Bug | Offset before the new fault | After it |
+|---|---|---|
+| `advancer-ignores-retention` | 81 | 148 |
+| `publish-without-claim` | 81 | 18 |
+| `move-accepts-stale-page` | 51 | 3 |
+| `move-forgets-closed-ts` | Missed | 43 |
+| `commit-record-not-pinned` | 19 | 8 |
 
-The 2,000 seeds of the test suite therefore leave a margin of about 25 times on these bugs.
+Every other bug had an offset of 7 or less. The 2,000 seeds of the test suite therefore leave a
+margin of more than ten times on these bugs.
 
 ## Result
 
-The simulation has found no bug in the production code so far.
+A further 20,000 seeds, with the new fault, passed. The simulation has found no bug in the production
+code so far.
