@@ -39,8 +39,8 @@ the target is met with half the cores.
 ## Routes
 
 A node's lock resolver is also a client, and 300 nodes cannot each hold 600,000 routes. So routes load
-on demand, 16 at a time, into a table that is cleared at 32,768 boundaries. Only `preloadRoutes`
-mirrors the whole table.
+on demand into a table that is cleared at 32,768 boundaries. Only `preloadRoutes`
+mirrors the whole table. The first version of this [overloaded placement](placement-overload.md).
 
 A scan could ask region by region, but round-robin placement would make that 600,000 sequential round
 trips. It sends each group all of its ranges at once and subtracts the ranges that the answers cover,
