@@ -67,8 +67,8 @@ class FleetOperationsIT {
   static void startCluster() throws IOException {
     ClusterOptions options =
         new ClusterOptions()
-            .setLightweight(true)
-            .setRegionCount(120)
+            .setLightweight(WRITES_PER_SECOND < 1000)
+            .setRegionCount(WRITES_PER_SECOND / 4)
             .setProcessCount(ProcessRole.PLACEMENT, 2)
             .setProcessCount(ProcessRole.COORDINATOR, 2)
             // Short logs make new members start from a snapshot.
