@@ -54,7 +54,7 @@ held across an fsync during elections, which would stall every connection of the
 | No limit on unapplied entries in memory | A follower with a slow state machine, 300 MB behind, ran a 200 MB heap out of memory | Limited to a twelfth of the heap, at least 24 MiB. The same run finishes in 16.9 s, of which 15 s is the state machine. |
 | Snapshot chunks of 128 KiB, in a buffer that grows 1 KiB at a time | 256 MiB took 6.6, 5.0, 7.5 s and 9.0-9.2 CPU-seconds | 1 MiB chunks, allocated once: 2.9, 2.6, 3.1 s and 4.4-6.5 CPU-seconds. The two parts were not measured separately. |
 | A synchronous ping under the node's lock; a 1 kHz timer for reads; up to 256 recycled buffers a thread | Read in the source, not measured | Avoided |
-| A `SIGUSR2` handler | Flight Recorder gets no samples | `_JAVA_SR_SIGNUM=40` when profiling |
+| A `SIGUSR2` handler | Flight Recorder got 15 samples in 7 s | `_JAVA_SR_SIGNUM=40` when profiling: 114 samples |
 
 ## A wrong guess
 SOFAJRaft reorders responses by sequence number, so handling them on an unordered pool looked safe. But its reorder

@@ -81,6 +81,7 @@ public final class Node implements Closeable {
             config.store());
     parts.register(supervisor::close);
     groups = supervisor.getGroups();
+    context.getHttpEndpoint().addHealthCheck("replicas", supervisor::hasRecovered);
     parts.register(
         new AssignmentReconciler(name, groups, metadata, config.store().leaderReturnDelay())
             ::close);

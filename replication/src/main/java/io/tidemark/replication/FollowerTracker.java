@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
  * a restarted follower has the whole log long before it has replayed it. Thread-safe.
  */
 final class FollowerTracker {
-  private static final long MAX_CAUGHT_UP_LAG_ENTRIES = 32;
+  static final long MAX_CAUGHT_UP_LAG_ENTRIES = 32;
 
   private final LongSupplier leaderAppliedIndex;
   private final Duration responseTimeout;

@@ -106,6 +106,17 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
     }
   }
 
+  /** Returns whether the node runs and at most {@code maxUnappliedCount} entries are unapplied. */
+  boolean hasAppliedLog(long maxUnappliedCount) {
+    readLock.lock();
+    try {
+      return getNodeState().isActive()
+          && getLastLogIndex() - getLastAppliedLogIndex() <= maxUnappliedCount;
+    } finally {
+      readLock.unlock();
+    }
+  }
+
   @Override
   public String getName() {
     return host.localNode();

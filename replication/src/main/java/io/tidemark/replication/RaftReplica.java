@@ -123,6 +123,13 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   }
 
   @Override
+  public boolean isCaughtUp() {
+    return gate.hasRejoined()
+        && findLeader().isPresent()
+        && node.hasAppliedLog(FollowerTracker.MAX_CAUGHT_UP_LAG_ENTRIES);
+  }
+
+  @Override
   public ReplicaStatus getStatus() {
     return new ReplicaStatus(
         node.getMemberState().getTerm(),

@@ -62,6 +62,11 @@ public interface Replica<R> extends AutoCloseable {
    */
   long getFollowerLagEntries();
 
+  /**
+   * Returns whether this replica may vote, knows a leader and has applied nearly all of its log.
+   */
+  boolean isCaughtUp();
+
   /** Throws {@link UnavailableException} if the replica has failed or is closed. */
   ReplicaStatus getStatus();
 

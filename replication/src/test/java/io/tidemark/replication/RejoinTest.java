@@ -40,6 +40,7 @@ class RejoinTest extends GroupTestBase {
     group.startNodes("b", "c");
     group.assertNoLeaderIsElected();
     assertThat(group.getReplica("b").getStatus().awaitedMembers()).contains("a");
+    assertThat(group.listReplicas()).noneMatch(Replica::isCaughtUp);
 
     group.startNodes("a");
     assertThat(group.awaitConvergence()).contains("acknowledged");

@@ -178,7 +178,7 @@ final class TestGroup implements AutoCloseable {
                 assertThat(nodes.values())
                     .allSatisfy(
                         node -> {
-                          assertThat(node.replica().getStatus().isRejoining()).isFalse();
+                          assertThat(node.replica().isCaughtUp()).isTrue();
                           assertThat(node.state().getValues())
                               .contains(marker)
                               .isEqualTo(reference.getValues());

@@ -2,6 +2,7 @@ package io.tidemark.node.group;
 
 import io.prometheus.metrics.core.metrics.Counter;
 import io.tidemark.api.GroupId;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.metadata.topology.GroupAssignment;
 import io.tidemark.metadata.topology.GroupTable;
 import io.tidemark.metadata.zookeeper.Document;
@@ -40,6 +41,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
   private final HostedGroups groups = new HostedGroups();
   private final Set<GroupId> failedGroups = ConcurrentHashMap.newKeySet();
   private final PeriodicTask reconcileTask;
+  private volatile boolean hasRecovered;
   private boolean isClosed;
 
   /** Starts supervising. {@code storeDirectory} holds only state that Raft can rebuild. */
@@ -61,6 +63,22 @@ public final class ReplicaSupervisor implements AutoCloseable {
 
   public HostedGroups getGroups() {
     return groups;
+  }
+
+  /**
+   * Returns whether every assigned replica has caught up since the node started. Until then,
+   * stopping another node can leave a group without a quorum. May read from ZooKeeper.
+   */
+  public boolean hasRecovered() {
+    try {
+      if (!hasRecovered
+          && groupTable.readValue().listGroupsOn(nodeName).stream().allMatch(this::isCaughtUp)) {
+        hasRecovered = true;
+      }
+      return hasRecovered;
+    } catch (UnavailableException _) {
+      return false;
+    }
   }
 
   @Override
@@ -95,6 +113,13 @@ public final class ReplicaSupervisor implements AutoCloseable {
         logger.info("Deleted the replica of group {}, which is assigned to other nodes", id);
       }
     }
+  }
+
+  private boolean isCaughtUp(GroupAssignment assignment) {
+    return groups
+        .findGroup(assignment.group())
+        .filter(group -> group.getReplica().isCaughtUp())
+        .isPresent();
   }
 
   /** Returns false for a group that the table lacks: lost metadata must not destroy data. */
