@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Streams;
-import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.coverage.SpanValue.Absent;
@@ -24,8 +23,6 @@ import java.util.stream.Stream;
  * <p>Invariant: no operation lowers the timestamp of a key. Not thread-safe.
  */
 public final class CoverageMap {
-  /** The start key is repeated to save a cache miss in each comparison of a sort. */
-  private record Attachment(Key startKey, KeyRange range, SharedTimestamp shared) {}
 
   private final ValueIndex valueIndex = new ValueIndex();
   private final KeyIndex keyIndex = new KeyIndex(valueIndex);
@@ -111,7 +108,7 @@ public final class CoverageMap {
 
   /** Queues {@code ranges} for {@link #attachQueuedRanges}. Until then the map understates them. */
   void queueAttachments(KeyRanges ranges, SharedTimestamp shared) {
-    ranges.forEach(range -> queuedAttachments.add(new Attachment(range.startKey(), range, shared)));
+    ranges.forEach(range -> queuedAttachments.add(Attachment.of(range, shared)));
     shared.hasQueuedRanges |= !ranges.isEmpty();
   }
 
@@ -122,8 +119,7 @@ public final class CoverageMap {
   void attachQueuedRanges() {
     Attachment[] attachments = queuedAttachments.toArray(Attachment[]::new);
     queuedAttachments = new ArrayList<>();
-    Arrays.parallelSort(
-        attachments, (first, second) -> first.startKey().compareTo(second.startKey()));
+    Arrays.parallelSort(attachments);
     for (Attachment attachment : attachments) {
       attachRange(attachment.range(), attachment.shared());
       attachment.shared().hasQueuedRanges = false;

@@ -10,15 +10,34 @@ import io.tidemark.coordinator.subscription.NodeCondition;
 import io.tidemark.coverage.Blocker;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Refines what the reports say about a stalled range with what the nodes say about themselves. */
-record BlockerExplainer(Map<String, NodeCondition> conditions) {
+final class BlockerExplainer {
   /** An upload that is pending for longer counts as failing, even if no attempt has ended yet. */
   private static final Duration SLOW_UPLOAD = Duration.ofSeconds(2);
+
+  private final Map<String, NodeCondition> conditions;
+  private final Map<GroupId, String> leaders = new HashMap<>();
+
+  BlockerExplainer(Map<String, NodeCondition> conditions) {
+    this.conditions = conditions;
+    conditions.forEach(
+        (node, condition) -> {
+          for (StreamStatusMessage stream : condition.status().getStreamsList()) {
+            leaders.put(new GroupId(stream.getGroup()), node);
+          }
+        });
+  }
+
+  /** Returns the node that now says it leads {@code group}, which may not have reported it yet. */
+  Optional<String> findLeader(GroupId group) {
+    return Optional.ofNullable(leaders.get(group));
+  }
 
   TaskBlocker explainBlocker(Blocker blocker) {
     GroupId group = blocker.group();
@@ -63,13 +82,11 @@ record BlockerExplainer(Map<String, NodeCondition> conditions) {
    */
   private Optional<String> findResponsibleNode(Blocker blocker) {
     GroupId group = blocker.group();
-    return conditions.keySet().stream()
-        .filter(
-            node ->
-                group == null
-                    ? findUploadProblem(node).isPresent()
-                    : findStream(node, group).isPresent())
-        .min(Comparator.naturalOrder());
+    return group != null
+        ? findLeader(group)
+        : conditions.keySet().stream()
+            .filter(node -> findUploadProblem(node).isPresent())
+            .min(Comparator.naturalOrder());
   }
 
   private Optional<String> findUploadProblem(@Nullable String node) {

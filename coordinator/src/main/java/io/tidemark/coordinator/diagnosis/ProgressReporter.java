@@ -12,7 +12,6 @@ import io.tidemark.coordinator.snapshot.SnapshotProgress;
 import io.tidemark.coordinator.subscription.NodeCondition;
 import io.tidemark.coordinator.subscription.TaskCoverage;
 import io.tidemark.coverage.Advancer;
-import io.tidemark.coverage.GroupReport;
 import io.tidemark.coverage.Span;
 import io.tidemark.metadata.task.TaskSpec;
 import java.time.Instant;
@@ -57,7 +56,10 @@ public final class ProgressReporter {
     long stallTs = Lag.computeStallTs(spec, observation.time());
     boolean stalled =
         observation.checkpoint().map(Checkpoint::getFloorTs).orElse(spec.startTs()) < stallTs;
-    var progress = TaskProgress.newBuilder().addAllSlowestNodes(listSlowestNodes(observation));
+    var explainer = new BlockerExplainer(observation.conditions());
+    var progress =
+        TaskProgress.newBuilder()
+            .addAllSlowestNodes(listSlowestNodes(explainer, observation.time()));
     observation.checkpoint().ifPresent(checkpoint -> addCheckpoint(progress, checkpoint));
     if (stalled) {
       findPublishProblem(observation, stallTs)
@@ -66,7 +68,7 @@ public final class ProgressReporter {
                   progress.addBlockers(
                       TaskBlockers.createTaskBlocker(spec, Reason.PUBLISH_FAILING, problem)));
       coverage.queryAdvancer(advancer -> advancer.findBlockers(MAX_BLOCKER_COUNT, stallTs)).stream()
-          .map(new BlockerExplainer(observation.conditions())::explainBlocker)
+          .map(explainer::explainBlocker)
           .forEach(progress::addBlockers);
     }
     observation.snapshot().ifPresent(snapshot -> addSnapshot(progress, snapshot));
@@ -128,11 +130,15 @@ public final class ProgressReporter {
         .forEach(progress::addBlockers);
   }
 
-  private List<TaskProgress.NodeLag> listSlowestNodes(Observation observation) {
+  private List<TaskProgress.NodeLag> listSlowestNodes(BlockerExplainer explainer, Instant now) {
     Map<String, Long> closedTimestamps =
         coverage.queryAdvancer(Advancer::listLatestReports).stream()
             .collect(
-                toMap(GroupReport::node, report -> report.getWatermark().closedTs(), Math::min));
+                toMap(
+                    report ->
+                        explainer.findLeader(report.stream().getGroup()).orElse(report.node()),
+                    report -> report.getWatermark().closedTs(),
+                    Math::min));
     return closedTimestamps.entrySet().stream()
         .collect(Comparators.least(SLOWEST_NODE_COUNT, Map.Entry.<String, Long>comparingByValue()))
         .stream()
@@ -140,7 +146,7 @@ public final class ProgressReporter {
             entry ->
                 TaskProgress.NodeLag.newBuilder()
                     .setNode(entry.getKey())
-                    .setLagSeconds(Lag.computeSeconds(entry.getValue(), observation.time()))
+                    .setLagSeconds(Lag.computeSeconds(entry.getValue(), now))
                     .build())
         .toList();
   }

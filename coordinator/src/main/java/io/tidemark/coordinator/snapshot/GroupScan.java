@@ -1,21 +1,17 @@
 package io.tidemark.coordinator.snapshot;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.grpc.Channel;
-import io.grpc.StatusException;
-import io.grpc.stub.BlockingClientCall;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.AgentGrpc;
 import io.tidemark.api.proto.SnapshotRangesRequest;
 import io.tidemark.api.proto.SnapshotRangesResponse;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.coordinator.context.ResponseStream;
 import io.tidemark.coverage.GroupReport;
 import io.tidemark.runtime.rpc.RpcErrors;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** One request to a node to write the snapshot files of one group's uncovered regions. */
@@ -61,17 +57,17 @@ final class GroupScan {
             .setGroup(report.stream().getGroup().value())
             .addAllRanges(ranges.toMessages())
             .build();
-    BlockingClientCall<?, SnapshotRangesResponse> call =
-        AgentGrpc.newBlockingV2Stub(channel).snapshotRanges(request);
-    try {
-      SnapshotRangesResponse file;
-      while ((file = call.read(FILE_TIMEOUT.toMillis(), MILLISECONDS)) != null) {
+    try (var responses =
+        new ResponseStream<>(
+            AgentGrpc.newBlockingV2Stub(channel).snapshotRanges(request), FILE_TIMEOUT)) {
+      for (var response = responses.readResponse();
+          response.isPresent();
+          response = responses.readResponse()) {
+        SnapshotRangesResponse file = response.get();
         files.addFile(layout.getRootDirectory() + file.getObjectName(), file.getObjectBytes());
       }
-    } catch (InterruptedException | TimeoutException | StatusException | TidemarkException e) {
+    } catch (InterruptedException | TidemarkException e) {
       error = RpcErrors.fromThrowable(e).getMessage();
-    } finally {
-      call.cancel("the scan has ended", null);
     }
   }
 }

@@ -1,11 +1,7 @@
 package io.tidemark.coordinator.subscription;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.google.common.collect.Comparators;
 import io.grpc.Channel;
-import io.grpc.StatusException;
-import io.grpc.stub.BlockingClientCall;
 import io.prometheus.metrics.core.datapoints.Timer;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
@@ -16,13 +12,11 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.proto.AgentGrpc;
 import io.tidemark.api.proto.AgentUpdate;
-import io.tidemark.api.proto.FlushReportMessage;
 import io.tidemark.api.proto.SubscribeRequest;
+import io.tidemark.coordinator.context.ResponseStream;
 import io.tidemark.coverage.ReportCodec;
-import io.tidemark.runtime.Durations;
 import io.tidemark.runtime.rpc.RpcErrors;
 import java.time.Duration;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,7 +61,7 @@ final class NodeSubscription implements Runnable {
   private static final Histogram MERGE_SECONDS =
       Histogram.builder()
           .name("tidemark_coordinator_merge_seconds")
-          .help("Time to decode, validate and merge one flush report")
+          .help("Time to validate and merge one flush report")
           .classicOnly()
           .classicExponentialUpperBounds(0.00005, 4, 9)
           .register();
@@ -101,7 +95,7 @@ final class NodeSubscription implements Runnable {
       while (true) {
         try {
           readStream();
-        } catch (StatusException | RuntimeException e) {
+        } catch (RuntimeException e) {
           recordFailure(e);
         }
         Thread.sleep(reconnectDelay);
@@ -115,36 +109,38 @@ final class NodeSubscription implements Runnable {
   }
 
   /** Reads until the stream fails. A new stream opens with a full state, which repairs any gap. */
-  private void readStream() throws InterruptedException, StatusException {
-    BlockingClientCall<?, AgentUpdate> call =
-        AgentGrpc.newBlockingV2Stub(channel).subscribe(request);
-    try {
-      FlushReport parent = null;
-      AgentUpdate update;
-      while ((update = call.read(IDLE_TIMEOUT.toMillis(), MILLISECONDS)) != null) {
-        if (update.hasReport()) {
-          parent = mergeReport(update.getReport(), parent);
-          reconnectDelay = MIN_RECONNECT_DELAY;
+  private void readStream() throws InterruptedException {
+    try (var updates =
+        new ResponseStream<>(
+            AgentGrpc.newBlockingV2Stub(channel).subscribe(request), IDLE_TIMEOUT)) {
+      FlushReport report = null;
+      while (true) {
+        report = readNextReport(updates, report);
+        try (Timer _ = MERGE_SECONDS.startTimer()) {
+          reportConsumer.accept(report);
         }
-        condition = NodeCondition.ofStatus(update.getStatus());
+        reconnectDelay = MIN_RECONNECT_DELAY;
       }
-      throw new UnavailableException("the agent closed the stream");
-    } catch (TimeoutException e) {
-      throw new UnavailableException("no update for " + Durations.formatDuration(IDLE_TIMEOUT), e);
-    } finally {
-      call.cancel("the subscription has ended", null);
-    }
-  }
-
-  private FlushReport mergeReport(FlushReportMessage message, @Nullable FlushReport parent) {
-    REPORT_BYTES.inc(message.getSerializedSize());
-    try (Timer _ = MERGE_SECONDS.startTimer()) {
-      FlushReport report = ReportCodec.decodeReport(message, parent);
-      reportConsumer.accept(report);
-      return report;
     } catch (InvalidInputException e) {
       REJECTED_REPORTS.inc();
       throw e;
+    }
+  }
+
+  /** Returns only the decoded report, so that its larger message is garbage during the merge. */
+  private FlushReport readNextReport(
+      ResponseStream<AgentUpdate> updates, @Nullable FlushReport parent)
+      throws InterruptedException {
+    while (true) {
+      AgentUpdate update =
+          updates
+              .readResponse()
+              .orElseThrow(() -> new UnavailableException("the agent has ended the stream"));
+      condition = NodeCondition.ofStatus(update.getStatus());
+      if (update.hasReport()) {
+        REPORT_BYTES.inc(update.getReport().getSerializedSize());
+        return ReportCodec.decodeReport(update.getReport(), parent);
+      }
     }
   }
 

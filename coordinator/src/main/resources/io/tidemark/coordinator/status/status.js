@@ -59,8 +59,17 @@ function renderSection(title, content) {
 
 function renderTable(headers, rows) {
   const renderRow = (tag, cells) =>
-    createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell)));
-  return createElement("table", {}, renderRow("th", headers), rows.map((row) => renderRow("td", row)));
+    createElement(
+      "tr",
+      {},
+      cells.map((cell) => createElement(tag, {}, cell)),
+    );
+  return createElement(
+    "table",
+    {},
+    renderRow("th", headers),
+    rows.map((row) => renderRow("td", row)),
+  );
 }
 
 function renderBadge({ state, blockers }) {
@@ -75,13 +84,18 @@ function renderSummary(status, earliestTs) {
   const absent = status.state === "running" ? "unknown" : "none";
   const fields = {
     Lag: checkpoint_ts && formatSeconds(status.lag_seconds),
-    "Restorable window (UTC)": checkpoint_ts ? `${earliest} to ${formatTimestamp(checkpoint_ts)}` : absent,
+    "Restorable window (UTC)": checkpoint_ts
+      ? `${earliest} to ${formatTimestamp(checkpoint_ts)}`
+      : absent,
     Owner: owner ? `${owner}, epoch ${status.owner_epoch}` : "none",
-    "Base snapshot": snapshot && `${snapshot.completed_region_count} of ${snapshot.region_count} regions`,
-    "Backlog limit in": backlog?.seconds_until_limit != null && formatSeconds(backlog.seconds_until_limit),
+    "Base snapshot":
+      snapshot && `${snapshot.completed_region_count} of ${snapshot.region_count} regions`,
+    "Backlog limit in":
+      backlog?.seconds_until_limit != null && formatSeconds(backlog.seconds_until_limit),
   };
   const renderField = ([name, value]) =>
-    value && createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value));
+    value &&
+    createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value));
   return createElement("dl", {}, Object.entries(fields).map(renderField));
 }
 
@@ -91,14 +105,18 @@ function renderLagChart(history) {
   const firstMillis = history[0].unix_millis;
   const lastMillis = history.at(-1).unix_millis;
   const maxLag = 4 * Math.ceil(Math.max(1, ...history.map((point) => point.lag_seconds)) / 4);
-  const scaleX = (millis) => left + ((width - left - right) * (millis - firstMillis)) / (lastMillis - firstMillis);
+  const scaleX = (millis) =>
+    left + ((width - left - right) * (millis - firstMillis)) / (lastMillis - firstMillis);
   const scaleY = (lag) => top + (height - top - bottom) * (1 - lag / maxLag);
-  const renderLabel = (x, y, anchor, text) => createElement("text", { x, y, "text-anchor": anchor }, text);
+  const renderLabel = (x, y, anchor, text) =>
+    createElement("text", { x, y, "text-anchor": anchor }, text);
   const renderGridLine = (lag) => [
     createElement("line", { x1: left, x2: width - right, y1: scaleY(lag), y2: scaleY(lag) }),
     renderLabel(left - 6, scaleY(lag) + 4, "end", formatSeconds(lag)),
   ];
-  const points = history.map((point) => `${scaleX(point.unix_millis)},${scaleY(point.lag_seconds)}`);
+  const points = history.map(
+    (point) => `${scaleX(point.unix_millis)},${scaleY(point.lag_seconds)}`,
+  );
   return createElement(
     "svg",
     { viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": "Checkpoint lag over time" },
@@ -124,23 +142,37 @@ function renderKeySpace(slices) {
   };
   const renderLegendEntry = ([level, text]) => createElement("span", { class: level }, text);
   return [
-    createElement("div", { class: "strip", role: "img", "aria-label": "Lag by key range" }, slices.map(renderSlice)),
+    createElement(
+      "div",
+      { class: "strip", role: "img", "aria-label": "Lag by key range" },
+      slices.map(renderSlice),
+    ),
     createElement("div", { class: "legend note" }, Object.entries(legend).map(renderLegendEntry)),
   ];
 }
 
+/** Lists the ranges that share a cause under one heading. */
 function renderBlockers(blockers) {
-  const rows = blockers.map((blocker) => [
-    createElement("strong", {}, blocker.reason),
-    blocker.node ?? "-",
-    createElement("span", { class: "key" }, formatRange(blocker)),
-    blocker.detail,
-  ]);
-  return renderTable(["Blocked by", "Node", "Range", "Detail"], rows);
+  const groups = Map.groupBy(blockers, ({ reason, node, detail }) =>
+    JSON.stringify([reason, node, detail]),
+  );
+  return [...groups.values()].map((group) => {
+    const { reason, node, detail } = group[0];
+    return createElement(
+      "div",
+      { class: "blocker" },
+      createElement("strong", {}, reason, node && ` on ${node}`),
+      group.map((range) => createElement("span", { class: "key" }, formatRange(range))),
+      renderNote(detail),
+    );
+  });
 }
 
 function renderTask({ status, earliest_ts, lag_history, key_space }) {
-  const nodeRows = status.slowest_nodes.map(({ node, lag_seconds }) => [node, formatSeconds(lag_seconds)]);
+  const nodeRows = status.slowest_nodes.map(({ node, lag_seconds }) => [
+    node,
+    formatSeconds(lag_seconds),
+  ]);
   return createElement(
     "article",
     {},
@@ -159,17 +191,23 @@ function renderTask({ status, earliest_ts, lag_history, key_space }) {
       createElement("section", {}, renderTable(["Slowest nodes", "Lag"], nodeRows)),
     ),
     renderSection("Key space by lag", renderKeySpace(key_space)),
-    status.blockers.length > 0 && renderBlockers(status.blockers),
+    status.blockers.length > 0 && renderSection("Blocked by", renderBlockers(status.blockers)),
   );
 }
 
 async function refreshPage() {
-  const [source, error, taskList] = ["source", "error", "tasks"].map((id) => document.getElementById(id));
+  const [source, error, taskList] = ["source", "error", "tasks"].map((id) =>
+    document.getElementById(id),
+  );
   try {
-    const response = await fetch("status.json", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
+    const response = await fetch("status.json", {
+      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
+    });
     if (!response.ok) throw new Error(`HTTP status ${response.status}`);
     const { coordinator, tasks } = await response.json();
-    taskList.replaceChildren(...(tasks.length > 0 ? tasks.map(renderTask) : [renderNote("There are no tasks.")]));
+    taskList.replaceChildren(
+      ...(tasks.length > 0 ? tasks.map(renderTask) : [renderNote("There are no tasks.")]),
+    );
     source.textContent = `${coordinator} · updated ${formatTimeOfDay(Date.now())}`;
     error.hidden = true;
   } catch (failure) {

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.grpc.Channel;
+import io.grpc.ClientInterceptors;
+import io.grpc.Metadata;
 import io.grpc.Status;
+import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.feed.FlushReport;
@@ -22,6 +25,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,6 +38,7 @@ class NodeSubscriptionTest {
   private final BlockingQueue<ServerCallStreamObserver<AgentUpdate>> streams =
       new LinkedBlockingQueue<>();
   private final BlockingQueue<FlushReport> mergedReports = new LinkedBlockingQueue<>();
+  private final AtomicReference<Metadata> trailers = new AtomicReference<>();
   private ServerContext server;
   private Thread thread;
 
@@ -53,7 +58,10 @@ class NodeSubscriptionTest {
               }
             },
             Role.NODE);
-    Channel channel = server.getChannelPool().getChannel(server.getAdvertisedAddress());
+    Channel channel =
+        ClientInterceptors.intercept(
+            server.getChannelPool().getChannel(server.getAdvertisedAddress()),
+            MetadataUtils.newCaptureMetadataInterceptor(new AtomicReference<>(), trailers));
     thread =
         Thread.startVirtualThread(
             new NodeSubscription("node-1", channel, Fixtures.INCARNATION, mergedReports::add));
@@ -96,10 +104,14 @@ class NodeSubscriptionTest {
   }
 
   @Test
-  void interruptionEndsTheThreadAndCancelsTheStream() throws InterruptedException {
+  void interruptionCancelsAndDrainsTheStream() throws InterruptedException {
     var stream = streams.take();
     thread.interrupt();
     thread.join();
+
+    assertThat(trailers.get())
+        .as("the last callback, which follows the release of all buffers")
+        .isNotNull();
 
     await().until(stream::isCancelled);
   }
