@@ -44,3 +44,10 @@ The first 5-minute run reported a maximum lag of 31.5 s; its second largest samp
 sampler had been opened before the 30 s ramp-up, and its first read afterwards took over 100 ms, so
 it repeated the value from before the ramp-up, as it must for a hung read. The next sample, 28 ms
 later, was 1.14 s. The sampler now opens when sampling starts.
+
+## Churn that merged everything
+
+The first churn split a region at a short made-up key and merged the region around a sampled key. From
+one initial region, 8 seconds of this left all ledger keys in the single region `0..f`: splits mostly cut off
+empty ranges. Splits now use the sampled or recently written key itself. The `baseline` commit has the
+earlier rule.

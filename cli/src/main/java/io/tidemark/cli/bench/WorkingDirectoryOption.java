@@ -1,6 +1,7 @@
 package io.tidemark.cli.bench;
 
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.cli.ShutdownGuard;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,6 +42,8 @@ public final class WorkingDirectoryOption {
       } finally {
         FileUtils.deleteQuietly(temporaryDirectory.toFile());
       }
+    } catch (InterruptedException e) {
+      throw new TidemarkException("the run was interrupted", e);
     }
   }
 }

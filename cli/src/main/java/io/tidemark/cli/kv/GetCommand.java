@@ -2,6 +2,7 @@ package io.tidemark.cli.kv;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
+import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.cli.option.Encoding;
 import io.tidemark.cli.option.EncodingOption;
@@ -29,6 +30,7 @@ final class GetCommand extends ClientCommand {
     record Result(String key, @Nullable String value) {}
     Encoding encoding = encodingOption.getEncoding();
     Key parsedKey = encoding.parseKey(key);
+    Limits.checkKeySize(parsedKey.size());
     Optional<ByteString> value = at.openSnapshot(client).get(parsedKey);
     if (value.isEmpty()) {
       if (isJson()) {

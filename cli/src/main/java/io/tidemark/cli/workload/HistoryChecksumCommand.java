@@ -108,7 +108,7 @@ final class HistoryChecksumCommand extends BaseCommand {
       return Json.MAPPER
           .readerFor(Document.class)
           .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
-          .<Document>readValue(TextFiles.readText(file))
+          .<Document>readValue(Json.MAPPER.readTree(TextFiles.readText(file)).asObject())
           .toState();
     } catch (JacksonException e) {
       throw new InvalidInputException(file + " is not the output of 'workload checksum --json'", e);

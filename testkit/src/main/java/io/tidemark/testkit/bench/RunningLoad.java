@@ -18,7 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
-/** Payments and churn on a drill's source cluster, in the background. Closing stops both. */
+/** Payments and churn on a drill's source cluster, in the background. Closing aborts both. */
 public final class RunningLoad implements AutoCloseable {
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final LedgerWorkload ledger;
@@ -58,10 +58,15 @@ public final class RunningLoad implements AutoCloseable {
     return requireNonNull(Futures.getUnchecked(churnResult));
   }
 
-  @Override
-  public void close() {
+  /** Ends the arrivals early, and lets the operations in flight finish. */
+  public void requestStop() {
     ledger.requestStop();
     churn.ifPresent(ChurnWorkload::requestStop);
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
     executor.close();
   }
 }

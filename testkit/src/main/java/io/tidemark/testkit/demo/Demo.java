@@ -62,17 +62,16 @@ public final class Demo {
       drill.getSource().startCluster();
       progress.accept("2. Starting a backup task to " + drill.getSource().getStorageUrl());
       drill.startTask(FLUSH_INTERVAL);
-      var load =
+      try (var load =
           new RunningLoad(
               drill,
               LedgerOptions.of(WRITES_PER_SECOND, MAX_LOAD_DURATION, seed),
-              new ChurnOptions(CHURN_PER_MINUTE, MAX_LOAD_DURATION, seed));
-      long restoreTs;
-      try (load) {
-        restoreTs = injectCrashes(drill, load);
+              new ChurnOptions(CHURN_PER_MINUTE, MAX_LOAD_DURATION, seed))) {
+        long restoreTs = injectCrashes(drill, load);
+        load.requestStop();
+        progress.accept("   " + load.awaitChurn().formatSummary());
+        return restoreAndCompare(drill, restoreTs, load.awaitLedger());
       }
-      progress.accept("   " + load.awaitChurn().formatSummary());
-      return restoreAndCompare(drill, restoreTs, load.awaitLedger());
     }
   }
 

@@ -9,6 +9,7 @@ import io.tidemark.testkit.proto.TransactionRecordMessage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 
@@ -34,6 +35,8 @@ public final class HistoryReader {
       }
     } catch (InvalidProtocolBufferException e) {
       throw new InvalidInputException("history file is truncated or corrupt: " + path, e);
+    } catch (NoSuchFileException e) {
+      throw new InvalidInputException("history file does not exist: " + path, e);
     }
   }
 }

@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /** Writes a history file, which is complete only after {@link #close}. Thread-safe. */
@@ -24,6 +25,9 @@ public final class HistoryWriter implements Closeable {
       output = new BufferedOutputStream(Files.newOutputStream(path, CREATE_NEW), BUFFER_BYTES);
     } catch (FileAlreadyExistsException e) {
       throw new InvalidInputException("history file already exists: " + path, e);
+    } catch (NoSuchFileException e) {
+      throw new InvalidInputException(
+          "the directory of the history file does not exist: " + path, e);
     }
     HistoryCodec.HEADER.writeTo(output);
   }

@@ -70,6 +70,7 @@ public final class ChurnWorkload {
         scheduledCount.increment();
         executor.tryStartTask(() -> runOperation(churner, kind, keyChooser, operationRandom));
       }
+      executor.awaitTasks();
     }
     return new ChurnResult(
         completions.count(Kind.SPLIT),

@@ -51,9 +51,10 @@ final class OpenLoopExecutor implements AutoCloseable {
     executor.close();
   }
 
-  /** Waits for all tasks, then throws the first exception that any of them threw. */
+  /** Interrupts any remaining tasks, then throws the first exception that a task threw. */
   @Override
   public void close() {
+    executor.shutdownNow();
     awaitTasks();
     Throwable failure = firstFailure.get();
     if (failure != null) {

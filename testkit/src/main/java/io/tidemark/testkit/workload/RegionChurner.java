@@ -47,8 +47,11 @@ final class RegionChurner {
     return keys.isEmpty() ? chooseAnyKey(random) : Key.of(chooseElement(keys, random));
   }
 
+  /** Prefers {@code key} as the boundary, which divides written keys or undoes an earlier merge. */
   boolean splitRegion(Key key, RandomGenerator random) {
-    Optional<Key> splitKey = SplitKeys.chooseSplitKey(admin.findRegion(key).range(), random);
+    KeyRange range = admin.findRegion(key).range();
+    Optional<Key> splitKey =
+        key.equals(range.startKey()) ? SplitKeys.chooseSplitKey(range, random) : Optional.of(key);
     splitKey.ifPresent(newStartKey -> addSampleKey(newStartKey, random));
     return splitKey.isPresent() && admin.splitRegion(splitKey.get());
   }
