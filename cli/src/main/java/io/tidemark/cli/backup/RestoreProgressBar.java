@@ -20,6 +20,7 @@ final class RestoreProgressBar implements RestoreListener, AutoCloseable {
   private final Consumer<String> printLine;
   private @Nullable Stage currentStage;
   private @Nullable ProgressBar bar;
+  private String lastLine = "";
 
   RestoreProgressBar(Consumer<String> printLine) {
     this.printLine = printLine;
@@ -53,9 +54,16 @@ final class RestoreProgressBar implements RestoreListener, AutoCloseable {
     if (Optional.ofNullable(System.console()).filter(Console::isTerminal).isEmpty()) {
       builder
           .setUpdateIntervalMillis(LOG_INTERVAL_MILLIS)
-          .setConsumer(new DelegatingProgressBarConsumer(printLine, LINE_WIDTH));
+          .setConsumer(new DelegatingProgressBarConsumer(this::printChangedLine, LINE_WIDTH));
     }
     return builder.build();
+  }
+
+  private synchronized void printChangedLine(String line) {
+    if (!line.equals(lastLine)) {
+      lastLine = line;
+      printLine.accept(line);
+    }
   }
 
   @Override

@@ -11,7 +11,7 @@ public final class TemporaryDirectoryOption {
       paramLabel = "DIRECTORY",
       defaultValue = "${sys:java.io.tmpdir}",
       description =
-          "Where to sort; needs up to twice the size of the data. Default: ${DEFAULT-VALUE}.")
+          "Where to sort; needs slightly more than the size of the data. Default: ${DEFAULT-VALUE}.")
   private Path directory;
 
   public SortResources getResources() {
