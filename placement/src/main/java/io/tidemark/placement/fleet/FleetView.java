@@ -30,7 +30,7 @@ record FleetView(
   }
 
   boolean isEligible(String node) {
-    return liveNodes.contains(node) && !needsEvacuation(node);
+    return nodes.containsKey(node) && liveNodes.contains(node) && !needsEvacuation(node);
   }
 
   boolean needsEvacuation(String node) {
