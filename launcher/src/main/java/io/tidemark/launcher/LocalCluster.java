@@ -221,6 +221,11 @@ public final class LocalCluster implements AutoCloseable {
     return control.findHandle(getProcess(name));
   }
 
+  /** Returns the lines of a server's Prometheus endpoint. */
+  public List<String> readMetrics(String name) {
+    return new HttpProbe(loadConfig().tls()).readMetrics(getProcess(name));
+  }
+
   public Path getDataDirectory(String name) {
     return directory.getDataDirectory(plan, getProcess(name));
   }

@@ -37,7 +37,7 @@ final class Startup {
   private final ChildProcesses children;
   private final Duration stepTimeout;
   private final ProcessControl control;
-  private final HealthProbe probe;
+  private final HttpProbe probe;
   private final Map<ProcessSpec, Process> startedProcesses = new LinkedHashMap<>();
 
   Startup(
@@ -45,7 +45,7 @@ final class Startup {
     this.directory = directory;
     this.plan = plan;
     this.config = ClusterConfig.load(directory.getConfigFile());
-    this.probe = new HealthProbe(config.tls());
+    this.probe = new HttpProbe(config.tls());
     this.children = children;
     this.stepTimeout = stepTimeout;
     this.control = new ProcessControl(directory);

@@ -2,11 +2,9 @@ package io.tidemark.testkit.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.io.Resources;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.launcher.LocalCluster;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 
@@ -18,8 +16,7 @@ public record ProcessProbe(LocalCluster cluster, String name) {
 
   /** Returns the value of one Prometheus sample, given as its name followed by any labels. */
   public double readMetric(String sample) throws IOException {
-    URI uri = URI.create("http://" + cluster.getProcess(name).getHttpAddress() + "/metrics");
-    return Resources.readLines(uri.toURL(), UTF_8).stream()
+    return cluster.readMetrics(name).stream()
         .filter(line -> line.startsWith(sample + " "))
         .map(line -> Double.parseDouble(line.substring(sample.length())))
         .findFirst()

@@ -40,7 +40,7 @@ record UsageCounters(
     return new UsageCounters(
         System.nanoTime(),
         cpuSeconds,
-        MetricsScraper.sumSamples(cluster.listProcesses(ProcessRole.NODE), AGENT_PREFIX));
+        MetricsScraper.sumSamples(cluster, cluster.listProcesses(ProcessRole.NODE), AGENT_PREFIX));
   }
 
   ResourceUsage computeUsageSince(UsageCounters start, Duration flushInterval, int nodeCount) {

@@ -108,7 +108,7 @@ public final class RestoreMeasurement {
                 cpuSeconds.put(
                     role.toString(),
                     Iterables.getOnlyElement(
-                        MetricsScraper.sumSamples(target.listProcesses(role), CPU_METRIC)
+                        MetricsScraper.sumSamples(target, target.listProcesses(role), CPU_METRIC)
                             .values())));
     cpuSeconds.put(
         "command", ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / 1e9);

@@ -1,5 +1,7 @@
 package io.tidemark.launcher;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidemark.api.UnavailableException;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
@@ -9,16 +11,19 @@ import io.tidemark.runtime.rpc.TlsCredentials;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.util.List;
 import javax.net.ssl.HttpsURLConnection;
+import org.apache.commons.io.function.IOFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Requests the health endpoint of a process. Each check throws {@link UnavailableException}. */
-final class HealthProbe {
-  private static final int TIMEOUT_MILLIS = 5000;
+/** Requests the HTTP endpoints of a process. Each method throws {@link UnavailableException}. */
+final class HttpProbe {
+  private static final int HEALTH_TIMEOUT_MILLIS = 5000;
+  private static final int METRICS_TIMEOUT_MILLIS = 30_000;
 
   private final @Nullable TlsConfig tls;
 
-  HealthProbe(@Nullable TlsConfig tls) {
+  HttpProbe(@Nullable TlsConfig tls) {
     this.tls = tls;
   }
 
@@ -35,22 +40,36 @@ final class HealthProbe {
     }
   }
 
+  /** Returns the lines of a server's Prometheus endpoint. */
+  List<String> readMetrics(ProcessSpec process) {
+    return sendRequest(
+        getUri(process).resolve("/metrics"),
+        METRICS_TIMEOUT_MILLIS,
+        connection ->
+            new String(connection.getInputStream().readAllBytes(), UTF_8).lines().toList());
+  }
+
   private int requestStatusCode(ProcessSpec process) {
+    return sendRequest(getUri(process), HEALTH_TIMEOUT_MILLIS, HttpURLConnection::getResponseCode);
+  }
+
+  private <T> T sendRequest(
+      URI uri, int timeoutMillis, IOFunction<HttpURLConnection, T> responseReader) {
     try {
-      var connection = (HttpURLConnection) getUri(process).toURL().openConnection();
+      var connection = (HttpURLConnection) uri.toURL().openConnection();
       if (tls != null && connection instanceof HttpsURLConnection secure) {
         secure.setSSLSocketFactory(
             TlsCredentials.forConfig(tls).createSslContext(Role.NODE).getSocketFactory());
       }
-      connection.setConnectTimeout(TIMEOUT_MILLIS);
-      connection.setReadTimeout(TIMEOUT_MILLIS);
+      connection.setConnectTimeout(timeoutMillis);
+      connection.setReadTimeout(timeoutMillis);
       try {
-        return connection.getResponseCode();
+        return responseReader.apply(connection);
       } finally {
         connection.disconnect();
       }
     } catch (IOException e) {
-      throw new UnavailableException("%s: %s".formatted(getUri(process), e.getMessage()), e);
+      throw new UnavailableException("%s: %s".formatted(uri, e.getMessage()), e);
     }
   }
 
