@@ -1,7 +1,9 @@
 package io.tidemark.node.feed;
 
 import static com.google.common.util.concurrent.Uninterruptibles.joinUninterruptibly;
+import static java.util.Comparator.comparingLong;
 
+import com.google.common.collect.Comparators;
 import io.prometheus.metrics.core.datapoints.Timer;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -32,8 +34,8 @@ public final class TimestampCloser {
 
   private static final Duration PUSH_TIMEOUT = Duration.ofSeconds(2);
 
-  /** The oldest ones. When the cluster is slow every lock is old, and pushes add to its load. */
-  private static final int MAX_TRANSACTIONS_PER_PUSH = 256;
+  /** When the cluster is slow every lock is old, and pushes add to its load. */
+  static final int MAX_TRANSACTIONS_PER_PUSH = 256;
 
   private static final Counter PUSHED_TRANSACTIONS =
       Counter.builder()
@@ -102,9 +104,14 @@ public final class TimestampCloser {
     }
   }
 
+  /**
+   * Returns the locks that hold the watermark lowest. A push raises their {@code min_commit_ts}, so
+   * the next call returns other transactions and none is starved.
+   */
   private static List<LockInfo> listOldLocks(HostedGroup group, long currentTs, Duration age) {
-    List<LockInfo> locks = group.getStore().listBlockingLocks(Timestamps.minus(currentTs, age));
-    return locks.subList(0, Math.min(locks.size(), MAX_TRANSACTIONS_PER_PUSH));
+    return group.getStore().listBlockingLocks(Timestamps.minus(currentTs, age)).stream()
+        .collect(
+            Comparators.least(MAX_TRANSACTIONS_PER_PUSH, comparingLong(LockInfo::getMinCommitTs)));
   }
 
   private static void recordLockLag(Watermark watermark) {

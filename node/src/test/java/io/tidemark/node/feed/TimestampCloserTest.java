@@ -1,0 +1,67 @@
+package io.tidemark.node.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.Key;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.feed.Watermark;
+import io.tidemark.client.CommitResult;
+import io.tidemark.client.Transaction;
+import io.tidemark.node.InProcessCluster;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TimestampCloserTest {
+  private static final GroupId GROUP = InProcessCluster.GROUPS.getFirst();
+
+  @TempDir static Path directory;
+  @AutoClose static InProcessCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    // As with the defaults, a pushed lock is old again at the next flush.
+    cluster =
+        new InProcessCluster(
+            directory, Map.of("client.lock_ttl", "10m", "store.lock_push_age", "1ms"));
+  }
+
+  @Test
+  void pushesEveryOpenTransactionWhenTheyExceedTheLimitOfOnePush() {
+    List<Transaction> transactions =
+        IntStream.range(0, 4 * TimestampCloser.MAX_TRANSACTIONS_PER_PUSH)
+            .boxed()
+            .gather(Gatherers.mapConcurrent(64, TimestampCloserTest::prepareTransaction))
+            .toList();
+    long preparedTs = cluster.getClient().fetchTimestamp();
+
+    InProcessCluster.waitUpToTimeout()
+        .atMost(InProcessCluster.TIMEOUT.dividedBy(2))
+        .ignoreExceptionsInstanceOf(UnavailableException.class)
+        .untilAsserted(
+            () ->
+                assertThat(closeTimestamp().lockedRegions())
+                    .allMatch(region -> region.resolvedTs() >= preparedTs));
+
+    assertThat(transactions.getLast().commit()).isInstanceOf(CommitResult.Committed.class);
+  }
+
+  private static Transaction prepareTransaction(int index) {
+    Transaction transaction = cluster.getClient().beginTransaction();
+    transaction.put(Key.ofUtf8("a" + index), ByteString.EMPTY);
+    transaction.prepare();
+    return transaction;
+  }
+
+  private static Watermark closeTimestamp() {
+    return cluster.getNode(cluster.awaitLeader(GROUP)).getFeed().closeTimestamp(GROUP);
+  }
+}
