@@ -5,6 +5,7 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.NodeAddress;
 import io.tidemark.api.proto.PlacementGrpc;
 import io.tidemark.api.proto.ReportGroupsRequest;
+import io.tidemark.client.routing.PlacementAddresses;
 import io.tidemark.runtime.PeriodicTask;
 import io.tidemark.runtime.rpc.ChannelPool;
 import io.tidemark.runtime.rpc.RpcErrors;
@@ -22,12 +23,11 @@ public final class HeartbeatSender implements AutoCloseable {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
   private final NodeAddress node;
-  private final List<String> placementAddresses;
+  private final PlacementAddresses placementAddresses;
   private final ChannelPool channels;
   private final Supplier<List<LedGroup>> groupSupplier;
   private final HeartbeatEncoder encoder = new HeartbeatEncoder();
   private final PeriodicTask task;
-  private int addressIndex;
 
   /** Starts sending. {@code groupSupplier} is called on the sender's own thread. */
   public HeartbeatSender(
@@ -37,7 +37,7 @@ public final class HeartbeatSender implements AutoCloseable {
       ChannelPool channels,
       Supplier<List<LedGroup>> groupSupplier) {
     this.node = NodeAddress.newBuilder().setName(nodeName).setAddress(advertisedAddress).build();
-    this.placementAddresses = List.copyOf(placementAddresses);
+    this.placementAddresses = new PlacementAddresses(placementAddresses);
     this.channels = channels;
     this.groupSupplier = groupSupplier;
     task = PeriodicTask.start("placement-heartbeat", INTERVAL, this::reportToLeader);
@@ -55,8 +55,8 @@ public final class HeartbeatSender implements AutoCloseable {
 
   private void reportToLeader() {
     List<String> failures = new ArrayList<>();
-    while (failures.size() < placementAddresses.size()) {
-      String address = placementAddresses.get(addressIndex);
+    while (failures.size() < placementAddresses.getAddresses().size()) {
+      String address = placementAddresses.getPresumedLeader();
       try {
         if (!sendHeartbeat(address)) {
           sendHeartbeat(address); // Complete this time, for the rejected groups.
@@ -64,7 +64,7 @@ public final class HeartbeatSender implements AutoCloseable {
         return;
       } catch (StatusRuntimeException e) {
         failures.add(address + ": " + RpcErrors.fromThrowable(e).getMessage());
-        addressIndex = (addressIndex + 1) % placementAddresses.size();
+        placementAddresses.recordFailure(address, e);
       }
     }
     throw new UnavailableException("no placement server accepted the heartbeat: " + failures);

@@ -1,8 +1,8 @@
 package io.tidemark.placement;
 
-import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.PlacementGrpc;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.routing.PlacementAddresses;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.election.Candidate;
 import io.tidemark.metadata.election.ElectionListener;
@@ -65,7 +65,11 @@ public final class PlacementServer implements AutoCloseable {
   private PlacementTerm getCurrentTerm() {
     PlacementTerm term = currentTerm.get();
     if (term == null) {
-      throw new UnavailableException(context.getName() + " is not the placement leader");
+      throw PlacementAddresses.createStandbyError(
+          context.getName(),
+          metadata.getMembership().getCachedMembers(MemberRole.PLACEMENT).stream()
+              .map(Member::address)
+              .toList());
     }
     return term;
   }

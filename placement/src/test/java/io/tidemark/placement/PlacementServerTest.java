@@ -1,6 +1,7 @@
 package io.tidemark.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
@@ -10,6 +11,7 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.routing.Deadlines;
 import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.ServerSettings;
 import io.tidemark.runtime.config.ClusterConfig;
@@ -32,11 +34,7 @@ class PlacementServerTest {
 
   @Test
   void successorContinuesTheTimestampsAndRebuildsTheRoutes() throws Exception {
-    Map<String, Object> properties = Map.of("clientPortAddress", "127.0.0.1");
-    var instance =
-        new InstanceSpec(
-            directory.toFile(), -1, -1, -1, false, -1, 200, -1, properties, "127.0.0.1");
-    try (var zooKeeper = new TestingServer(instance, /* start= */ true);
+    try (TestingServer zooKeeper = startZooKeeper();
         ServerContext first = openContext("placement-1", zooKeeper);
         ServerContext second = openContext("placement-2", zooKeeper)) {
       List<String> addresses = List.of(second.getAdvertisedAddress(), first.getAdvertisedAddress());
@@ -63,6 +61,38 @@ class PlacementServerTest {
         }
       }
     }
+  }
+
+  @Test
+  void standbyRevealsLeaderWhoseAddressIsNotConfigured() throws Exception {
+    try (TestingServer zooKeeper = startZooKeeper();
+        ServerContext leader = openContext("placement-1", zooKeeper);
+        ServerContext standby = openContext("placement-2", zooKeeper);
+        var _ = new PlacementServer(leader);
+        var metadata = MetadataClient.connect(leader.getConfig())) {
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> metadata.getElection(MemberRole.PLACEMENT).readLeader().isPresent());
+      List<String> addresses = List.of(standby.getAdvertisedAddress());
+      ClusterConfig config = createConfig(zooKeeper, addresses);
+      try (var _ = new PlacementServer(standby);
+          var channels = new ChannelPool(config);
+          var client = TidemarkClient.connect(config, channels);
+          var _ =
+              new HeartbeatSender(
+                  "node-1", addresses.getFirst(), addresses, channels, () -> List.of(GROUP))) {
+        assertThat(fetchGroup(client)).isEqualTo(GROUP.group());
+        assertThat(client.fetchTimestamp()).isPositive();
+      }
+    }
+  }
+
+  private TestingServer startZooKeeper() throws Exception {
+    Map<String, Object> properties = Map.of("clientPortAddress", "127.0.0.1");
+    var instance =
+        new InstanceSpec(
+            directory.toFile(), -1, -1, -1, false, -1, 200, -1, properties, "127.0.0.1");
+    return new TestingServer(instance, /* start= */ true);
   }
 
   private ServerContext openContext(String name, TestingServer zooKeeper) {

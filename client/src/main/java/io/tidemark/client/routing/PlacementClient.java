@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -22,33 +21,31 @@ public final class PlacementClient {
   /** Bounds the time lost to a paused server. It doubles once no address has answered. */
   private static final Duration INITIAL_ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
 
-  private final List<String> addresses;
+  private final PlacementAddresses addresses;
   private final ChannelPool channels;
-  private final AtomicInteger leaderIndex = new AtomicInteger();
   private final Map<String, String> lastFailureByAddress = new ConcurrentSkipListMap<>();
 
   public PlacementClient(List<String> addresses, ChannelPool channels) {
-    this.addresses = List.copyOf(addresses);
+    this.addresses = new PlacementAddresses(addresses);
     this.channels = channels;
   }
 
   /** Returns the message for a timeout, with the latest error of each server. */
   public String describeFailure() {
-    return addresses.stream()
+    return addresses.getAddresses().stream()
         .map(address -> address + ": " + lastFailureByAddress.getOrDefault(address, "no response"))
         .collect(Collectors.joining("; ", "no placement server answers (", ")"));
   }
 
   /** Runs the idempotent {@code rpc}, and retries transient failures until {@code deadline}. */
   public <T> T callLeader(Deadline deadline, Function<PlacementGrpc.PlacementBlockingStub, T> rpc) {
-    if (addresses.isEmpty()) {
+    if (addresses.getAddresses().isEmpty()) {
       throw new InvalidInputException("placement_addresses is empty");
     }
     var backoff = new Backoff(deadline);
     Duration attemptTimeout = INITIAL_ATTEMPT_TIMEOUT;
     for (int attempt = 1; ; attempt++) {
-      int index = leaderIndex.get();
-      String address = addresses.get(index);
+      String address = addresses.getPresumedLeader();
       var stub =
           PlacementGrpc.newBlockingStub(channels.getChannel(address))
               .withDeadline(deadline.minimum(Deadlines.createDeadline(attemptTimeout)));
@@ -64,8 +61,8 @@ public final class PlacementClient {
           throw failure;
         }
         lastFailureByAddress.put(address, String.valueOf(failure.getMessage()));
-        leaderIndex.compareAndSet(index, (index + 1) % addresses.size());
-        if (attempt % addresses.size() == 0 || deadline.isExpired()) {
+        addresses.recordFailure(address, e);
+        if (attempt % addresses.getAddresses().size() == 0 || deadline.isExpired()) {
           backoff.awaitRetry(describeFailure());
           attemptTimeout = INITIAL_ATTEMPT_TIMEOUT.multipliedBy(2);
         }

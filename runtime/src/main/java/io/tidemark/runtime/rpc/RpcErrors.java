@@ -54,7 +54,9 @@ public final class RpcErrors {
     if (status.isEmpty()) {
       logger.error("RPC handler failed", failure);
     }
-    return status.orElse(Status.INTERNAL.withDescription(failure.toString())).asRuntimeException();
+    return status
+        .orElse(Status.INTERNAL.withDescription(failure.toString()))
+        .asRuntimeException(Status.trailersFromThrowable(failure));
   }
 
   /**

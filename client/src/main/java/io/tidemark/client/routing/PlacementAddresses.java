@@ -1,0 +1,58 @@
+package io.tidemark.client.routing;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.util.List;
+
+/**
+ * The addresses among which a caller searches for the placement leader: the configured ones, and
+ * those that a standby last reported. The leader may have restarted at an address that the caller's
+ * configuration lacks. Thread-safe.
+ */
+public final class PlacementAddresses {
+  private static final Metadata.Key<String> ADDRESS_TRAILER =
+      Metadata.Key.of("tidemark-placement-address", Metadata.ASCII_STRING_MARSHALLER);
+
+  private final List<String> configuredAddresses;
+  private List<String> addresses;
+  private int leaderIndex;
+
+  public PlacementAddresses(List<String> configuredAddresses) {
+    this.configuredAddresses = List.copyOf(configuredAddresses);
+    this.addresses = ImmutableSet.copyOf(configuredAddresses).asList();
+  }
+
+  /** Returns the error of the standby {@code name}, which carries {@code registeredAddresses}. */
+  public static StatusRuntimeException createStandbyError(
+      String name, List<String> registeredAddresses) {
+    var trailers = new Metadata();
+    registeredAddresses.forEach(address -> trailers.put(ADDRESS_TRAILER, address));
+    return Status.UNAVAILABLE
+        .withDescription(name + " is not the placement leader")
+        .asRuntimeException(trailers);
+  }
+
+  public synchronized List<String> getAddresses() {
+    return addresses;
+  }
+
+  public synchronized String getPresumedLeader() {
+    return addresses.get(leaderIndex);
+  }
+
+  /** Adopts the addresses in {@code failure}, and stops presuming that {@code address} leads. */
+  public synchronized void recordFailure(String address, StatusRuntimeException failure) {
+    String presumedLeader = getPresumedLeader();
+    Metadata trailers = failure.getTrailers();
+    Iterable<String> reported = trailers == null ? null : trailers.getAll(ADDRESS_TRAILER);
+    if (reported != null) {
+      addresses = ImmutableSet.copyOf(Iterables.concat(configuredAddresses, reported)).asList();
+    }
+    int index = addresses.indexOf(presumedLeader);
+    leaderIndex =
+        index < 0 || address.equals(presumedLeader) ? (index + 1) % addresses.size() : index;
+  }
+}
