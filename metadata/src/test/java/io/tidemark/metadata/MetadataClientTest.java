@@ -35,6 +35,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.curator.test.InstanceSpec;
 import org.apache.curator.test.TestingServer;
@@ -117,6 +118,28 @@ class MetadataClientTest {
                 second.getTaskRegistry().getCachedState().equals(expected)
                     && notificationCount.get() > 0);
     assertThat(second.getTaskRegistry().readState()).isEqualTo(expected);
+  }
+
+  @Test
+  void updateThatChangesNothingIsNotDecidedOnAStaleRead() {
+    // The znode is absent in the first round, and exists in the second.
+    for (String node : List.of("node-1", "node-2")) {
+      var isFirstAttempt = new AtomicBoolean(true);
+      GroupTable result =
+          first
+              .getGroupTable()
+              .updateValue(
+                  table -> {
+                    if (isFirstAttempt.getAndSet(false)) {
+                      second
+                          .getGroupTable()
+                          .updateValue(_ -> table.withNewGroup(List.of(node), node));
+                    }
+                    return table;
+                  });
+
+      assertThat(result.listGroupsOn(node)).hasSize(1);
+    }
   }
 
   @Test

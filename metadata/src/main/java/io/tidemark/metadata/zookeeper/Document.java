@@ -60,7 +60,8 @@ public final class Document<T> {
 
   /**
    * Atomically replaces the value by {@code update} of it, and returns the result. An exception
-   * from {@code update} changes nothing.
+   * from {@code update} changes nothing. An unchanged result is also confirmed by a quorum, because
+   * a deposed ZooKeeper leader can answer a read, even after a sync.
    *
    * @param update must be pure and idempotent: it runs again after a conflict, and after a lost
    *     reply it receives a value that already includes its own effect
@@ -102,17 +103,21 @@ public final class Document<T> {
     Optional<Revision<T>> current = readRevision(curator);
     T oldValue = current.map(Revision::value).orElse(initialValue);
     T newValue = update.apply(oldValue);
-    if (!newValue.equals(oldValue)) {
-      byte[] bytes = DocumentCodec.encodeDocument(path, newValue);
-      var stat = new Stat();
-      if (current.isPresent()) {
-        stat =
-            curator.setData().withVersion(current.get().stat().getVersion()).forPath(path, bytes);
-      } else {
-        curator.create().storingStatIn(stat).creatingParentsIfNeeded().forPath(path, bytes);
-      }
-      cacheRevision(new Revision<>(newValue, stat));
+    if (current.isPresent() && newValue.equals(oldValue)) {
+      int version = current.get().stat().getVersion();
+      curator
+          .transaction()
+          .forOperations(curator.transactionOp().check().withVersion(version).forPath(path));
+      return oldValue;
     }
+    byte[] bytes = DocumentCodec.encodeDocument(path, newValue);
+    var stat = new Stat();
+    if (current.isPresent()) {
+      stat = curator.setData().withVersion(current.get().stat().getVersion()).forPath(path, bytes);
+    } else {
+      curator.create().storingStatIn(stat).creatingParentsIfNeeded().forPath(path, bytes);
+    }
+    cacheRevision(new Revision<>(newValue, stat));
     return newValue;
   }
 
