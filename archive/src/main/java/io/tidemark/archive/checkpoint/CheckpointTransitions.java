@@ -66,7 +66,7 @@ public final class CheckpointTransitions {
   }
 
   private static Decision decideLifecycle(Checkpoint current, Lifecycle next) {
-    if (next.intentVersion() <= current.lifecycle().intentVersion()) {
+    if (current.lifecycle().satisfiesRequest(next)) {
       return new AlreadyApplied();
     }
     return current.getState().canChangeTo(next.state())

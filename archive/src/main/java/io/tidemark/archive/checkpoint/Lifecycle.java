@@ -16,4 +16,14 @@ public record Lifecycle(CheckpointState state, long intentVersion, Optional<Stri
   public Lifecycle(CheckpointState state, long intentVersion) {
     this(state, intentVersion, Optional.empty());
   }
+
+  /**
+   * Returns whether this stored lifecycle satisfies {@code request}. A removal is terminal, so it
+   * is compared by state: the registry's versions fall if ZooKeeper restarts from an old disk.
+   */
+  public boolean satisfiesRequest(Lifecycle request) {
+    return request.state == CheckpointState.REMOVED
+        ? state == CheckpointState.REMOVED
+        : intentVersion >= request.intentVersion;
+  }
 }

@@ -115,6 +115,15 @@ class CheckpointTransitionsTest {
         .isEqualTo(new Decision.AlreadyApplied());
   }
 
+  @Test
+  void appliesRemovalWithAnOlderIntentVersion() {
+    Checkpoint removed =
+        applyTransitions(
+            createClaim(OWNER), createChange(OWNER, RUNNING, 5), createChange(OWNER, REMOVED, 4));
+
+    assertThat(removed.getState()).isEqualTo(REMOVED);
+  }
+
   private static void assertRejected(
       Checkpoint current, Transition transition, RejectionReason expectedReason) {
     assertThat(decideTransition(current, transition))

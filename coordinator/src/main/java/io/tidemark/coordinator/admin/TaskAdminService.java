@@ -92,7 +92,8 @@ public final class TaskAdminService extends TaskAdminGrpc.TaskAdminImplBase {
   private Checkpoint awaitIntent(TaskRecord task) {
     Predicate<Checkpoint> reflectsIntent =
         checkpoint ->
-            checkpoint.lifecycle().intentVersion() >= task.intentVersion()
+            (task.intent() != TaskIntent.REMOVE
+                    && checkpoint.lifecycle().intentVersion() >= task.intentVersion())
                 || checkpoint.getState() == CheckpointState.REMOVED;
     String problem;
     try {

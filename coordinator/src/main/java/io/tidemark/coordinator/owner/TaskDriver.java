@@ -112,7 +112,7 @@ final class TaskDriver implements AutoCloseable {
     Checkpoint checkpoint = writer.claimCheckpoint();
     coverage.raiseFloor(checkpoint.getFloorTs());
     Lifecycle intended = getIntendedLifecycle(task);
-    if (checkpoint.lifecycle().intentVersion() < intended.intentVersion()) {
+    if (!checkpoint.lifecycle().satisfiesRequest(intended)) {
       checkpoint = writer.changeLifecycle(intended);
       logger.info(
           "Task {} (incarnation {}) is {}", spec.name(), spec.incarnation(), checkpoint.getState());
