@@ -47,6 +47,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** One fault run: starts a cluster, records it under load and faults, and checks the recording. */
 public final class ChaosRun {
@@ -114,9 +115,7 @@ public final class ChaosRun {
           new TaskDriver(admin, cluster.getStorageUrl(), recording.findKeysetFile(), recorder);
       Task task =
           tasks.startTask(
-              MAIN_TASK,
-              List.of(new Bounds("", "")),
-              taskOptions -> taskOptions.withRetention(RETENTION));
+              MAIN_TASK, List.of(new Bounds("", "")), RETENTION, UnaryOperator.identity());
       var monitor = new RecoveryMonitor(task);
       faultCluster.storage().addListener(monitor::observeWrite);
 

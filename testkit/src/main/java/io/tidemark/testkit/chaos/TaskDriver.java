@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,15 +30,23 @@ public record TaskDriver(
   /** Outlasts any round of faults, so that every command has a definite outcome. */
   private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(4);
 
-  public Task startTask(String name, List<Bounds> ranges, UnaryOperator<TaskOptions> customizer) {
+  public Task startTask(
+      String name,
+      List<Bounds> ranges,
+      @Nullable Duration retention,
+      UnaryOperator<TaskOptions> customizer) {
     TaskOptions options =
         TaskOptions.of(new TaskName(name), storageUrl).withRanges(Bounds.toKeyRanges(ranges));
+    if (retention != null) {
+      options = options.withRetention(retention);
+    }
     long invokedNanos = System.nanoTime();
     var reference =
         admin.startTask(
             customizer.apply(keysetFile.map(options::withEncryptionKeyset).orElse(options)),
             COMMAND_TIMEOUT);
-    var task = new Task(name, reference.getIncarnation(), reference.getStartTs(), ranges);
+    var task =
+        new Task(name, reference.getIncarnation(), reference.getStartTs(), ranges, retention);
     recorder.recordLifecycleEvent(
         new LifecycleEvent(Action.START, task, invokedNanos, System.nanoTime()));
     return task;
@@ -55,7 +64,12 @@ public record TaskDriver(
       long startTs = Timestamps.fromInstant(Instant.now().minusMillis(random.nextInt(10_000)));
       Task task;
       try {
-        task = startTask(name.value(), ranges, options -> options.withStartTs(startTs));
+        task =
+            startTask(
+                name.value(),
+                ranges,
+                /* retention= */ null,
+                options -> options.withStartTs(startTs));
       } catch (TidemarkException e) {
         logger.info("Task start was refused: {}", e.getMessage());
         continue;

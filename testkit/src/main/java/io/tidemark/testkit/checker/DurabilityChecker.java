@@ -8,7 +8,9 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.tidemark.api.Change;
+import io.tidemark.api.Timestamps;
 import io.tidemark.testkit.recording.LifecycleEvent.Task;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -86,7 +88,18 @@ final class DurabilityChecker {
     }
   }
 
+  /** Checks the truncation too, because it exempts versions from every other check. */
   void truncateWindow(long newEarliestTs) {
+    Duration retention = task.retention();
+    findings.checkCondition(
+        DURABLE_CHECKPOINT,
+        newEarliestTs == earliestTs
+            || (retention != null && Timestamps.plus(newEarliestTs, retention) <= checkpointTs),
+        "%s: earliest_ts %d is within the retention %s of checkpoint %d",
+        task.toDirectory(),
+        newEarliestTs,
+        retention,
+        checkpointTs);
     earliestTs = newEarliestTs;
   }
 

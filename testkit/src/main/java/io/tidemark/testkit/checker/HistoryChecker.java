@@ -71,7 +71,9 @@ public final class HistoryChecker {
           recording.readLifecycleEvents().stream()
               .filter(command -> command.task().equals(task))
               .toList();
-      new PublishChecker(task, commands, findings).checkWrites(writes);
+      var publishChecker = new PublishChecker(task, commands, findings);
+      publishChecker.checkWrites(writes);
+      publishChecker.checkAcknowledgements(writes);
 
       List<CheckpointWrite> publishes =
           writes.stream().filter(write -> write.checkpointTs() > 0).toList();

@@ -4,9 +4,11 @@ import static io.tidemark.testkit.checker.Guarantee.FENCED_PUBLISH;
 import static io.tidemark.testkit.checker.Guarantee.FINAL_LIFECYCLE;
 import static io.tidemark.testkit.checker.Guarantee.MONOTONIC_CHECKPOINT;
 
+import com.google.common.collect.Streams;
 import io.tidemark.testkit.recording.LifecycleEvent;
 import io.tidemark.testkit.recording.LifecycleEvent.Task;
 import java.util.List;
+import java.util.Optional;
 
 /** Checks the sequence of accepted writes to one incarnation's checkpoint object. */
 record PublishChecker(Task task, List<LifecycleEvent> commands, Findings findings) {
@@ -25,6 +27,29 @@ record PublishChecker(Task task, List<LifecycleEvent> commands, Findings finding
       if (index > 0) {
         checkTransition(writes.get(index - 1), write);
       }
+    }
+  }
+
+  /** Requires that storage held the state of each command when the command was acknowledged. */
+  void checkAcknowledgements(List<CheckpointWrite> writes) {
+    for (LifecycleEvent command : commands) {
+      String expectedState =
+          switch (command.action()) {
+            case START, RESUME -> "running";
+            case PAUSE -> "paused";
+            case REMOVE -> "removed";
+          };
+      Optional<String> storedState =
+          Streams.findLast(
+              writes.stream()
+                  .filter(write -> write.event().answeredNanos() <= command.acknowledgedNanos())
+                  .map(CheckpointWrite::state));
+      findings.checkCondition(
+          FINAL_LIFECYCLE,
+          storedState.equals(Optional.of(expectedState)),
+          "%s was acknowledged while the stored state was %s",
+          command,
+          storedState.orElse("absent"));
     }
   }
 

@@ -2,7 +2,9 @@ package io.tidemark.testkit.recording;
 
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An acknowledged task command. Times are on the clock of {@link StorageEvent}. */
 public record LifecycleEvent(Action action, Task task, long invokedNanos, long acknowledgedNanos) {
@@ -23,7 +25,12 @@ public record LifecycleEvent(Action action, Task task, long invokedNanos, long a
   }
 
   /** One incarnation, as the operator who started it knows it. */
-  public record Task(String name, String incarnation, long startTs, List<Bounds> ranges) {
+  public record Task(
+      String name,
+      String incarnation,
+      long startTs,
+      List<Bounds> ranges,
+      @Nullable Duration retention) {
     /** Returns the prefix of the incarnation's objects. */
     public String toDirectory() {
       return name + "/" + incarnation + "/";

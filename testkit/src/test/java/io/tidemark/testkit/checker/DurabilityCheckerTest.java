@@ -12,6 +12,7 @@ import io.tidemark.testkit.history.Posting;
 import io.tidemark.testkit.history.TransactionRecord;
 import io.tidemark.testkit.recording.LifecycleEvent.Bounds;
 import io.tidemark.testkit.recording.LifecycleEvent.Task;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
@@ -24,7 +25,9 @@ class DurabilityCheckerTest {
   private final Findings findings = new Findings();
   private final DurabilityChecker checker =
       new DurabilityChecker(
-          new Task("main", "first", 1, List.of(new Bounds("", ""))), model, findings);
+          new Task("main", "first", 1, List.of(new Bounds("", "")), Duration.ZERO),
+          model,
+          findings);
 
   @Test
   void detectsPrematureCheckpointThatALaterFlushHides() {
@@ -53,11 +56,20 @@ class DurabilityCheckerTest {
             .streamVersions(KeyRanges.ALL)
             .filter(version -> model.isVisible(version, 30))
             .toList());
-    checker.truncateWindow(30);
+    checker.putObject("segment", listVersions(11));
     checker.publishCheckpoint(40);
+    checker.truncateWindow(30);
+    checker.deleteObject("segment");
     assertViolations();
 
     checker.deleteObject("snapshot");
+    assertViolations(Guarantee.DURABLE_CHECKPOINT);
+  }
+
+  @Test
+  void detectsTruncationWithinTheRetention() {
+    checker.publishCheckpoint(5);
+    checker.truncateWindow(6);
     assertViolations(Guarantee.DURABLE_CHECKPOINT);
   }
 

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PublishCheckerTest {
-  private static final Task TASK = new Task("main", "first", 100, List.of());
+  private static final Task TASK = new Task("main", "first", 100, List.of(), null);
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
@@ -52,6 +52,19 @@ class PublishCheckerTest {
         .map(Violation::guarantee)
         .as(description)
         .isEqualTo(expected == null ? List.of() : List.of(expected));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"55, 0", "65, 1"})
+  void requiresStoredRemovalBeforeItsAcknowledgement(long removalNanos, int violationCount) {
+    var findings = new Findings();
+    new PublishChecker(TASK, List.of(new LifecycleEvent(Action.REMOVE, TASK, 50, 60)), findings)
+        .checkAcknowledgements(
+            List.of(
+                createWrite("running", 1, "a", 7, 0),
+                createWrite("removed", removalNanos, "a", 7, 0)));
+
+    assertThat(findings.getViolations()).hasSize(violationCount);
   }
 
   private static CheckpointWrite createWrite(
