@@ -1,5 +1,6 @@
 package io.tidemark.agent;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.agent.metrics.AgentCounters;
 import io.tidemark.agent.upload.Uploader;
@@ -16,6 +17,7 @@ import io.tidemark.archive.proto.RecordSummary;
 import io.tidemark.metadata.task.TaskSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -31,7 +33,7 @@ import java.util.function.Consumer;
 final class SnapshotWriter {
   private static final int PAGE_BYTES = 1 << 20;
 
-  /** Bounds the heap that one task's snapshot uses. Further calls wait. */
+  /** Bounds the heap that one task's snapshot uses. Further scans wait. */
   private static final int MAX_PARALLEL_SCANS = 2;
 
   private final AgentEnvironment environment;
@@ -49,10 +51,38 @@ final class SnapshotWriter {
   }
 
   /**
-   * Makes one pass, in key order, over the parts of {@code ranges} that the group can scan. Passes
-   * each stored file to {@code fileConsumer}, one at a time.
+   * Makes one pass over the parts of {@code ranges} that the group can scan. Passes each stored
+   * file to {@code fileConsumer}, one at a time.
    */
   void writeFiles(GroupId group, KeyRanges ranges, Consumer<SnapshotRangesResponse> fileConsumer)
+      throws InterruptedException, ExecutionException {
+    List<KeyRange> requested = ranges.intersect(spec.ranges()).ranges();
+    Object consumerLock = new Object();
+    Consumer<SnapshotRangesResponse> serializedConsumer =
+        file -> {
+          synchronized (consumerLock) {
+            fileConsumer.accept(file);
+          }
+        };
+    List<Callable<Boolean>> scans = new ArrayList<>();
+    for (List<KeyRange> part :
+        Lists.partition(
+            requested, Math.max(1, Math.ceilDiv(requested.size(), MAX_PARALLEL_SCANS)))) {
+      scans.add(
+          () -> {
+            runScan(group, new KeyRanges(part), serializedConsumer);
+            return true;
+          });
+    }
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Boolean> scan : executor.invokeAll(scans)) {
+        scan.get();
+      }
+    }
+  }
+
+  private void runScan(
+      GroupId group, KeyRanges ranges, Consumer<SnapshotRangesResponse> fileConsumer)
       throws InterruptedException, ExecutionException {
     scanPermits.acquire();
     // Scans run in native code, which would occupy a carrier of the node's virtual threads.
@@ -60,7 +90,7 @@ final class SnapshotWriter {
         Executors.newFixedThreadPool(
             2, Thread.ofPlatform().name("snapshot-", 0).daemon().factory())) {
       try {
-        copyRanges(executor, group, ranges.intersect(spec.ranges()), fileConsumer);
+        copyRanges(executor, group, ranges, fileConsumer);
       } finally {
         executor.shutdownNow();
       }

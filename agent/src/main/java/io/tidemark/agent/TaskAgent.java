@@ -44,6 +44,7 @@ final class TaskAgent implements AutoCloseable {
         new FlushRun.Settings(
             spec.incarnation(),
             spec.ranges(),
+            spec.startTs(),
             environment.node(),
             environment.maxObjectBytes(),
             config.deltaReports() ? FlushRun.FULL_REPORT_INTERVAL : 1);

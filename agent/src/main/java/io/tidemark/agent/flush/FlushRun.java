@@ -56,6 +56,7 @@ public final class FlushRun {
   /**
    * The fixed parameters of a run.
    *
+   * @param startTs records up to this time are omitted, because the base snapshot has their effect
    * @param maxSegmentBytes the approximate heap size of records at which a segment is sealed
    * @param fullReportInterval at least one footer in this many has a full report; the others have
    *     deltas
@@ -63,6 +64,7 @@ public final class FlushRun {
   public record Settings(
       IncarnationId incarnation,
       KeyRanges ranges,
+      long startTs,
       String node,
       int maxSegmentBytes,
       int fullReportInterval) {}
@@ -192,7 +194,7 @@ public final class FlushRun {
         requested);
     int heapBytes = 0;
     for (Change change : batch.changes()) {
-      if (settings.ranges().contains(change.key())) {
+      if (change.commitTs() > settings.startTs() && settings.ranges().contains(change.key())) {
         changes.add(change);
         heapBytes += change.getLogicalBytes() + RECORD_OVERHEAD_BYTES;
       }

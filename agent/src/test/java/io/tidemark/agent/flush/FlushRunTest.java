@@ -40,6 +40,7 @@ class FlushRunTest {
           new FlushRun.Settings(
               IncarnationId.generate(),
               KeyRanges.of(KeyRange.ofUtf8("a", "m")),
+              feed.closeTimestamp(GROUP).closedTs(),
               "node-1",
               MAX_SEGMENT_BYTES,
               3),
@@ -62,6 +63,18 @@ class FlushRunTest {
     assertThat(segment.changes()).containsExactly(newer, older);
     assertThat(formatIntervals(segment)).containsExactly("1:0-3");
     assertThat(run.isFlushing()).isFalse();
+  }
+
+  @Test
+  void omitsRecordsUpToTheStartTimeButCoversTheirOffsets() {
+    Change expected = feed.commitWrite(GROUP, "a");
+    feed.commitWrite(GROUP, "b");
+    var atStartTime = new Change(expected.key(), expected.commitTs() - 1, null);
+    run.beginFlush(List.of(feed.closeTimestamp(GROUP)));
+    Segment segment =
+        run.sealSegment((_, _, _) -> new ChangeBatch(0, List.of(atStartTime, expected)));
+    assertThat(segment.changes()).containsExactly(expected);
+    assertThat(formatIntervals(segment)).containsExactly("1:0-2");
   }
 
   @Test

@@ -119,13 +119,16 @@ public final class BackupMaintainer {
         && hasElapsed(backup.getCompactedTs(), config.compactionInterval());
   }
 
-  /** Adds at most one compacted log, applies the task's retention, and deletes what has expired. */
+  /** Adds one compacted log if it is due, and then applies the task's retention. */
   Backup runLogSchedule(Backup backup) {
-    Backup compacted =
-        isCompactionDue(backup)
-            ? applyRetention(compactor.compactNextSpan(backup, backup.getCheckpointTs()))
-            : backup;
-    Backup current = expireRetirements(compacted);
+    return isCompactionDue(backup)
+        ? applyRetention(compactor.compactNextSpan(backup, backup.getCheckpointTs()))
+        : backup;
+  }
+
+  /** Deletes what has expired. The window is unchanged while nothing is retired or expires. */
+  Backup runDeletionSchedule(Backup backup) {
+    Backup current = expireRetirements(backup);
     if (!current.window().equals(backup.window())) {
       new GarbageCollector(current).deleteRetiredObjects();
     }

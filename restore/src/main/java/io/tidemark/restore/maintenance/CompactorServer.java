@@ -37,8 +37,8 @@ import org.slf4j.LoggerFactory;
  * Maintains the backup of every registered task while this process is the elected compactor. The
  * election only avoids duplicate work: maintenance is safe with any number of concurrent writers.
  *
- * <p>Logs and snapshots have a thread each, so compaction goes on during a snapshot that takes
- * hours.
+ * <p>Logs, snapshots and deletions have a thread each, so compaction goes on during a snapshot that
+ * takes hours.
  */
 public final class CompactorServer implements ElectionListener {
   private static final Logger LOG = LoggerFactory.getLogger(CompactorServer.class);
@@ -92,6 +92,11 @@ public final class CompactorServer implements ElectionListener {
   @Override
   public void startTerm(Term term) {
     termTasks.add(PeriodicTask.start("compact-logs", pollInterval, this::compactLogs));
+    termTasks.add(
+        PeriodicTask.start(
+            "delete-retired-objects",
+            pollInterval,
+            () -> maintainBackups(maintainer::runDeletionSchedule)));
     termTasks.add(
         PeriodicTask.start(
             "build-snapshots",

@@ -67,7 +67,12 @@ final class AgentWrittenBackup {
       run =
           new FlushRun(
               new FlushRun.Settings(
-                  layout.incarnation(), KeyRanges.ALL, "node-" + number, Integer.MAX_VALUE, 30),
+                  layout.incarnation(),
+                  KeyRanges.ALL,
+                  START_TS,
+                  "node-" + number,
+                  Integer.MAX_VALUE,
+                  30),
               number);
       run.resumeStream(id, new OffsetRange(0, 0));
     }

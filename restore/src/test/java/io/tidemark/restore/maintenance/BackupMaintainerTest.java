@@ -160,7 +160,8 @@ class BackupMaintainerTest {
     for (int round = 0; round < 50; round++) {
       source.runWorkload(3, 3);
       Backup backup =
-          maintainer.runSnapshotSchedule(maintainer.runLogSchedule(source.openBackup()));
+          maintainer.runSnapshotSchedule(
+              maintainer.runDeletionSchedule(maintainer.runLogSchedule(source.openBackup())));
       assertThat(backup.getEarliestTs())
           .isEqualTo(Math.max(START_TS, Timestamps.minus(backup.getCompactedTs(), retention)));
       assertThat(source.listNames("")).hasSizeLessThan(60);

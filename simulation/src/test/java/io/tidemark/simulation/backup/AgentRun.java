@@ -51,6 +51,7 @@ final class AgentRun {
         new FlushRun.Settings(
             spec.incarnation(),
             spec.ranges(),
+            spec.startTs(),
             agent.getNode(),
             maxSegmentBytes,
             fullReportInterval);

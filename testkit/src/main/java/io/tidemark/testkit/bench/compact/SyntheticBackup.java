@@ -124,6 +124,7 @@ public record SyntheticBackup(
             new FlushRun.Settings(
                 layout.incarnation(),
                 KeyRanges.ALL,
+                startTs,
                 "node-" + node,
                 Integer.MAX_VALUE,
                 FlushRun.FULL_REPORT_INTERVAL),
