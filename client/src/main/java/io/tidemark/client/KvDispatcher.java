@@ -16,6 +16,7 @@ import io.tidemark.client.routing.Deadlines;
 import io.tidemark.client.routing.RouteCache;
 import io.tidemark.runtime.config.ClientConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -36,7 +37,14 @@ final class KvDispatcher implements AutoCloseable {
   /** The successful result of the operation that covered {@code keys}. */
   record Reply(List<Key> keys, KvResult result) {}
 
-  private record Call(GroupId group, NodeAddress node, CompletableFuture<KvResult> result) {}
+  private record Call(
+      GroupId group,
+      NodeAddress node,
+      NodeConnection connection,
+      CompletableFuture<KvResult> result) {}
+
+  /** After this time an unchanged route is tried again, because its region may have returned. */
+  private static final Duration ROUTE_CHANGE_TIMEOUT = Duration.ofSeconds(1);
 
   private final RouteCache routes;
   private final ChannelPool channels;
@@ -63,7 +71,7 @@ final class KvDispatcher implements AutoCloseable {
   @CanIgnoreReturnValue
   KvResult executeAtGroup(
       GroupId firstGroup, Supplier<KvOperation.Builder> factory, Deadline deadline) {
-    var backoff = new Backoff(deadline);
+    var backoff = Backoff.forClientTraffic(deadline);
     GroupId group = firstGroup;
     while (true) {
       List<KvResult> results =
@@ -85,7 +93,7 @@ final class KvDispatcher implements AutoCloseable {
   List<Reply> executeRequest(
       KeyedRequest request, Collection<Key> keys, LockHandler lockHandler, Deadline deadline) {
     List<Reply> replies = new ArrayList<>();
-    var backoff = new Backoff(deadline);
+    var backoff = Backoff.forClientTraffic(deadline);
     Collection<Key> pendingKeys = keys;
     while (!pendingKeys.isEmpty()) {
       List<List<Key>> partitions = new ArrayList<>();
@@ -124,6 +132,7 @@ final class KvDispatcher implements AutoCloseable {
     List<Call> calls = new ArrayList<>(operations.size());
     operations.forEach(operation -> calls.add(startCall(operation, deadline)));
     List<KvResult> results = awaitResults(calls, deadline);
+    awaitRouteChanges(calls, results, deadline);
     for (int index = 0; index < results.size(); index++) {
       if (results.get(index).hasError()) {
         handleError(calls.get(index), results.get(index).getError(), lockHandler, deadline);
@@ -164,36 +173,68 @@ final class KvDispatcher implements AutoCloseable {
       connection.close();
       throw new ClientClosedException();
     }
-    return new Call(group, node, connection.submitOperation(operation));
+    return new Call(group, node, connection, connection.submitOperation(operation));
   }
 
-  /** Each answer restarts the attempt timeout, so a large request that progresses is not resent. */
   private List<KvResult> awaitResults(List<Call> calls, Deadline deadline) {
     List<KvResult> results = new ArrayList<>(calls.size());
-    Deadline attemptDeadline = Deadlines.createDeadline(config.attemptTimeout());
-    for (Call call : calls) {
-      results.add(awaitResult(call, deadline.minimum(attemptDeadline)));
-      if (!attemptDeadline.isExpired()) {
-        attemptDeadline = Deadlines.createDeadline(config.attemptTimeout());
+    Deadline firstCheck = Deadlines.createDeadline(config.attemptTimeout());
+    try {
+      calls.forEach(call -> results.add(awaitResult(call, firstCheck, deadline)));
+    } finally {
+      for (Call call : calls) {
+        call.result().cancel(/* mayInterruptIfRunning= */ false);
       }
     }
     return results;
   }
 
-  private static KvResult awaitResult(Call call, Deadline deadline) {
+  /**
+   * Gives up before {@code deadline} only on a silent node. A node that answers other operations
+   * will answer this one too, and sending it again would only add to that node's load.
+   */
+  private KvResult awaitResult(Call call, Deadline firstCheck, Deadline deadline) {
     try {
-      return Deadlines.awaitResult(call.result(), deadline)
-          .orElseGet(() -> createUnavailableResult(call, "no response"));
+      for (Deadline check = firstCheck;
+          ;
+          check = Deadlines.createDeadline(config.attemptTimeout().dividedBy(4))) {
+        Optional<KvResult> result =
+            Deadlines.awaitResult(call.result().copy(), deadline.minimum(check));
+        if (result.isPresent()) {
+          return result.get();
+        }
+        if (!call.connection().hasAnsweredWithin(config.attemptTimeout())) {
+          return createErrorResult(call, KvError.Code.UNAVAILABLE, "no response");
+        }
+        if (deadline.isExpired()) {
+          return createErrorResult(call, KvError.Code.OVERLOADED, "the node is answering slowly");
+        }
+      }
     } catch (UnavailableException e) {
-      return createUnavailableResult(call, e.getMessage());
+      return createErrorResult(call, KvError.Code.UNAVAILABLE, e.getMessage());
     }
   }
 
-  private static KvResult createUnavailableResult(Call call, @Nullable String reason) {
+  private static KvResult createErrorResult(Call call, KvError.Code code, @Nullable String reason) {
     String message = "group " + call.group() + " on " + call.node().getName() + ": " + reason;
     return KvResult.newBuilder()
-        .setError(KvError.newBuilder().setCode(KvError.Code.UNAVAILABLE).setMessage(message))
+        .setError(KvError.newBuilder().setCode(code).setMessage(message))
         .build();
+  }
+
+  /** Waits for placement to name another group, rather than asking the old one repeatedly. */
+  private void awaitRouteChanges(List<Call> calls, List<KvResult> results, Deadline deadline) {
+    var backoff = new Backoff(deadline.minimum(Deadlines.createDeadline(ROUTE_CHANGE_TIMEOUT)));
+    for (int index = 0; index < results.size(); index++) {
+      KvError error = results.get(index).getError();
+      if (error.getCode() == KvError.Code.WRONG_GROUP) {
+        Key key = Key.of(error.getKey());
+        while (routes.findGroup(key, deadline).equals(calls.get(index).group())
+            && backoff.tryAwaitRetry()) {
+          routes.fetchGroup(key, deadline);
+        }
+      }
+    }
   }
 
   private void handleError(Call call, KvError error, LockHandler lockHandler, Deadline deadline) {
@@ -203,14 +244,8 @@ final class KvDispatcher implements AutoCloseable {
               call.group(),
               call.node(),
               error.hasLeaderNode() ? Optional.of(error.getLeaderNode()) : Optional.empty());
-      case WRONG_GROUP -> {
-        Key key = Key.of(error.getKey());
-        if (routes.findGroup(key, deadline).equals(call.group())) {
-          routes.fetchGroup(key, deadline);
-        }
-      }
       case LOCKED -> lockHandler.handleLocks(call.group(), error.getLocksList(), deadline);
-      case OVERLOADED -> {}
+      case OVERLOADED, WRONG_GROUP -> {}
       case WRITE_CONFLICT -> throw new TransactionConflictException(error.getMessage());
       case INVALID_ARGUMENT -> throw new InvalidInputException(error.getMessage());
       case TIMESTAMP_TOO_OLD, RESTORING, UNRECOGNIZED ->

@@ -12,11 +12,13 @@ import io.tidemark.api.proto.KvRequestBatch;
 import io.tidemark.api.proto.KvResponseBatch;
 import io.tidemark.api.proto.KvResult;
 import io.tidemark.runtime.rpc.RpcErrors;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +32,14 @@ final class KvStream implements ClientResponseObserver<KvRequestBatch, KvRespons
   private static final int TARGET_BATCH_BYTES = 1 << 20;
 
   private final Runnable readyHandler;
+
+  /** Includes abandoned operations, which still occupy the node until it answers them. */
   private final Map<Long, CompletableFuture<KvResult>> resultsById = new ConcurrentHashMap<>();
+
   private final ClientCallStreamObserver<KvRequestBatch> call;
-  private long nextId;
+  private final SendWindow window = new SendWindow();
+  private final AtomicLong nextId = new AtomicLong();
+  private volatile OptionalLong lastResponseNanos = OptionalLong.empty();
   private volatile @Nullable TidemarkException failure;
 
   /** Starts the call. {@code readyHandler} runs when the call can send again, or has ended. */
@@ -53,20 +60,23 @@ final class KvStream implements ClientResponseObserver<KvRequestBatch, KvRespons
     return resultsById.isEmpty();
   }
 
-  /** Sends the requests that are in {@code queue} now, as far as flow control permits. */
-  void sendRequests(Queue<Request> queue) {
-    int remainingCount = queue.size();
+  /** Returns whether the node has answered any operation during the last {@code period}. */
+  boolean hasAnsweredWithin(Duration period) {
+    OptionalLong responseNanos = lastResponseNanos;
+    return responseNanos.isPresent()
+        && System.nanoTime() - responseNanos.getAsLong() < period.toNanos();
+  }
+
+  /** Sends as many requests as are in {@code queue} now, if the window and flow control permit. */
+  void sendRequests(RequestQueue queue) {
+    int remainingCount = queue.countRequests();
     while (remainingCount > 0 && call.isReady()) {
-      var batch = KvRequestBatch.newBuilder();
-      for (int bytes = 0; remainingCount > 0 && bytes < TARGET_BATCH_BYTES; remainingCount--) {
-        Request request = queue.poll();
-        if (request != null && !request.result().isDone()) {
-          KvOperation operation = registerRequest(request);
-          batch.addOperations(operation);
-          bytes += operation.getSerializedSize();
-        }
+      KvRequestBatch batch = buildBatch(queue, remainingCount);
+      if (batch.getOperationsCount() == 0) {
+        break;
       }
-      call.onNext(batch.build());
+      remainingCount -= batch.getOperationsCount();
+      call.onNext(batch);
     }
     // The call may have ended before the last results were registered.
     findFailure().ifPresent(this::failResults);
@@ -84,12 +94,16 @@ final class KvStream implements ClientResponseObserver<KvRequestBatch, KvRespons
 
   @Override
   public void onNext(KvResponseBatch batch) {
+    lastResponseNanos = OptionalLong.of(System.nanoTime());
+    int unansweredCount = resultsById.size();
     for (KvResult result : batch.getResultsList()) {
-      CompletableFuture<KvResult> future = resultsById.get(result.getId());
+      window.recordResult(result, unansweredCount, nextId.get());
+      CompletableFuture<KvResult> future = resultsById.remove(result.getId());
       if (future != null) {
         future.complete(result);
       }
     }
+    readyHandler.run();
   }
 
   @Override
@@ -105,11 +119,24 @@ final class KvStream implements ClientResponseObserver<KvRequestBatch, KvRespons
     onError(new UnavailableException("the node ended the stream"));
   }
 
-  private KvOperation registerRequest(Request request) {
-    long id = nextId++;
-    resultsById.put(id, request.result());
-    request.result().whenComplete((_, _) -> resultsById.remove(id));
-    return request.operation().setId(id).build();
+  private KvRequestBatch buildBatch(RequestQueue queue, int maxCount) {
+    var batch = KvRequestBatch.newBuilder();
+    int byteCount = 0;
+    while (batch.getOperationsCount() < maxCount
+        && byteCount < TARGET_BATCH_BYTES
+        && window.admitsCompletion(resultsById.size())) {
+      Request request = queue.pollRequest(window.admitsNewWork(resultsById.size()));
+      if (request == null) {
+        break;
+      }
+      if (!request.result().isDone()) {
+        KvOperation operation = request.operation().setId(nextId.getAndIncrement()).build();
+        resultsById.put(operation.getId(), request.result());
+        batch.addOperations(operation);
+        byteCount += operation.getSerializedSize();
+      }
+    }
+    return batch.build();
   }
 
   private void failResults(TidemarkException cause) {

@@ -1,16 +1,14 @@
 package io.tidemark.client;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.RateLimiter;
 import io.grpc.Channel;
-import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
 import io.tidemark.runtime.PeriodicTask;
 import java.time.Duration;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * the last batch interval, and otherwise with the others at the end of that interval. Thread-safe.
  */
 final class NodeConnection implements AutoCloseable {
-  private static final int MAX_QUEUED_REQUESTS = 1 << 17;
 
   /**
    * An unused stream is ended after this time. Every node resolves locks at every other node now
@@ -28,12 +25,13 @@ final class NodeConnection implements AutoCloseable {
 
   private final Channel channel;
   private final Duration batchInterval;
-  private final Queue<KvStream.Request> queue = new LinkedBlockingQueue<>(MAX_QUEUED_REQUESTS);
+  private final RequestQueue queue = new RequestQueue();
+  private final RateLimiter cleanupLimiter = RateLimiter.create(1);
   private final Stopwatch idleTime = Stopwatch.createStarted();
   private final PeriodicTask sender;
 
-  /** Confined to the thread of {@link #sender} until that has stopped. */
-  private @Nullable KvStream stream;
+  /** Written only by the thread of {@link #sender}. */
+  private volatile @Nullable KvStream currentStream;
 
   NodeConnection(Channel channel, Duration batchInterval) {
     this.channel = channel;
@@ -44,59 +42,68 @@ final class NodeConnection implements AutoCloseable {
   /** Queues {@code operation} and takes ownership of it. Never blocks. */
   CompletableFuture<KvResult> submitOperation(KvOperation.Builder operation) {
     var result = new CompletableFuture<KvResult>();
-    if (!queue.offer(new KvStream.Request(operation, result))) {
+    if (!queue.offerRequest(new KvStream.Request(operation, result))) {
       result.completeExceptionally(
-          new UnavailableException(MAX_QUEUED_REQUESTS + " operations are already queued"));
+          new UnavailableException(
+              RequestQueue.CAPACITY_PER_KIND + " operations are already queued"));
     }
     sender.requestRun();
     return result;
+  }
+
+  /** Returns whether the node has answered any operation during the last {@code period}. */
+  boolean hasAnsweredWithin(Duration period) {
+    KvStream stream = currentStream;
+    return stream != null && stream.hasAnsweredWithin(period);
   }
 
   /** Fails all pending operations. */
   @Override
   public void close() {
     sender.close();
-    failQueuedRequests(new ClientClosedException());
+    queue.failRequests(new ClientClosedException());
+    KvStream stream = currentStream;
     if (stream != null) {
       stream.cancelCall(new ClientClosedException());
     }
   }
 
   private void sendQueuedRequests() throws InterruptedException {
-    if (stream != null && stream.findFailure().isPresent()) {
-      failQueuedRequests(stream.findFailure().orElseThrow());
-      stream = null;
-    }
-    if (queue.isEmpty()) {
-      endIdleStream();
+    discardFailedOrIdleStream();
+    if (queue.countRequests() == 0) {
       return;
     }
     idleTime.reset().start();
+    KvStream stream = currentStream;
     if (stream == null) {
-      stream = new KvStream(channel, sender::requestRun);
+      stream = new KvStream(channel, this::resumeSending);
+      currentStream = stream;
     }
     stream.sendRequests(queue);
-    discardCancelledRequests();
+    if (queue.countRequests() > 0 && cleanupLimiter.tryAcquire()) {
+      queue.removeAbandonedRequests();
+    }
     Thread.sleep(batchInterval);
   }
 
-  private void endIdleStream() {
-    if (stream != null && stream.isIdle() && idleTime.elapsed().compareTo(IDLE_INTERVAL) >= 0) {
+  private void resumeSending() {
+    KvStream stream = currentStream;
+    if (queue.countRequests() > 0 || stream == null || stream.findFailure().isPresent()) {
+      sender.requestRun();
+    }
+  }
+
+  private void discardFailedOrIdleStream() {
+    KvStream stream = currentStream;
+    if (stream == null) {
+      return;
+    }
+    if (stream.findFailure().isPresent()) {
+      queue.failRequests(stream.findFailure().orElseThrow());
+      currentStream = null;
+    } else if (stream.isIdle() && idleTime.elapsed().compareTo(IDLE_INTERVAL) >= 0) {
       stream.cancelCall(new UnavailableException("the stream was idle"));
-      stream = null;
-    }
-  }
-
-  /** Requests time out in about their queue order, so only the head needs to be examined. */
-  private void discardCancelledRequests() {
-    for (var head = queue.peek(); head != null && head.result().isDone(); head = queue.peek()) {
-      queue.poll();
-    }
-  }
-
-  private void failQueuedRequests(TidemarkException cause) {
-    for (var request = queue.poll(); request != null; request = queue.poll()) {
-      request.result().completeExceptionally(cause);
+      currentStream = null;
     }
   }
 }

@@ -73,7 +73,7 @@ public final class TidemarkClient implements AutoCloseable {
    */
   @CheckReturnValue
   public CommitResult runTransaction(Consumer<Transaction> body) {
-    var backoff = new Backoff(context.createOperationDeadline());
+    var backoff = Backoff.forClientTraffic(context.createOperationDeadline());
     CommitResult result;
     do {
       try (Transaction transaction = beginTransaction()) {

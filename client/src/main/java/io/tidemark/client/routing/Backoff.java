@@ -11,12 +11,26 @@ import org.jspecify.annotations.Nullable;
 public final class Backoff {
   private static final long INITIAL_DELAY_MILLIS = 5;
   private static final long MAX_DELAY_MILLIS = 250;
+  private static final long MAX_CLIENT_TRAFFIC_DELAY_MILLIS = 1000;
 
   private final Deadline deadline;
+  private final long maxDelayMillis;
   private long delayMillis;
 
   public Backoff(Deadline deadline) {
+    this(deadline, MAX_DELAY_MILLIS);
+  }
+
+  private Backoff(Deadline deadline, long maxDelayMillis) {
     this.deadline = deadline;
+    this.maxDelayMillis = maxDelayMillis;
+  }
+
+  /**
+   * Returns a backoff with longer delays, for loops that thousands of threads can be in at once.
+   */
+  public static Backoff forClientTraffic(Deadline deadline) {
+    return new Backoff(deadline, MAX_CLIENT_TRAFFIC_DELAY_MILLIS);
   }
 
   /**
@@ -37,7 +51,7 @@ public final class Backoff {
     if (deadline.timeRemaining(MILLISECONDS) <= sleepMillis) {
       return false;
     }
-    delayMillis = Math.clamp(2 * delayMillis, INITIAL_DELAY_MILLIS, MAX_DELAY_MILLIS);
+    delayMillis = Math.clamp(2 * delayMillis, INITIAL_DELAY_MILLIS, maxDelayMillis);
     try {
       Thread.sleep(sleepMillis);
       return true;

@@ -6,7 +6,7 @@ import java.time.Duration;
  * The {@code [client]} section.
  *
  * @param operationTimeout how long a read, or one phase of a commit, is retried
- * @param attemptTimeout how long a node may take to answer before another replica is tried
+ * @param attemptTimeout how long a node may answer nothing before another replica is tried
  * @param lockTtl how long the locks of a client that stops sending heartbeats stay valid
  * @param batchInterval the minimum time between two messages to one server. A larger value saves
  *     CPU time under load and adds latency; an idle client always sends immediately.

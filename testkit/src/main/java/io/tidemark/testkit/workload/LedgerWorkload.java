@@ -99,7 +99,8 @@ public final class LedgerWorkload {
 
   private void commitPayment(
       TidemarkClient client, Payment payment, Schedule schedule, long arrivalNanos) {
-    var backoff = new Backoff(Deadlines.createDeadline(config.client().operationTimeout()));
+    var backoff =
+        Backoff.forClientTraffic(Deadlines.createDeadline(config.client().operationTimeout()));
     CommitResult result = payment.attemptCommit(client, Transaction::commit, history);
     while (result.isRetryable() && backoff.tryAwaitRetry()) {
       statistics.recordRetry();
