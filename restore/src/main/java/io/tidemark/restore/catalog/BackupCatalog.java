@@ -66,7 +66,13 @@ public final class BackupCatalog {
 
   /** As {@link #selectIncarnation}, for a request that only an unremoved incarnation can serve. */
   public BackupLayout selectActiveIncarnation(TaskName task, Optional<IncarnationId> incarnation) {
-    return selectMatching(task, incarnation, summary -> summary.state() != CheckpointState.REMOVED);
+    Predicate<BackupSummary> isActive = summary -> summary.state() != CheckpointState.REMOVED;
+    Predicate<BackupSummary> isPublished = isActive.and(summary -> summary.checkpointTs() != null);
+    // A start that fails after it has created its checkpoint leaves that object unpublished
+    // forever.
+    boolean hasPublished =
+        listIncarnations(task).stream().map(this::summarizeBackup).anyMatch(isPublished);
+    return selectMatching(task, incarnation, hasPublished ? isPublished : isActive);
   }
 
   private BackupLayout selectMatching(
