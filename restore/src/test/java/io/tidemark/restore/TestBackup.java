@@ -14,6 +14,7 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.feed.Predecessor;
+import io.tidemark.api.feed.RegionWatermark;
 import io.tidemark.api.feed.StreamFlush;
 import io.tidemark.api.feed.Watermark;
 import io.tidemark.archive.BackupLayout;
@@ -204,14 +205,19 @@ public final class TestBackup {
     /** Uploads a segment with a delta report, and returns its name. */
     @CanIgnoreReturnValue
     public String flushSegment() {
+      return flushSegment(START_TS, List.of());
+    }
+
+    @CanIgnoreReturnValue
+    public String flushSegment(long retentionTs, List<RegionWatermark> lockedRegions) {
       var watermark =
           new Watermark(
               id,
               changelog.size(),
               issueTimestamp(),
-              START_TS,
+              retentionTs,
               regions,
-              List.of(),
+              lockedRegions,
               predecessors,
               List.of());
       var report =

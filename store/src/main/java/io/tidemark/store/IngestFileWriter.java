@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
@@ -24,12 +25,18 @@ public final class IngestFileWriter implements AutoCloseable {
     RocksDB.loadLibrary();
   }
 
+  /** A restore is bound by bytes: each one crosses the network twice and is written six times. */
+  private static final int BLOCK_BYTES = 16 << 10;
+
+  private final CompressionOptions compressionOptions = new CompressionOptions().setLevel(1);
   private final BloomFilter bloomFilter = new BloomFilter(StoreResources.BLOOM_BITS_PER_KEY);
   private final EnvOptions environmentOptions = new EnvOptions();
   private final Options options =
       new Options()
-          .setCompressionType(CompressionType.LZ4_COMPRESSION)
-          .setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(bloomFilter));
+          .setCompressionType(CompressionType.ZSTD_COMPRESSION)
+          .setCompressionOptions(compressionOptions)
+          .setTableFormatConfig(
+              new BlockBasedTableConfig().setBlockSize(BLOCK_BYTES).setFilterPolicy(bloomFilter));
   private final SstFileWriter writer = new SstFileWriter(environmentOptions, options);
   private final ByteBuffer keyBuffer = ByteBuffer.allocateDirect(Limits.MAX_KEY_BYTES);
   private ByteBuffer valueBuffer = ByteBuffer.allocateDirect(4096);
@@ -82,5 +89,6 @@ public final class IngestFileWriter implements AutoCloseable {
     options.close();
     environmentOptions.close();
     bloomFilter.close();
+    compressionOptions.close();
   }
 }

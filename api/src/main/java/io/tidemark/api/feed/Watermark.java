@@ -40,6 +40,14 @@ public record Watermark(
     releasedRegions = List.copyOf(releasedRegions);
   }
 
+  /** Returns the weaker statement in which every installed region has the lowest timestamp. */
+  public Watermark lowerToOldestLock() {
+    long lowestTs =
+        lockedRegions.stream().mapToLong(RegionWatermark::resolvedTs).reduce(closedTs, Math::min);
+    return new Watermark(
+        group, offset, lowestTs, retentionTs, regions, List.of(), predecessors, releasedRegions);
+  }
+
   /**
    * Returns a watermark that lowers the closed timestamp to the recent locks within {@code ranges}
    * instead of listing their regions. A lower timestamp is always true, and the minimum over {@code

@@ -62,6 +62,8 @@ public final class LogProof {
   private final Map<String, String> orphanedSegments = new TreeMap<>();
 
   private boolean hasFoundGap;
+  private boolean hasSimplifiedReport;
+  private long simplifyBeforeTs;
 
   /**
    * Starts a proof for the writes after {@code afterTs}.
@@ -78,9 +80,24 @@ public final class LogProof {
     this.incarnation = incarnation;
     this.publishedStreams = publishedStreams;
     this.advancer = new Advancer(incarnation, ranges, afterTs);
+    this.simplifyBeforeTs = afterTs;
     state.getStoredIntervalsList().forEach(storedOffsets::addInterval);
     state.getParentReportsList().forEach(chains::decodeReport);
     state.getReportedIntervalsList().forEach(this::restoreReportedInterval);
+  }
+
+  /**
+   * Makes each report that closes a time before {@code targetTs} cost the same however many regions
+   * it lists as locked, by lowering all of its regions to its lowest lock. That is always safe, but
+   * can prove less; see {@link #hasSimplifiedReport}.
+   */
+  public void simplifyReportsBefore(long targetTs) {
+    simplifyBeforeTs = targetTs;
+  }
+
+  /** Returns whether a proof without {@link #simplifyReportsBefore} might reach a later time. */
+  public boolean hasSimplifiedReport() {
+    return hasSimplifiedReport;
   }
 
   /** Tells the advancer how far a stream is flushed, which later predecessors may depend on. */
@@ -152,10 +169,19 @@ public final class LogProof {
                   report.node(),
                   report.runId(),
                   report.sequence(),
-                  List.of(stream))));
+                  List.of(simplifyStream(stream)))));
       mergeUnblockedReports(stream.getGroup());
       hasFoundGap |= !blocked.isEmpty();
     }
+  }
+
+  private StreamFlush simplifyStream(StreamFlush stream) {
+    Watermark watermark = stream.watermark();
+    if (watermark.closedTs() >= simplifyBeforeTs || watermark.lockedRegions().isEmpty()) {
+      return stream;
+    }
+    hasSimplifiedReport = true;
+    return new StreamFlush(stream.firstOffset(), watermark.lowerToOldestLock());
   }
 
   private List<BlockedReport> getBlockedReports(GroupId group) {

@@ -164,12 +164,10 @@ public final class BackupScan {
             ? ReplayState.getDefaultInstance()
             : readCompactedManifest(logs.getLast(), filter).getReplayState();
     var scan = new SegmentScan(backup, filter, state, strictness, observer);
-    scan.scanSegments(pipeline, state.getLastSegment());
-    if (!isSufficient.test(scan) && !state.getLastSegment().isEmpty()) {
-      // A group that held no range of the task can upload late, under a name that compaction has
-      // passed. Its stream has a hole without that segment.
+    boolean wasPartial = scan.scanNewSegments(pipeline);
+    if (wasPartial && !isSufficient.test(scan)) {
       scan = new SegmentScan(backup, filter, state, strictness, observer);
-      scan.scanSegments(pipeline, "");
+      scan.scanAllSegments(pipeline);
     }
     return scan.finishScan();
   }

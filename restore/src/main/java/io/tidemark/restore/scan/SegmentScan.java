@@ -49,7 +49,26 @@ final class SegmentScan {
     this.lastCoveredSegment = state.getLastSegment();
   }
 
-  void scanSegments(ScanPipeline pipeline, String startAfter) {
+  /**
+   * Scans only the segments after the replay state, with simplified reports. Returns whether that
+   * left out anything that {@link #scanAllSegments} would use.
+   */
+  boolean scanNewSegments(ScanPipeline pipeline) {
+    String startAfter = lastCoveredSegment;
+    proof.simplifyReportsBefore(filter.untilTs());
+    scanSegments(pipeline, startAfter);
+    return !startAfter.isEmpty() || proof.hasSimplifiedReport();
+  }
+
+  /**
+   * Scans the whole log with exact reports. A group that held no range of the task can upload late,
+   * under a name that compaction has passed, and its stream has a hole without that segment.
+   */
+  void scanAllSegments(ScanPipeline pipeline) {
+    scanSegments(pipeline, "");
+  }
+
+  private void scanSegments(ScanPipeline pipeline, String startAfter) {
     Iterator<ScanInput> segments =
         backup
             .store()

@@ -8,6 +8,8 @@ import io.tidemark.api.proto.NodeAddress;
 import io.tidemark.api.restore.RestoreSink;
 import io.tidemark.restore.proto.FinishSortRequest;
 import io.tidemark.restore.proto.FinishSortResponse;
+import io.tidemark.restore.proto.GetCpuTimeRequest;
+import io.tidemark.restore.proto.GetCpuTimeResponse;
 import io.tidemark.restore.proto.LoadSliceRequest;
 import io.tidemark.restore.proto.LoadSliceResponse;
 import io.tidemark.restore.proto.OpenSessionRequest;
@@ -114,6 +116,17 @@ public final class RestoreWorkerService extends RestoreWorkerGrpc.RestoreWorkerI
   @Override
   public void readPage(ReadPageRequest request, StreamObserver<ReadPageResponse> observer) {
     RpcErrors.respond(observer, () -> getSession(request.getSessionId()).readPage(request));
+  }
+
+  @Override
+  public void getCpuTime(GetCpuTimeRequest request, StreamObserver<GetCpuTimeResponse> observer) {
+    RpcErrors.respond(
+        observer,
+        () ->
+            GetCpuTimeResponse.newBuilder()
+                .setCpuNanos(
+                    ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos())
+                .build());
   }
 
   private WorkerSession getSession(String sessionId) {

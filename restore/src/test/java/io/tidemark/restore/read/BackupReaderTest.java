@@ -13,6 +13,7 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.StateChecksum;
+import io.tidemark.api.feed.RegionWatermark;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.restore.TestBackup;
 import io.tidemark.restore.catalog.BackupLocation;
@@ -153,6 +154,37 @@ class BackupReaderTest {
             "offsets [0, 1) of group 2",
             nextSegment,
             "latest provable time is " + provenTs);
+  }
+
+  @Test
+  void lockHoldsOnlyItsOwnRegion() {
+    low.moveRegion(LOW, high);
+    low.flushSegment();
+    long lockTs = backup.issueTimestamp();
+    high.flushSegment(START_TS, List.of(new RegionWatermark(HIGH, lockTs)));
+    long unflushedTs = backup.issueTimestamp();
+    backup.publishCheckpoint(unflushedTs);
+
+    assertThat(exportState(lockTs + 1, KeyRanges.of(LOW))).hasSize(1);
+    for (long timestamp : List.of(lockTs + 1, unflushedTs)) {
+      assertThatThrownBy(() -> exportState(timestamp, KeyRanges.ALL))
+          .hasMessageContaining("latest provable time is " + lockTs);
+    }
+  }
+
+  @Test
+  void replaysExactReportsIfSimplifiedOnesProveTooLittle() {
+    low.moveRegion(LOW, high);
+    low.flushSegment();
+    long lockTs = backup.issueTimestamp();
+    high.flushSegment(START_TS, List.of(new RegionWatermark(HIGH, lockTs)));
+    long commitTs = high.commitWrite("a", "new");
+    // Counts only if the previous report has taken LOW past the lock on HIGH.
+    high.flushSegment(lockTs + 1, List.of());
+    backup.publishCheckpoint(commitTs);
+
+    assertThat(exportState(commitTs, KeyRanges.of(LOW)))
+        .containsExactly(createPut("a", commitTs, "new"));
   }
 
   @Test

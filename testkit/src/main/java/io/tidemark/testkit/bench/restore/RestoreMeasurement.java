@@ -8,9 +8,16 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.restore.driver.RestoreRequest;
 import io.tidemark.restore.driver.RestoreResult;
+import io.tidemark.restore.proto.GetCpuTimeRequest;
+import io.tidemark.restore.proto.RestoreWorkerGrpc;
 import io.tidemark.restore.scan.ScanTotals;
+import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.rpc.ChannelPool;
+import io.tidemark.runtime.rpc.RpcErrors;
 import io.tidemark.testkit.bench.MetricsScraper;
 import io.tidemark.testkit.restore.RestoreClient;
 import java.time.Duration;
@@ -102,7 +109,7 @@ public final class RestoreMeasurement {
     target.listProcesses().stream()
         .map(ProcessSpec::role)
         .distinct()
-        .filter(role -> role != ProcessRole.OBJECT_STORE)
+        .filter(role -> role != ProcessRole.OBJECT_STORE && role != ProcessRole.NODE)
         .forEach(
             role ->
                 cpuSeconds.put(
@@ -110,9 +117,29 @@ public final class RestoreMeasurement {
                     Iterables.getOnlyElement(
                         MetricsScraper.sumSamples(target, target.listProcesses(role), CPU_METRIC)
                             .values())));
+    cpuSeconds.put(ProcessRole.NODE.toString(), readNodeCpuSeconds());
     cpuSeconds.put(
         "command", ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / 1e9);
     return cpuSeconds;
+  }
+
+  /** Asks every member, because the cluster directory lists only this machine's processes. */
+  private double readNodeCpuSeconds() {
+    ClusterConfig config = target.loadConfig();
+    try (var metadata = MetadataClient.connect(config);
+        var channels = new ChannelPool(config)) {
+      return metadata.getMembership().readMembers(MemberRole.NODE).stream()
+              .map(
+                  node ->
+                      RestoreWorkerGrpc.newBlockingStub(channels.getChannel(node.address()))
+                          .withDeadlineAfter(config.client().operationTimeout()))
+              .mapToLong(
+                  stub ->
+                      RpcErrors.call(() -> stub.getCpuTime(GetCpuTimeRequest.getDefaultInstance()))
+                          .getCpuNanos())
+              .sum()
+          / 1e9;
+    }
   }
 
   private static double sumValues(Map<String, Double> values) {
