@@ -6,11 +6,13 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.RegionSet;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.node.batch.BatchExecutors;
 import io.tidemark.node.batch.CommandBatcher;
+import io.tidemark.node.batch.ConcurrencyLimit;
 import io.tidemark.node.batch.Urgency;
 import io.tidemark.replication.NotLeaderException;
 import io.tidemark.replication.Replica;
@@ -29,26 +31,31 @@ public final class HostedGroup {
   /** A leader without a quorum fails its commands sooner. This bounds a stalled local disk. */
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(20);
 
+  private static final Duration TARGET_ENTRY_LATENCY = Duration.ofMillis(100);
+
   /** The limit on the commands that are queued or replicating. */
   public static final long MAX_OUTSTANDING_BYTES =
       Math.min(64L << 20, Runtime.getRuntime().maxMemory() / 32);
 
   private final GroupStateMachine store;
-  private final RecentKeys recentKeys;
+  private final StateMachineAdapter adapter;
   private final Replica<List<CommandResult>> replica;
   private final CommandBatcher batcher;
+  private final ConcurrencyLimit concurrencyLimit;
 
   HostedGroup(
       GroupStateMachine store,
-      RecentKeys recentKeys,
+      StateMachineAdapter adapter,
       Replica<List<CommandResult>> replica,
       Duration batchInterval,
       BatchExecutors executors) {
     this.store = store;
-    this.recentKeys = recentKeys;
+    this.adapter = adapter;
     this.replica = replica;
     batcher =
         new CommandBatcher(this::replicateBatch, batchInterval, MAX_OUTSTANDING_BYTES, executors);
+    concurrencyLimit =
+        new ConcurrencyLimit(TARGET_ENTRY_LATENCY.plus(batchInterval), System.nanoTime());
   }
 
   public GroupId getId() {
@@ -68,9 +75,18 @@ public final class HostedGroup {
     return batcher;
   }
 
+  public ConcurrencyLimit getConcurrencyLimit() {
+    return concurrencyLimit;
+  }
+
+  /** Returns the regions after the last applied entry. Unlike the store, it never blocks. */
+  public RegionSet getAppliedRegions() {
+    return adapter.getAppliedRegions();
+  }
+
   /** Returns a sample of the keys that were written last, which shows where the group is busy. */
   public List<ByteString> listRecentKeys() {
-    return recentKeys.listKeys();
+    return adapter.listRecentKeys();
   }
 
   public boolean isLeader() {

@@ -48,12 +48,11 @@ final class ReplicaFactory implements AutoCloseable {
             .distinct()
             .toList();
     GroupStateMachine store = GroupStateMachine.open(id, getWorkingDirectory(id), resources);
-    var recentKeys = new RecentKeys();
+    var adapter = new StateMachineAdapter(store);
     try {
       Replica<List<CommandResult>> replica =
-          replicaHost.startReplica(
-              id, members, new StateMachineAdapter(store, recentKeys), listener);
-      return new HostedGroup(store, recentKeys, replica, config.batchInterval(), executors);
+          replicaHost.startReplica(id, members, adapter, listener);
+      return new HostedGroup(store, adapter, replica, config.batchInterval(), executors);
     } catch (RuntimeException e) {
       store.close();
       throw e;

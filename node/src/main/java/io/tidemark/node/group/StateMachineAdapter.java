@@ -1,8 +1,10 @@
 package io.tidemark.node.group;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.prometheus.metrics.core.datapoints.Timer;
 import io.prometheus.metrics.core.metrics.Histogram;
+import io.tidemark.api.RegionSet;
 import io.tidemark.replication.CommittedEntry;
 import io.tidemark.replication.ReplicatedStateMachine;
 import io.tidemark.runtime.LatencyHistograms;
@@ -22,11 +24,19 @@ final class StateMachineAdapter implements ReplicatedStateMachine<List<CommandRe
           .register();
 
   private final GroupStateMachine store;
-  private final RecentKeys recentKeys;
+  private final RecentKeys recentKeys = new RecentKeys();
+  private volatile RegionSet appliedRegions = RegionSet.EMPTY;
 
-  StateMachineAdapter(GroupStateMachine store, RecentKeys recentKeys) {
+  StateMachineAdapter(GroupStateMachine store) {
     this.store = store;
-    this.recentKeys = recentKeys;
+  }
+
+  RegionSet getAppliedRegions() {
+    return appliedRegions;
+  }
+
+  List<ByteString> listRecentKeys() {
+    return recentKeys.listKeys();
   }
 
   @Override
@@ -34,7 +44,9 @@ final class StateMachineAdapter implements ReplicatedStateMachine<List<CommandRe
     try {
       CommandBatch batch = CommandBatch.parseFrom(entry.data());
       recentKeys.sampleBatch(batch);
-      return store.applyBatch(batch);
+      List<CommandResult> results = store.applyBatch(batch);
+      appliedRegions = store.getRegions();
+      return results;
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("malformed Raft entry: index=" + entry.index(), e);
     }
@@ -56,5 +68,6 @@ final class StateMachineAdapter implements ReplicatedStateMachine<List<CommandRe
   @Override
   public void loadSnapshot(Path directory) throws IOException {
     store.loadSnapshot(directory);
+    appliedRegions = store.getRegions();
   }
 }

@@ -3,8 +3,6 @@ package io.tidemark.node.kv;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.node.batch.CommandBatcher;
-import io.tidemark.store.GroupStateMachine;
-import io.tidemark.store.proto.Command;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,7 +12,7 @@ import java.util.Map;
 final class GroupOperations {
   private final GroupId group;
   private final List<KvOperation> operations = new ArrayList<>();
-  private final List<Command> commands = new ArrayList<>();
+
   private int byteCount;
 
   private GroupOperations(GroupId group) {
@@ -45,11 +43,6 @@ final class GroupOperations {
     return operations;
   }
 
-  /** Returns a command for each operation that is not a read. */
-  List<Command> getCommands() {
-    return commands;
-  }
-
   int getByteCount() {
     return byteCount;
   }
@@ -61,8 +54,5 @@ final class GroupOperations {
   private void addOperation(KvOperation operation) {
     operations.add(operation);
     byteCount += operation.getSerializedSize();
-    if (!GroupStateMachine.isRead(operation)) {
-      commands.add(Command.newBuilder().setKv(operation).build());
-    }
   }
 }

@@ -20,9 +20,11 @@ final class KvErrors {
 
   static List<KvResult> createResults(List<KvOperation> operations, Throwable failure) {
     KvError error = toError(failure);
-    return operations.stream()
-        .map(operation -> KvResult.newBuilder().setId(operation.getId()).setError(error).build())
-        .toList();
+    return operations.stream().map(operation -> createResult(operation, error)).toList();
+  }
+
+  static KvResult createResult(KvOperation operation, KvError error) {
+    return KvResult.newBuilder().setId(operation.getId()).setError(error).build();
   }
 
   /** Only a failure that is known to have had no effect gets a code other than UNAVAILABLE. */

@@ -10,7 +10,9 @@ import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
 import io.tidemark.replication.Replica;
 import io.tidemark.store.GroupStateMachine;
+import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.CommandResult;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -61,30 +63,56 @@ final class OperationDispatcher implements AutoCloseable {
               .formatted(partition.getByteCount(), MAX_OPERATION_BYTES));
     }
     HostedGroup group = groups.getLedGroup(partition.getGroup());
+    List<KvOperation> admitted = new ArrayList<>();
+    for (KvOperation operation : partition.getOperations()) {
+      Admission.admitOperation(operation, group.getAppliedRegions(), group.getConcurrencyLimit())
+          .ifPresentOrElse(
+              error -> session.addResult(KvErrors.createResult(operation, error)),
+              () -> admitted.add(operation));
+    }
+    if (!admitted.isEmpty()) {
+      submitOperations(group, admitted, session);
+    }
+    if (admitted.size() < partition.getOperations().size()) {
+      session.flushResults();
+    }
+  }
+
+  private void submitOperations(
+      HostedGroup group, List<KvOperation> operations, KvSession session) {
+    List<Command> commands =
+        operations.stream()
+            .filter(operation -> !GroupStateMachine.isRead(operation))
+            .map(operation -> Command.newBuilder().setKv(operation).build())
+            .toList();
+    long startNanos = System.nanoTime();
     CommandBatcher batcher = group.getBatcher();
     Executor executor = batcher.getCompletionExecutor();
     batcher
-        .submitCommands(partition.getCommands(), Urgency.PACED)
+        .submitCommands(commands, Urgency.PACED)
         .whenCompleteAsync(
             (results, failure) -> {
+              group
+                  .getConcurrencyLimit()
+                  .finishOperations(operations.size(), startNanos, System.nanoTime());
               // The flush runs after the entry's other completions: one message per entry.
               executor.execute(session::flushResults);
               if (failure == null) {
-                finishPartition(group.getStore(), partition, results, session);
+                finishOperations(group.getStore(), operations, results, session);
               } else {
-                session.addResults(KvErrors.createResults(partition.getOperations(), failure));
+                session.addResults(KvErrors.createResults(operations, failure));
               }
             },
             executor);
   }
 
-  private void finishPartition(
+  private void finishOperations(
       GroupStateMachine store,
-      GroupOperations partition,
+      List<KvOperation> operations,
       List<CommandResult> writeResults,
       KvSession session) {
     writeResults.forEach(result -> session.addResult(result.getKv()));
-    for (KvOperation operation : partition.getOperations()) {
+    for (KvOperation operation : operations) {
       if (operation.hasGet()) {
         executeRead(store, operation, session);
       } else if (GroupStateMachine.isRead(operation)) {

@@ -64,7 +64,7 @@ public final class ChannelPool implements AutoCloseable {
     HostAndPort target = Addresses.parseAddress(address);
     return NettyChannelBuilder.forAddress(target.getHost(), target.getPort(), credentials)
         .channelType(NioSocketChannel.class)
-        .eventLoopGroup(Transport.EVENT_LOOPS)
+        .eventLoopGroup(Transport.CHANNEL_EVENT_LOOPS)
         .executor(Transport.VIRTUAL_THREADS)
         .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .maxInboundMessageSize(Transport.MAX_MESSAGE_BYTES)

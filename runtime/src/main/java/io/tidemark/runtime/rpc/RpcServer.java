@@ -46,8 +46,8 @@ public final class RpcServer implements AutoCloseable {
     Server server =
         NettyServerBuilder.forAddress(Addresses.resolveAddress(listenAddress), credentials)
             .channelType(NioServerSocketChannel.class)
-            .bossEventLoopGroup(Transport.EVENT_LOOPS)
-            .workerEventLoopGroup(Transport.EVENT_LOOPS)
+            .bossEventLoopGroup(Transport.SERVER_EVENT_LOOPS)
+            .workerEventLoopGroup(Transport.SERVER_EVENT_LOOPS)
             .directExecutor()
             .callExecutor(methods)
             .fallbackHandlerRegistry(methods)

@@ -21,15 +21,24 @@ final class Transport {
 
   static final Duration KEEPALIVE_TIMEOUT = Duration.ofSeconds(10);
 
-  /** gRPC's default of two threads per core is too many with hundreds of processes per machine. */
-  static final EventLoopGroup EVENT_LOOPS =
-      new MultiThreadIoEventLoopGroup(
-          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
-          new DefaultThreadFactory("rpc-event-loop", /* daemon= */ true),
-          NioIoHandler.newFactory());
+  static final EventLoopGroup SERVER_EVENT_LOOPS = createEventLoops("rpc-server-loop");
+
+  /**
+   * Separate from the server's, so that a process that clients overload still replicates its log,
+   * fetches timestamps and pushes locks without waiting behind their requests.
+   */
+  static final EventLoopGroup CHANNEL_EVENT_LOOPS = createEventLoops("rpc-channel-loop");
 
   static final Executor VIRTUAL_THREADS =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("rpc").factory());
 
   private Transport() {}
+
+  /** gRPC's default of two threads per core is too many with hundreds of processes per machine. */
+  private static EventLoopGroup createEventLoops(String name) {
+    return new MultiThreadIoEventLoopGroup(
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
+        new DefaultThreadFactory(name, /* daemon= */ true),
+        NioIoHandler.newFactory());
+  }
 }

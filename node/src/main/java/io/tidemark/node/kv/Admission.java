@@ -1,0 +1,77 @@
+package io.tidemark.node.kv;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Limits;
+import io.tidemark.api.RegionSet;
+import io.tidemark.api.proto.KvError;
+import io.tidemark.api.proto.KvOperation;
+import io.tidemark.api.proto.Mutation;
+import io.tidemark.node.batch.ConcurrencyLimit;
+import io.tidemark.store.GroupStateMachine;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Refuses operations before they cost a Raft entry on three replicas. A refusal has no effect and
+ * the client retries it, so it may rest on stale state; the state machine decides everything else.
+ */
+final class Admission {
+  /** A read usually begins a transaction, so refusing it wastes no work and prolongs no lock. */
+  private static final double READ_LIMIT_FACTOR = 1;
+
+  /** The transaction of a prewrite may already hold locks in other groups. */
+  private static final double PREWRITE_LIMIT_FACTOR = 2;
+
+  private static final KvError OVERLOADED =
+      KvError.newBuilder()
+          .setCode(KvError.Code.OVERLOADED)
+          .setMessage("the group is at its limit of operations in progress")
+          .build();
+
+  private Admission() {}
+
+  /**
+   * Counts {@code operation} towards the group's concurrency limit, or returns why it cannot run.
+   */
+  static Optional<KvError> admitOperation(
+      KvOperation operation, RegionSet regions, ConcurrencyLimit limit) {
+    for (ByteString bytes : listRoutedKeys(operation)) {
+      Key key = Key.of(bytes);
+      if (key.size() <= Limits.MAX_KEY_BYTES
+          && regions.findOverlapping(new KeyRange(key, key.getSuccessor())).isEmpty()) {
+        return Optional.of(
+            KvError.newBuilder()
+                .setCode(KvError.Code.WRONG_GROUP)
+                .setKey(bytes)
+                .setMessage("key '" + key + "' is not in this group")
+                .build());
+      }
+    }
+    return limit.tryStartOperation(getLimitFactor(operation))
+        ? Optional.empty()
+        : Optional.of(OVERLOADED);
+  }
+
+  private static double getLimitFactor(KvOperation operation) {
+    if (GroupStateMachine.isRead(operation)) {
+      return READ_LIMIT_FACTOR;
+    }
+    // Every other write ends a transaction or pushes its locks, which the checkpoint waits for.
+    return operation.hasPrewrite() ? PREWRITE_LIMIT_FACTOR : Double.POSITIVE_INFINITY;
+  }
+
+  /** Returns keys that the group must hold, for the operations that make up most of the load. */
+  private static List<ByteString> listRoutedKeys(KvOperation operation) {
+    return switch (operation.getRequestCase()) {
+      case GET -> List.of(operation.getGet().getKey());
+      case PREWRITE ->
+          Lists.transform(operation.getPrewrite().getMutationsList(), Mutation::getKey);
+      case COMMIT -> List.of(operation.getCommit().getPrimaryKey());
+      case RESOLVE_LOCKS -> operation.getResolveLocks().getKeysList();
+      default -> List.of();
+    };
+  }
+}

@@ -1,0 +1,68 @@
+package io.tidemark.node.kv;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.RegionSet;
+import io.tidemark.api.proto.CheckTransactionRequest;
+import io.tidemark.api.proto.CommitRequest;
+import io.tidemark.api.proto.GetRequest;
+import io.tidemark.api.proto.KvError;
+import io.tidemark.api.proto.KvOperation;
+import io.tidemark.api.proto.PrewriteRequest;
+import io.tidemark.node.batch.ConcurrencyLimit;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class AdmissionTest {
+  private static final RegionSet REGIONS = RegionSet.of(KeyRange.ofUtf8("a", "m"));
+  private static final ByteString HELD_KEY = ByteString.copyFromUtf8("a");
+
+  private final ConcurrencyLimit limit = new ConcurrencyLimit(Duration.ofMillis(100), 0);
+
+  @Test
+  void shedsReadsThenPrewritesButNeverCommitsOrPushes() {
+    var get = KvOperation.newBuilder().setGet(GetRequest.newBuilder().setKey(HELD_KEY));
+    var commit =
+        KvOperation.newBuilder().setCommit(CommitRequest.newBuilder().setPrimaryKey(HELD_KEY));
+    var push =
+        KvOperation.newBuilder()
+            .setCheckTransaction(CheckTransactionRequest.newBuilder().setPrimaryKey(HELD_KEY));
+
+    assertThat(countAdmitted(get, 5000)).isEqualTo(2048);
+    assertThat(countAdmitted(createPrewrite(HELD_KEY), 5000)).isEqualTo(2048);
+    assertThat(countAdmitted(commit, 5000)).isEqualTo(5000);
+    assertThat(countAdmitted(push, 5000)).isEqualTo(5000);
+    assertThat(admitOperation(get).orElseThrow().getCode()).isEqualTo(KvError.Code.OVERLOADED);
+  }
+
+  @Test
+  void namesKeyThatGroupDoesNotHold() {
+    ByteString endKey = ByteString.copyFromUtf8("m");
+
+    KvError error = admitOperation(createPrewrite(HELD_KEY, endKey)).orElseThrow();
+
+    assertThat(error.getCode()).isEqualTo(KvError.Code.WRONG_GROUP);
+    assertThat(error.getKey()).isEqualTo(endKey);
+  }
+
+  private long countAdmitted(KvOperation.Builder operation, int attemptCount) {
+    return IntStream.range(0, attemptCount)
+        .filter(_ -> admitOperation(operation).isEmpty())
+        .count();
+  }
+
+  private Optional<KvError> admitOperation(KvOperation.Builder operation) {
+    return Admission.admitOperation(operation.build(), REGIONS, limit);
+  }
+
+  private static KvOperation.Builder createPrewrite(ByteString... keys) {
+    var prewrite = PrewriteRequest.newBuilder();
+    Stream.of(keys).forEach(key -> prewrite.addMutationsBuilder().setKey(key));
+    return KvOperation.newBuilder().setPrewrite(prewrite);
+  }
+}
