@@ -65,3 +65,30 @@ would have been rolled back.
 No test saw this; it appeared on reading the store's commit beside the client's. The set now only
 shrinks between attempts, so it is a subset of whichever request took effect. The test is
 `resolvesSecondaryThatJoinedPrimaryGroupBetweenCommitAttempts`.
+
+## Retries that multiplied an overload
+
+In the second 300-node run, groups that held the hottest range collapsed after a move or a leader
+transfer. One node received 1.6 million operations for 80,000 committed records, and its neighbour
+answered `NOT_LEADER` 2.4 million times. The client took any 2 s wait for a dead leader: it resent the
+operation to the next replica, whose hint sent it back, while the first copy was still queued. The wrong
+guess was that resending is harmless because operations are idempotent. It is safe, but not free.
+
+- Only a node that has answered nothing for `attempt_timeout` causes a resend.
+- A stream admits reads and prewrites up to 2,048 unanswered operations, abandoned ones included. The
+  limit halves on `OVERLOADED`.
+- Operations that release locks go first, then prewrites, then the newest reads.
+- After `WRONG_GROUP`, an operation waits up to 1 s for a new route before it is sent again.
+- Backoff grows to 1 s instead of 250 ms.
+
+Three nodes were pinned to one core each and offered 40,000 writes/s for 25 s, with 12 regions, 120
+churn operations a minute and a 15 s operation timeout. The nodes did not shed load, so the limit never
+halved. One run each, old client first, on one cluster; the machine's load average was 70 to 85. The
+changes were not measured separately.
+
+| Load generator | Lag p99 | Writes/s | Operations per payment | `NOT_LEADER` | `WRONG_GROUP` | Unknown outcomes |
+|---|---|---|---|---|---|---|
+| Before | 21.3 s | 5,374 | 38 | 1,173,000 | 312,000 | 2,165 |
+| After (`c8cf3c8`) | 4.5 s | 13,446 | 7.5 | 60,000 | 44,000 | 0 |
+
+The client alone is not enough: with all three nodes on one core, lag p99 was still 17 s (before: 27 s).
