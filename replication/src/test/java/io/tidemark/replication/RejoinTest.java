@@ -76,7 +76,7 @@ class RejoinTest extends GroupTestBase {
   }
 
   @Test
-  void wholeGroupRestartRecoversFromOneRemainingDisk() throws IOException {
+  void groupRecoversFromOneRemainingDiskOnlyAfterAnOverride() throws IOException {
     group.commitValue("acknowledged");
     group.awaitConvergence();
     group.getReplica("c").saveSnapshot().join();
@@ -86,6 +86,10 @@ class RejoinTest extends GroupTestBase {
     group.eraseDisk("b");
 
     group.startNodes("a", "b", "c");
+    group.assertNoLeaderIsElected();
+
+    group.stopNodes("a");
+    group.listReplicas().forEach(replica -> replica.continueWithout(Set.of("a")));
 
     assertThat(group.awaitConvergence()).contains("acknowledged");
   }

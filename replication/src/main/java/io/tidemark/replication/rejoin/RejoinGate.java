@@ -64,9 +64,11 @@ public final class RejoinGate {
     long highestTerm = states.stream().mapToLong(MemberState::getTerm).max().orElseThrow();
     // The local configuration may be as old as the disk, so the newest log names the members.
     List<String> members = newest.getMembersList();
+    List<String> erasedMajority = findErasedMajority(newest, localState, answers);
     missingMembers =
         members.stream()
-            .filter(member -> !member.equals(localNode) && !answers.containsKey(member))
+            .filter(member -> !member.equals(localNode))
+            .filter(member -> !answers.containsKey(member) || erasedMajority.contains(member))
             .filter(member -> !excludedMembers.contains(member))
             .toList();
     // A node that is not a member yet has made no promise, and may be replacing a lost member.
@@ -113,6 +115,25 @@ public final class RejoinGate {
   /** Returns the members whose answer the replica is waiting for. */
   public List<String> listAwaitedMembers() {
     return hasSurveyed() ? List.of() : missingMembers;
+  }
+
+  /**
+   * Returns the members that have no term, if they are a majority although the group has a log. A
+   * majority stored a term before the first entry was written, so these members have lost their
+   * disks, and possibly every copy of a committed entry. Their answers prove nothing.
+   */
+  private List<String> findErasedMajority(
+      MemberState newest, MemberState localState, Map<String, MemberState> answers) {
+    List<String> erasedMembers =
+        newest.getMembersList().stream()
+            .filter(
+                member -> {
+                  MemberState state = member.equals(localNode) ? localState : answers.get(member);
+                  return state != null && state.getTerm() == 0;
+                })
+            .toList();
+    boolean isMajority = erasedMembers.size() > newest.getMembersCount() / 2;
+    return isMajority && newest.getLastLogIndex() > 0 ? erasedMembers : List.of();
   }
 
   private static boolean hasConfirmedLeader(

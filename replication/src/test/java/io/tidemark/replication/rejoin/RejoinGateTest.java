@@ -38,8 +38,19 @@ class RejoinGateTest {
   }
 
   @Test
-  void rejoinsAtTheSurveyedEntryEvenThoughTheGroupHasAdvanced() {
+  void waitsForAnOverrideWhenAMajorityOfDisksIsErased() {
     recordSurvey(EMPTY, Map.of("b", createState(5, 20, "abc"), "c", EMPTY));
+    assertThat(gate.hasSurveyed()).isFalse();
+    assertThat(gate.listAwaitedMembers()).containsExactly("c");
+
+    gate.excludeMembers(List.of("c"));
+    recordSurvey(EMPTY, Map.of("b", createState(5, 20, "abc"), "c", EMPTY));
+    assertThat(gate.hasSurveyed()).isTrue();
+  }
+
+  @Test
+  void rejoinsAtTheSurveyedEntryEvenThoughTheGroupHasAdvanced() {
+    recordSurvey(EMPTY, Map.of("b", createState(5, 20, "abc"), "c", createState(5, 1, "abc")));
     recordSurvey(createState(5, 20, "abc"), Map.of("b", createState(5, 90, "abc"), "c", EMPTY));
 
     assertThat(gate.hasRejoined()).isTrue();
@@ -47,11 +58,11 @@ class RejoinGateTest {
 
   @Test
   void stopsRequiringAnEntryThatNoMemberHasAnyMore() {
-    recordSurvey(EMPTY, Map.of("b", createState(5, 20, "abc"), "c", EMPTY));
-    recordSurvey(EMPTY, Map.of("c", EMPTY));
+    recordSurvey(EMPTY, Map.of("b", createState(5, 20, "abc"), "c", createState(5, 1, "abc")));
+    recordSurvey(EMPTY, Map.of("c", createState(5, 1, "abc")));
     assertThat(allowsVote(6, 5, 19)).isFalse();
 
-    recordSurvey(EMPTY, Map.of("b", createState(5, 19, "abc"), "c", EMPTY));
+    recordSurvey(EMPTY, Map.of("b", createState(5, 19, "abc"), "c", createState(5, 1, "abc")));
     assertThat(allowsVote(6, 5, 19)).isTrue();
   }
 
