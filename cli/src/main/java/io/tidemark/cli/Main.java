@@ -3,12 +3,10 @@ package io.tidemark.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cli.option.Converters;
-import io.tidemark.runtime.config.ClusterConfig;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.util.Arrays;
-import java.util.List;
 import picocli.CommandLine;
 
 /** The entry point of the {@code tidemark} program. */
@@ -20,10 +18,6 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    // Nearly every command reads a configuration, and Jackson takes as long to start as picocli.
-    Thread.ofPlatform()
-        .daemon()
-        .start(() -> ClusterConfig.create("warm-up", List.of(), List.of(), List.of()));
     // System.out would hide write errors, such as a full disk, from PrintWriter.checkError().
     var out = new PrintWriter(new FileOutputStream(FileDescriptor.out), false, UTF_8);
     System.exit(runCommand(out, new PrintWriter(System.err, true, UTF_8), arguments));

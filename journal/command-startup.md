@@ -1,0 +1,32 @@
+# Start-up time of commands
+
+## Problem
+
+`task status` should answer in under a second. The first version used 4.6 CPU seconds, nearly all of it to start the
+JVM, picocli, Jackson and gRPC; with TLS it loads about 6,800 classes.
+
+## Options
+
+hyperfine means of 7 runs on 32 cores at a load average of 50 to 80. At that load the wall time of one command varied
+by a factor of 3, so the table gives user plus system CPU time.
+
+| Change | Command | CPU seconds |
+|---|---|---|
+| None | `task status` | 4.6 |
+| C1 compiler only | `task status` | 3.7 |
+| Ahead-of-time cache only | `task status` | 3.4 |
+| Both, through `bin/tidemark` | `task status` | 3.5, and 2.3 in a later series of 6 runs |
+| Build the model of all commands | `--help` | 3.1 |
+| Build only the selected command group | `task --help` | 1.7 |
+
+All three changes are in use, and the first four rows already include the third. **The target is not shown to be
+met:** the fastest run took 1.4 s, and no idle machine was available.
+
+- The cache comes from a training run in one process (`StartupTraining`), which costs about 16 CPU seconds per build.
+  `-XX:+AutoCreateSharedArchive` needs no training, but would record whichever command ran first; it was not tried.
+- picocli's classes are still loaded from its JAR file despite the cache. In one trace picocli took 0.5 s, Jackson
+  0.4 s, the JVM 0.35 s and gRPC 0.2 s. picocli is the next thing to work on.
+- Initializing Jackson on a second thread while picocli parses (commit 18d3cd4) showed no gain under load: the fastest
+  of 6 runs took 1.96 s with it and 1.95 s without, and CPU time rose from 2.3 s to 2.9 s. It was removed.
+- `bin/tidemark` first built with Error Prone, and a rebuild after a pull took 45 s. Without it, another took 13 s.
+  `bin/test` now starts from `clean`, because Maven would otherwise skip the analysis of classes that are up to date.
