@@ -11,9 +11,11 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
+import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig.ConfigException;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
@@ -60,6 +62,11 @@ public final class MetadataServer extends QuorumPeerMain {
     } finally {
       cleanup.shutdown();
     }
+  }
+
+  @Override
+  protected QuorumPeer getQuorumPeer() throws SaslException {
+    return new DurableQuorumPeer();
   }
 
   /** Returns whether this server leads a quorum or has caught up with its leader. */
