@@ -19,6 +19,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -137,7 +138,10 @@ final class S3ObjectStore implements ObjectStore {
             () -> new ByteArrayInputStream(content), content.length, "application/octet-stream");
     try {
       return new WriteResult.Accepted(client.putObject(request.build(), body).eTag());
-    } catch (SdkException | UncheckedIOException e) {
+    } catch (SdkException
+        | UncheckedIOException
+        | RejectedExecutionException
+        | IllegalStateException e) {
       if (e instanceof S3Exception response
           && (response.statusCode() == PRECONDITION_FAILED
               || hasErrorCode(response, "NoSuchKey"))) {
@@ -233,12 +237,18 @@ final class S3ObjectStore implements ObjectStore {
             () -> {
               try {
                 return request.get();
-              } catch (SdkException | UncheckedIOException e) {
+              } catch (SdkException
+                  | UncheckedIOException
+                  | RejectedExecutionException
+                  | IllegalStateException e) {
                 throw translateFailure(operation, name, e);
               }
             });
   }
 
+  /**
+   * A client that is closed during a call throws plain JDK exceptions, which count as transient.
+   */
   private TidemarkException translateFailure(
       String operation, String name, RuntimeException cause) {
     String message =
