@@ -1,0 +1,21 @@
+# Which task fails at the backlog limit
+
+## Problem
+A stalled task must fail before its changelog fills a disk, also when storage and the coordinators are down. A failure
+is final, so failing the wrong task is a loss. These options were reasoned through, not measured.
+
+| Rule | Defect |
+|---|---|
+| Fail a task whose cursor is too far behind | Misses a task whose cursor advances here while another group holds its checkpoint, and a task that never opened its stream. |
+| Fail every task when the changelog is too large | One paused task would end the healthy ones. |
+| Read each checkpoint from storage | Storage being down is the usual cause. |
+| Fail at a percentage of the disk | A disk that something else has filled would fail a healthy task, and free nothing. |
+
+## Decision
+The registry records each task's hold: its start time, then its published checkpoint. A node fails a task whose cursor
+is over the limit, or whose hold is at the retention timestamp that the oversized group has applied. Comparing with the
+applied value makes the failures sequential: the next task is judged only after the previous one's changelog is
+truncated. It also keeps a follower that replays an old log from failing anything.
+
+With no coordinator nothing raises the retention timestamp, so the changelog would grow even without a task. A node that
+is over the limit therefore raises it too. `BacklogLimitTest` runs with no coordinator and two tasks.

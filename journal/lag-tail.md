@@ -1,0 +1,70 @@
+# The tail of the lag
+
+## Budget
+With aligned ticks the lag peaks just before each publish, at the flush interval, plus the age of the oldest unpushed
+lock at the previous tick, plus the slowest node's flush. Means per stage with 12 nodes, 600,000 regions, 50,000
+writes/s and 6,000 region operations a minute, on an idle 32-core EPYC VM, at 266d056:
+
+| Interval | Lock age | Timestamp | Close | Watermark | Seal | Encode | PUT | Sum | Measured maximum |
+|---|---|---|---|---|---|---|---|---|---|
+| 2,000 ms | 79 | 2 | 8 | 1 | 11 | 20 | 36 | 2,157 | 2,240 |
+
+The largest term after the interval is the commit latency, as lock age. No lock was old enough to need a push.
+
+## Raft snapshots stalled the apply thread
+A RocksDB checkpoint flushes every memtable, and SOFAJRaft saves a snapshot on the apply thread. A leader then commits
+nothing, and its transactions hold their locks in other groups too. Now a background thread flushes first. One run of
+each, with the load above; the host took more CPU from the VM during the first (220 s against 79 s).
+
+| Commit | Mean stall (snapshots) | Commit p99 | Lag p99 | Lag maximum | Flushes with a lock push |
+|---|---|---|---|---|---|
+| f81ae06 | 620 ms (40) | 524 ms | 2.44 s | 2.60 s | 41 of 268 |
+| 266d056 | 64 ms (37) | 169 ms | 2.22 s | 2.24 s | 0 of 271 |
+
+The `baseline` tag already has this change. Three alternating runs with the same load (`--ramp-up 45s --duration 60s`)
+show no further gain outside the spread:
+
+| Commit | Lag p99, s | Lag maximum, s | Commit p99, ms | Node cores |
+|---|---|---|---|---|
+| `baseline` (88d9913) | 2.33, 2.26, 2.19 | 2.54, 2.31, 2.34 | 287, 231, 201 | 13.1, 12.9, 10.8 |
+| 804967d | 2.20, 2.20, 2.25 | 2.27, 2.27, 2.42 | 178, 197, 226 | 10.8, 11.3, 11.2 |
+
+## Switches and difficult transactions
+`bench lag --nodes 6 --regions 12000 --rate 8000 --churn-per-minute 600 --ramp-up 40s --duration 60s` at acf0c95. Four
+clusters ran at a time, each pinned to 8 cores. All 24 runs restored exactly. The host took CPU from the VM during the
+first run of each row.
+
+| Variant | Lag p50, s | Lag p99, s | Lag maximum, s | Commit p99, ms |
+|---|---|---|---|---|
+| Default: aligned, deltas, hedged | 1.41, 1.20, 1.17 | 2.50, 2.15, 2.18 | 2.68, 2.21, 2.20 | 405, 122, 123 |
+| Staggered ticks | 1.89, 1.88, 1.82 | 2.30, 2.17, 2.18 | 2.40, 2.19, 2.23 | 236, 114, 111 |
+| Per-region reports | 1.49, 1.21, 1.18 | 3.21, 2.16, 2.18 | 3.76, 2.22, 2.23 | 948, 134, 129 |
+| `--cloud-storage`, hedged | 1.73, 1.55, 1.54 | 2.92, 2.74, 2.65 | 3.28, 2.93, 2.84 | 349, 116, 120 |
+| `--cloud-storage`, plain | 1.61, 1.58, 1.53 | 2.98, 2.68, 2.70 | 3.21, 3.07, 2.90 | 194, 120, 118 |
+| An open transaction, 10,000 keys every 3 s, a step to 1.5x | 1.48, 1.21, 1.19 | 2.54, 2.22, 2.20 | 2.73, 2.26, 2.25 | 484, 141, 153 |
+| A client that dies after its prewrite, every 7 s | 1.25, 1.23, 1.22 | 2.29, 2.17, 2.16 | 2.38, 2.23, 2.23 | 207, 121, 113 |
+
+- Aligned ticks gain 0.67 s at p50 and nothing at p99. They cost 10 ms of commit p99, and a mean PUT of 36 ms against 20.
+- Hedging gains nothing measurable with 6 nodes. It is meant for the slowest of 300 PUTs, which this does not test.
+- Per-region reports cost nothing measurable at 12,000 regions. See [coverage-map.md](coverage-map.md) for 600,000.
+- In two runs one of about 30 long and bulk transactions did not commit. They draw from the same accounts, so a conflict
+  is likely, but the cause was not recorded.
+
+## Failures
+4 nodes, 8,000 regions, 5,332 writes/s, 512 MB heaps, on a shared machine at load average 20 to 116. One run each, with
+`bench lag --storage URL --task NAME` as the observer; these runs did not check a restore. A pause lasted 25 s.
+
+| Event | Maximum lag |
+|---|---|
+| Node: kill, pause | 3.30 s, 3.14 s |
+| Owner: kill, pause | 4.66 s, 3.64 s |
+| Placement leader: kill, pause | 4.35 s, 5.13 s |
+| A transaction open for 10 minutes, which then committed | 4.75 s (p99 3.18 s) |
+| Object store paused for 5 minutes | Below 3 s again 2.4 s after it resumed |
+
+The outage left 1.6 million records, so the catch-up ran at over 100 times the write rate. Sampled once a minute, no
+node's old generation exceeded 84 MB, and commit p99 stayed at 121 ms.
+
+## Wrong guess
+Locks were expected to be the tail of a healthy cluster, and a lower push age was planned. They become the tail only
+under [overload](hot-group-overload.md), which none of these runs reached.
