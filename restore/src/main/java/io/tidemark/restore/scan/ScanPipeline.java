@@ -1,14 +1,20 @@
 package io.tidemark.restore.scan;
 
 import io.tidemark.restore.proto.ScanInput;
+import io.tidemark.restore.proto.ScanRequest;
+import io.tidemark.restore.proto.ScanResponse;
 import io.tidemark.restore.proto.ScannedFile;
+import io.tidemark.restore.sort.ThreadPool;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
 /** Scans a lazy sequence of files concurrently, and delivers the results in order. */
 final class ScanPipeline {
@@ -31,20 +37,37 @@ final class ScanPipeline {
       RecordFilter filter,
       BooleanSupplier isDone,
       Consumer<ScannedFile> consumer) {
-    Stream.generate(() -> isDone.getAsBoolean() ? List.<ScanInput>of() : takeBatch(files))
-        .takeWhile(batch -> !batch.isEmpty())
-        .gather(
-            Gatherers.mapConcurrent(
-                scanner.getConcurrency(), batch -> scanner.scanFiles(filter.toRequest(batch))))
-        .forEachOrdered(
-            response -> {
-              for (ScannedFile file : response.getFilesList()) {
-                if (!isDone.getAsBoolean()) {
-                  totals = totals.plus(file);
-                  consumer.accept(file);
-                }
-              }
-            });
+    Deque<Future<ScanResponse>> window = new ArrayDeque<>();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      try {
+        while (true) {
+          // Refilled after every result. Gatherers.mapConcurrent first delivers all finished
+          // results, which leaves the scanners idle while the consumer runs.
+          while (window.size() < scanner.getConcurrency()
+              && !isDone.getAsBoolean()
+              && files.hasNext()) {
+            ScanRequest request = filter.toRequest(takeBatch(files));
+            window.add(executor.submit(() -> scanner.scanFiles(request)));
+          }
+          if (window.isEmpty()) {
+            return;
+          }
+          deliverResults(ThreadPool.awaitResult(window.remove()), isDone, consumer);
+        }
+      } finally {
+        executor.shutdownNow();
+      }
+    }
+  }
+
+  private void deliverResults(
+      ScanResponse response, BooleanSupplier isDone, Consumer<ScannedFile> consumer) {
+    for (ScannedFile file : response.getFilesList()) {
+      if (!isDone.getAsBoolean()) {
+        totals = totals.plus(file);
+        consumer.accept(file);
+      }
+    }
   }
 
   private static List<ScanInput> takeBatch(Iterator<ScanInput> files) {
