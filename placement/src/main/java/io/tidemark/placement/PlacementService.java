@@ -22,7 +22,6 @@ import io.tidemark.api.proto.ReportGroupsRequest;
 import io.tidemark.api.proto.ReportGroupsResponse;
 import io.tidemark.placement.fleet.FleetController;
 import io.tidemark.placement.routing.RoutingTable;
-import java.time.Duration;
 import java.util.function.Supplier;
 
 /**
@@ -31,15 +30,10 @@ import java.util.function.Supplier;
  */
 final class PlacementService extends PlacementGrpc.PlacementImplBase {
   private static final int MAX_PAGE_SIZE = 20_000;
-  private static final int MAX_WAIT_MILLIS = 10_000;
   private static final int MAX_LOOKUP_SIZE = 256;
-
-  /** Each watcher delays by this times the number of watchers, which bounds their total rate. */
-  private static final Duration DELAY_PER_WATCHER = Duration.ofNanos(500_000);
 
   private final CallQueue lookups = new CallQueue("lookup", 1, 512);
   private final CallQueue downloads = new CallQueue("download", 1, 32);
-  private final CallQueue watches = new CallQueue("watch", 512, 1024);
   private final CallQueue heartbeats = new CallQueue("heartbeat", 1, 1024);
   private final CallQueue fleetCalls = new CallQueue("fleet", 2, 32);
   private final Supplier<PlacementTerm> termSupplier;
@@ -74,18 +68,7 @@ final class PlacementService extends PlacementGrpc.PlacementImplBase {
   @Override
   public void getRouteChanges(
       GetRouteChangesRequest request, StreamObserver<GetRouteChangesResponse> observer) {
-    Duration timeout = Duration.ofMillis(Math.clamp(request.getWaitMillis(), 0, MAX_WAIT_MILLIS));
-    if (timeout.isZero()) {
-      lookups.submitCall(
-          observer, () -> getRoutingTable().awaitChanges(request.getSince(), timeout));
-      return;
-    }
-    watches.submitCall(
-        observer,
-        () -> {
-          Thread.sleep(DELAY_PER_WATCHER.multipliedBy(watches.getCallCount()));
-          return getRoutingTable().awaitChanges(request.getSince(), timeout);
-        });
+    lookups.submitCall(observer, () -> getRoutingTable().listChanges(request.getSince()));
   }
 
   @Override

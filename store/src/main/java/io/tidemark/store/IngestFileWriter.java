@@ -5,7 +5,6 @@ import static io.tidemark.store.storage.RocksCalls.runUnchecked;
 import io.tidemark.api.Limits;
 import io.tidemark.store.mvcc.Version;
 import io.tidemark.store.proto.IngestFile;
-import io.tidemark.store.storage.RocksCalls;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -16,7 +15,6 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 
 /** Writes the SST file of an {@link IngestFile} command. Not thread-safe. */
@@ -67,15 +65,6 @@ public final class IngestFileWriter implements AutoCloseable {
     Version.putRestoredHeader(valueBuffer.clear(), commitTs);
     valueBuffer.put(value, valueOffset, valueLength).flip();
     runUnchecked(() -> writer.put(keyBuffer, valueBuffer));
-  }
-
-  /** Returns the size of the blocks that have been written so far. */
-  public long getFileBytes() {
-    try {
-      return writer.fileSize();
-    } catch (RocksDBException exception) {
-      throw RocksCalls.toUnchecked(exception);
-    }
   }
 
   /** Completes the file, which must have at least one version. */

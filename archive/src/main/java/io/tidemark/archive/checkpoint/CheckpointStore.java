@@ -29,11 +29,6 @@ public final class CheckpointStore {
     this.objectName = layout.getCheckpointName();
   }
 
-  /** Reads the checkpoint from storage, or returns empty if the object does not exist. */
-  public Optional<Checkpoint> findCheckpoint() {
-    return findVersion().map(Version::checkpoint);
-  }
-
   /** Reads the checkpoint from storage, or throws {@link DamagedBackupException}. */
   public Checkpoint readCheckpoint() {
     return readVersion().checkpoint();

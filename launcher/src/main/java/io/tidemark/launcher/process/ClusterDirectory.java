@@ -85,10 +85,6 @@ public final class ClusterDirectory {
     return SplitKeys.readFile(getSplitKeysFile());
   }
 
-  public Path getRoot() {
-    return root;
-  }
-
   public Path getConfigFile() {
     return root.resolve("cluster.toml");
   }

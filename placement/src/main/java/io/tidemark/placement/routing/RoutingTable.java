@@ -1,7 +1,6 @@
 package io.tidemark.placement.routing;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Ticker;
 import io.tidemark.api.GroupId;
@@ -66,14 +65,10 @@ public final class RoutingTable {
     List<Route> changedRoutes = routes.applyDifference(group, decodeDifference(group, heartbeat));
     GroupRoute route = createGroupRoute(leader, heartbeat, routes.getRegions(group).size());
     reports.put(group, new GroupReport(route, heartbeat.getSequence(), ticker.read()));
-    boolean hasGroupChanged = previous == null || !hasSameNodes(previous.route(), route);
-    if (hasGroupChanged) {
+    if (previous == null || !hasSameNodes(previous.route(), route)) {
       changeLog.appendChange(new GroupChange(route));
     }
     changedRoutes.forEach(changed -> changeLog.appendChange(new RouteChange(changed)));
-    if (hasGroupChanged || !changedRoutes.isEmpty()) {
-      notifyAll();
-    }
     return true;
   }
 
@@ -109,13 +104,8 @@ public final class RoutingTable {
     return routes.getRegions(group);
   }
 
-  /** Returns the changes after {@code since}, waiting up to {@code timeout} for the first one. */
-  public synchronized GetRouteChangesResponse awaitChanges(RouteVersion since, Duration timeout)
-      throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (changeLog.getVersion().equals(since) && deadlineNanos - System.nanoTime() > 0) {
-      NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
-    }
+  /** Returns the changes after {@code since}, or all groups if that version has expired. */
+  public synchronized GetRouteChangesResponse listChanges(RouteVersion since) {
     var response = GetRouteChangesResponse.newBuilder().setVersion(changeLog.getVersion());
     Optional<List<Change>> changes = changeLog.findChangesSince(since);
     if (changes.isEmpty()) {
