@@ -27,9 +27,15 @@ build_program() {
     flock 9
     is_build_current && return
     echo "Building Tidemark..." >&2
+    local goals=(package)
+    # An incremental build keeps the generated source of a deleted message, which does not compile.
+    if [[ ! -d $build_library_directory ||
+      -n $(find "$root_directory"/*/src/main/protobuf -newer "$build_library_directory") ]]; then
+      goals=(clean package)
+    fi
     # Deleting, unlike overwriting, leaves intact the files that running processes have open.
     rm -rf "$build_library_directory"
-    if ! run_maven --quiet --threads 4 --projects cli --also-make -Pquick package >&2; then
+    if ! run_maven --quiet --threads 4 --projects cli --also-make -Pquick "${goals[@]}" >&2; then
       rm -rf "$build_library_directory"
       exit 1
     fi
