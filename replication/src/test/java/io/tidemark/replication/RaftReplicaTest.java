@@ -1,7 +1,7 @@
 package io.tidemark.replication;
 
-import static io.tidemark.replication.TestGroup.GROUP;
-import static io.tidemark.replication.TestGroup.awaitCondition;
+import static io.tidemark.replication.TestRaftGroup.GROUP;
+import static io.tidemark.replication.TestRaftGroup.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class RaftReplicaTest extends GroupTestBase {
+class RaftReplicaTest extends RaftGroupTestBase {
   @Test
   void appliesPipelinedProposalsInOrderOnEveryMember() {
     List<String> values = IntStream.range(0, 500).mapToObj(index -> "value-" + index).toList();
@@ -69,7 +69,7 @@ class RaftReplicaTest extends GroupTestBase {
         .hasCauseInstanceOf(InvalidInputException.class);
     assertThat(group.getState("a").getEvents()).isEqualTo(events);
 
-    group.getHost("a").transferAllLeaderships(TestGroup.ELECTION_TIMEOUT.multipliedBy(10));
+    group.getHost("a").transferAllLeaderships(TestRaftGroup.ELECTION_TIMEOUT.multipliedBy(10));
     assertThat(leader.findLeader()).isEqualTo(Optional.of("b"));
   }
 
@@ -143,11 +143,11 @@ class RaftReplicaTest extends GroupTestBase {
     }
     var state = new ListStateMachine();
 
-    assertThatThrownBy(() -> host.startReplica(GROUP, TestGroup.MEMBERS, state, state))
+    assertThatThrownBy(() -> host.startReplica(GROUP, TestRaftGroup.MEMBERS, state, state))
         .hasMessageContainingAll("group-7", "unreadable");
 
     host.deleteReplica(GROUP);
-    host.startReplica(GROUP, TestGroup.MEMBERS, state, state);
+    host.startReplica(GROUP, TestRaftGroup.MEMBERS, state, state);
     awaitCondition().until(() -> state.getValues().equals(group.getState("a").getValues()));
   }
 

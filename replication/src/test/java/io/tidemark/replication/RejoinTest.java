@@ -1,7 +1,7 @@
 package io.tidemark.replication;
 
-import static io.tidemark.replication.TestGroup.MEMBERS;
-import static io.tidemark.replication.TestGroup.awaitCondition;
+import static io.tidemark.replication.TestRaftGroup.MEMBERS;
+import static io.tidemark.replication.TestRaftGroup.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-class RejoinTest extends GroupTestBase {
+class RejoinTest extends RaftGroupTestBase {
   enum DiskFault {
     EMPTY,
     OLD

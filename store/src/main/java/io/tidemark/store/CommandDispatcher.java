@@ -16,7 +16,7 @@ final class CommandDispatcher {
     var result = CommandResult.newBuilder();
     try {
       switch (command.getKindCase()) {
-        case KV -> result.setKv(OperationDispatcher.applyWrite(state, command.getKv()));
+        case KV -> result.setKv(OperationEvaluator.applyWrite(state, command.getKv()));
         case CLOSE_TIMESTAMP -> state.watermarks.closeTimestamp(command.getCloseTimestamp());
         case OPEN_STREAM -> result.setStream(state.streams.openStream(command.getOpenStream()));
         case COMMIT_CURSOR -> state.streams.commitCursor(command.getCommitCursor());

@@ -124,8 +124,8 @@ public final class GroupStateMachine implements AutoCloseable {
   public KvResult executeRead(KvOperation operation) {
     checkArgument(isRead(operation), "request %s is not a read", operation.getRequestCase());
     return operation.hasGet()
-        ? readState(state -> OperationDispatcher.executeGet(state, operation))
-        : readInBulk(state -> OperationDispatcher.prepareScan(state, operation));
+        ? readState(state -> OperationEvaluator.executeGet(state, operation))
+        : readInBulk(state -> OperationEvaluator.prepareScan(state, operation));
   }
 
   public Watermark readWatermark() {

@@ -8,12 +8,12 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Gives each test a converged group of the nodes a, b and c, led by a. */
 @Timeout(180)
-abstract class GroupTestBase {
-  @AutoClose TestGroup group;
+abstract class RaftGroupTestBase {
+  @AutoClose TestRaftGroup group;
 
   @BeforeEach
   void startGroup(@TempDir Path directory) {
-    group = new TestGroup(directory);
+    group = new TestRaftGroup(directory);
     group.startNodes("a", "b", "c");
     group.awaitConvergence();
     group.electLeader("a");

@@ -13,8 +13,8 @@ import io.tidemark.store.transaction.TransactionResolver;
  * Passes each key-value operation to its component, and turns a refusal into a result. Operations
  * come from clients unchecked: whatever they contain, they must not stop a replica.
  */
-final class OperationDispatcher {
-  private OperationDispatcher() {}
+final class OperationEvaluator {
+  private OperationEvaluator() {}
 
   static KvResult applyWrite(GroupState state, KvOperation operation) {
     var result = KvResult.newBuilder().setId(operation.getId());

@@ -33,7 +33,7 @@ import org.apache.commons.io.FileUtils;
 import org.awaitility.core.ConditionFactory;
 
 /** One Raft group whose members run in this JVM, each with its own disk and loopback port. */
-final class TestGroup implements AutoCloseable {
+final class TestRaftGroup implements AutoCloseable {
   static final GroupId GROUP = new GroupId(7);
   static final List<String> MEMBERS = List.of("a", "b", "c");
   static final Duration ELECTION_TIMEOUT = Duration.ofMillis(500);
@@ -48,7 +48,7 @@ final class TestGroup implements AutoCloseable {
   private final Set<String> isolatedNodes = ConcurrentHashMap.newKeySet();
   private final Set<RaftMethod> methodsToDrop = ConcurrentHashMap.newKeySet();
 
-  TestGroup(Path directory) {
+  TestRaftGroup(Path directory) {
     this.directory = directory;
     config =
         ClusterConfig.create("test", List.of(), List.of(), List.of())
