@@ -10,10 +10,10 @@ import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
 import io.tidemark.launcher.process.ClusterDirectory;
 import io.tidemark.launcher.process.Minio;
-import io.tidemark.launcher.process.Polling;
 import io.tidemark.launcher.process.ProcessControl;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.runtime.Poller;
 import io.tidemark.runtime.config.ClusterConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -124,13 +124,13 @@ final class Startup {
   }
 
   private void waitFor(String description, Runnable step) {
-    Polling.retryStep(
-        description,
-        stepTimeout,
-        () -> {
-          startedProcesses.forEach(this::checkAlive);
-          step.run();
-        });
+    new Poller(stepTimeout)
+        .retryStep(
+            description,
+            () -> {
+              startedProcesses.forEach(this::checkAlive);
+              step.run();
+            });
   }
 
   private void checkAlive(ProcessSpec process, Process started) {

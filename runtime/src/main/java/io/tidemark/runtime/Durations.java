@@ -36,6 +36,11 @@ public final class Durations {
     return unit.multipliedBy(Long.parseLong(matcher.group(1)));
   }
 
+  /** Returns {@code duration} in seconds, with the fraction. */
+  public static double toSeconds(Duration duration) {
+    return duration.toNanos() / 1e9;
+  }
+
   /** Formats whole milliseconds in the largest unit that represents them exactly. */
   public static String formatDuration(Duration duration) {
     long millis = duration.toMillis();

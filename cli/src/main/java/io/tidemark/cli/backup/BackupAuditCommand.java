@@ -4,7 +4,7 @@ import io.tidemark.archive.audit.AuditEntry;
 import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.BaseCommand;
-import io.tidemark.cli.Table;
+import io.tidemark.cli.TextTable;
 import java.util.List;
 import java.util.OptionalLong;
 import picocli.CommandLine.Command;
@@ -24,7 +24,7 @@ final class BackupAuditCommand extends BaseCommand {
       List<AuditEntry> entries =
           new AuditLog(store, backupOptions.selectLocation(store, OptionalLong.empty()).layout())
               .listEntries();
-      var table = new Table("TIME", "ACTOR", "COMMAND", "OUTCOME");
+      var table = new TextTable("TIME", "ACTOR", "COMMAND", "OUTCOME");
       entries.forEach(
           entry -> table.addRow(entry.time(), entry.actor(), entry.command(), entry.outcome()));
       printResult(entries, table.toString());

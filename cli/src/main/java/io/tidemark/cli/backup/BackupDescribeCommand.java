@@ -7,7 +7,7 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.BaseCommand;
-import io.tidemark.cli.Table;
+import io.tidemark.cli.TextTable;
 import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.restore.catalog.BackupSummary;
 import io.tidemark.runtime.JsonTimestamp;
@@ -44,7 +44,7 @@ final class BackupDescribeCommand extends BaseCommand {
           Maps.toMap(
               store.listDirectories(layout.getRootDirectory()),
               name -> catalog.measureUsage(layout.getRootDirectory() + name + "/"));
-      var table = new Table("Task:", summary.task());
+      var table = new TextTable("Task:", summary.task());
       table.addRow("Incarnation:", summary.incarnation());
       table.addRow("State:", summary.describeState());
       table.addRow("Encrypted:", task.encrypted() ? "yes" : "no");

@@ -5,7 +5,7 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.api.TaskName;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.BaseCommand;
-import io.tidemark.cli.Table;
+import io.tidemark.cli.TextTable;
 import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.restore.catalog.BackupSummary;
 import java.util.List;
@@ -45,7 +45,7 @@ final class BackupListCommand extends BaseCommand {
                               catalog.summarizeBackup(layout),
                               catalog.measureUsage(layout.getRootDirectory())))
                   .toList();
-      var table = new Table("TASK", "INCARNATION", "STATE", "OBJECTS", "BYTES", "RESTORABLE");
+      var table = new TextTable("TASK", "INCARNATION", "STATE", "OBJECTS", "BYTES", "RESTORABLE");
       for (Listing listing : listings) {
         BackupSummary summary = listing.summary();
         table.addRow(

@@ -4,8 +4,8 @@ import io.tidemark.cli.BaseCommand;
 import io.tidemark.cli.option.ClusterOption;
 import io.tidemark.launcher.ClusterInitialization;
 import io.tidemark.launcher.plan.SplitKeys;
-import io.tidemark.launcher.process.Polling;
 import io.tidemark.metadata.MetadataClient;
+import io.tidemark.runtime.Poller;
 import io.tidemark.runtime.config.ClusterConfig;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,10 +54,10 @@ final class ClusterInitializeCommand extends BaseCommand {
             nodeCount, splitKeysFile == null ? List.of() : SplitKeys.readFile(splitKeysFile));
     try (MetadataClient metadata =
         MetadataClient.connect(config, MetadataClient.DEFAULT_SESSION_TIMEOUT, timeout)) {
-      Polling.retryStep(
-          "the replication groups",
-          timeout,
-          () -> initialization.sendRequest(config, metadata.getMembership()));
+      new Poller(timeout)
+          .retryStep(
+              "the replication groups",
+              () -> initialization.sendRequest(config, metadata.getMembership()));
       int groupCount = metadata.getGroupTable().readValue().groups().size();
       printResult(
           new Result(groupCount), "All %d replication groups are serving.".formatted(groupCount));

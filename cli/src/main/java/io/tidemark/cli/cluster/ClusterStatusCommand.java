@@ -3,7 +3,7 @@ package io.tidemark.cli.cluster;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.cli.BaseCommand;
-import io.tidemark.cli.Table;
+import io.tidemark.cli.TextTable;
 import io.tidemark.launcher.ClusterStatus;
 import io.tidemark.launcher.ClusterStatus.ProcessStatus;
 import io.tidemark.launcher.LocalCluster;
@@ -24,7 +24,7 @@ final class ClusterStatusCommand extends BaseCommand {
   @Override
   protected void execute() {
     ClusterStatus status = LocalCluster.open(directoryOption.getDirectory()).getStatus();
-    var table = new Table("NAME", "ROLE", "PID", "ADDRESS", "HTTP ADDRESS");
+    var table = new TextTable("NAME", "ROLE", "PID", "ADDRESS", "HTTP ADDRESS");
     for (ProcessStatus process : status.processes()) {
       table.addRow(
           process.name(),

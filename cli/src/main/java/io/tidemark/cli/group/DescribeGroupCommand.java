@@ -4,7 +4,7 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.proto.DescribeGroupResponse;
 import io.tidemark.cli.BaseCommand;
-import io.tidemark.cli.Table;
+import io.tidemark.cli.TextTable;
 import io.tidemark.cli.option.ClusterOption;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.runtime.JsonTimestamp;
@@ -34,7 +34,7 @@ final class DescribeGroupCommand extends BaseCommand {
       long changelogNextOffset,
       Map<String, Long> streamCursors) {
     String toText() {
-      var table = new Table("FIELD", "VALUE");
+      var table = new TextTable("FIELD", "VALUE");
       table.addRow("group", group);
       table.addRow("replicas", String.join(",", replicas));
       table.addRow("regions", regionCount);

@@ -3,7 +3,7 @@ package io.tidemark.cli.group;
 import io.tidemark.api.proto.GroupRoute;
 import io.tidemark.api.proto.NodeAddress;
 import io.tidemark.cli.BaseCommand;
-import io.tidemark.cli.Table;
+import io.tidemark.cli.TextTable;
 import io.tidemark.cli.option.ClusterOption;
 import io.tidemark.client.TidemarkClient;
 import java.util.List;
@@ -34,7 +34,7 @@ final class ListGroupsCommand extends BaseCommand {
   protected void execute() {
     try (TidemarkClient client = TidemarkClient.connect(clusterOption.loadConfig())) {
       List<Group> groups = client.getAdmin().listGroups().stream().map(Group::fromRoute).toList();
-      var table = new Table("GROUP", "LEADER", "REPLICAS", "REGIONS");
+      var table = new TextTable("GROUP", "LEADER", "REPLICAS", "REGIONS");
       for (Group group : groups) {
         table.addRow(
             group.group(), group.leader(), String.join(",", group.replicas()), group.regionCount());

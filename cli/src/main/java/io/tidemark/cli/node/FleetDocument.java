@@ -4,7 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import io.tidemark.api.proto.FleetStatus;
 import io.tidemark.api.proto.NodeStatus;
-import io.tidemark.cli.Table;
+import io.tidemark.cli.TextTable;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,8 @@ record FleetDocument(List<Node> nodes, List<UnsettledGroup> unsettledGroups) {
 
   String formatText() {
     var table =
-        new Table("NAME", "STATE", "ADDRESS", "HOST", "ZONE", "REPLICAS", "LEADERS", "LED REGIONS");
+        new TextTable(
+            "NAME", "STATE", "ADDRESS", "HOST", "ZONE", "REPLICAS", "LEADERS", "LED REGIONS");
     for (Node node : nodes) {
       table.addRow(
           node.name(),

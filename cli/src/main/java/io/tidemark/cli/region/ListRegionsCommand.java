@@ -1,7 +1,7 @@
 package io.tidemark.cli.region;
 
 import io.tidemark.cli.BaseCommand;
-import io.tidemark.cli.Table;
+import io.tidemark.cli.TextTable;
 import io.tidemark.cli.option.ClusterOption;
 import io.tidemark.cli.option.Encoding;
 import io.tidemark.cli.option.RangeOptions;
@@ -32,7 +32,7 @@ final class ListRegionsCommand extends BaseCommand {
           client.getAdmin().listRegions(rangeOptions.getRanges()).stream()
               .map(this::toRegion)
               .toList();
-      var table = new Table("RANGE", "GROUP", "LEADER");
+      var table = new TextTable("RANGE", "GROUP", "LEADER");
       for (Region region : regions) {
         table.addRow(region.startKey() + ".." + region.endKey(), region.group(), region.leader());
       }

@@ -10,7 +10,7 @@ import io.tidemark.api.proto.KeyRangeMessage;
 import io.tidemark.api.proto.TaskBlocker;
 import io.tidemark.api.proto.TaskProgress;
 import io.tidemark.api.proto.TaskStatus;
-import io.tidemark.cli.Table;
+import io.tidemark.cli.TextTable;
 import io.tidemark.runtime.Durations;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,7 +26,7 @@ final class StatusFormatter {
   private StatusFormatter() {}
 
   static String formatList(List<TaskStatus> tasks) {
-    var table = new Table("NAME", "STATE", "CHECKPOINT", "LAG", "OWNER", "BLOCKED BY");
+    var table = new TextTable("NAME", "STATE", "CHECKPOINT", "LAG", "OWNER", "BLOCKED BY");
     for (TaskStatus task : tasks) {
       String reasons =
           task.getBlockersList().stream()
@@ -46,7 +46,8 @@ final class StatusFormatter {
 
   static String formatStatus(TaskStatus task) {
     var fields =
-        new Table("Task:", "%s (incarnation %s)".formatted(task.getName(), task.getIncarnation()));
+        new TextTable(
+            "Task:", "%s (incarnation %s)".formatted(task.getName(), task.getIncarnation()));
     fields.addRow("State:", formatState(task));
     if (task.hasCheckpointTs()) {
       fields.addRow("Checkpoint:", Timestamps.format(task.getCheckpointTs()));

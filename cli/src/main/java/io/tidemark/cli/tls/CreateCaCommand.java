@@ -1,7 +1,7 @@
 package io.tidemark.cli.tls;
 
 import io.tidemark.cli.BaseCommand;
-import io.tidemark.cli.Table;
+import io.tidemark.cli.TextTable;
 import io.tidemark.launcher.tls.CertificateAuthority;
 import io.tidemark.runtime.config.TlsConfig;
 import io.tidemark.runtime.rpc.Role;
@@ -41,7 +41,7 @@ final class CreateCaCommand extends BaseCommand {
   protected void execute() {
     CertificateAuthority authority = CertificateAuthority.create(directory, hosts);
     Map<String, TlsConfig> filesByRole = new LinkedHashMap<>();
-    var table = new Table("ROLE", "CERTIFICATE", "KEY");
+    var table = new TextTable("ROLE", "CERTIFICATE", "KEY");
     for (Role role : Role.values()) {
       TlsConfig files = authority.getFiles(role.toString());
       filesByRole.put(role.toString(), files);

@@ -1,5 +1,7 @@
 package io.tidemark.launcher.plan;
 
+import static io.tidemark.runtime.InputChecks.checkRange;
+
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.tidemark.api.InvalidInputException;
@@ -181,12 +183,5 @@ public final class ClusterOptions {
 
   public OptionalInt getBasePort() {
     return basePort;
-  }
-
-  static void checkRange(String parameter, int value, int minimum, int maximum) {
-    if (value < minimum || value > maximum) {
-      throw new InvalidInputException(
-          "%s must be between %d and %d: %d".formatted(parameter, minimum, maximum, value));
-    }
   }
 }

@@ -9,6 +9,7 @@ import static io.tidemark.launcher.plan.ProcessRole.PLACEMENT;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.launcher.plan.HostList.Host;
 import io.tidemark.runtime.Addresses;
+import io.tidemark.runtime.InputChecks;
 import io.tidemark.runtime.ServerSettings;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.config.TlsConfig;
@@ -107,7 +108,7 @@ public final class ClusterPlanner {
         Host host = options.hostList.selectHost(role, index);
         int port = nextPorts.getOrDefault(host, basePort);
         int nextPort = port + getPortCount(role);
-        ClusterOptions.checkRange("last port", nextPort - 1, basePort, Addresses.MAX_PORT);
+        InputChecks.checkRange("last port", nextPort - 1, basePort, Addresses.MAX_PORT);
         nextPorts.put(host, nextPort);
         assignments.add(new Assignment(role, index + 1, host, port));
       }

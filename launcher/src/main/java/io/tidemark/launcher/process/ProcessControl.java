@@ -9,6 +9,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.launcher.plan.ClusterPlan;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
+import io.tidemark.runtime.Poller;
 import io.tidemark.runtime.TextFiles;
 import java.io.File;
 import java.io.IOException;
@@ -72,7 +73,7 @@ public final class ProcessControl {
       throw new InvalidInputException(
           "%s is already running with PID %d".formatted(process.name(), running.get().pid()));
     }
-    if (!Polling.waitUntil(PORT_RELEASE_TIMEOUT, () -> Ports.findBindError(process).isEmpty())) {
+    if (!new Poller(PORT_RELEASE_TIMEOUT).waitUntil(() -> Ports.findBindError(process).isEmpty())) {
       Ports.checkFree(process);
     }
     Process started = createBuilder(plan, process).start();
@@ -126,12 +127,12 @@ public final class ProcessControl {
     processes.forEach(
         process -> findHandle(process).ifPresent(handle -> handles.put(process, handle)));
     handles.values().forEach(signal);
-    return Polling.waitUntil(
-        timeout,
-        () -> {
-          handles.entrySet().removeIf(entry -> hasExited(entry.getKey(), entry.getValue()));
-          return handles.isEmpty();
-        });
+    return new Poller(timeout)
+        .waitUntil(
+            () -> {
+              handles.entrySet().removeIf(entry -> hasExited(entry.getKey(), entry.getValue()));
+              return handles.isEmpty();
+            });
   }
 
   /** A zombie that its parent never reaps stays "alive", but has no command line and no sockets. */

@@ -1,5 +1,7 @@
 package io.tidemark.runtime.config;
 
+import io.tidemark.runtime.InputChecks;
+
 /**
  * The {@code [backup]} section.
  *
@@ -18,6 +20,6 @@ public record BackupConfig(
     boolean hedgedUploads,
     long snapshotBytesPerSecond) {
   public BackupConfig {
-    ConfigChecks.checkPositive("snapshot_bytes_per_second", snapshotBytesPerSecond);
+    InputChecks.checkPositive("snapshot_bytes_per_second", snapshotBytesPerSecond);
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.runtime.config;
 
+import io.tidemark.runtime.InputChecks;
 import java.time.Duration;
 
 /**
@@ -14,8 +15,8 @@ import java.time.Duration;
 public record ClientConfig(
     Duration operationTimeout, Duration attemptTimeout, Duration lockTtl, Duration batchInterval) {
   public ClientConfig {
-    ConfigChecks.checkPositive("operation_timeout", operationTimeout);
-    ConfigChecks.checkPositive("attempt_timeout", attemptTimeout);
-    ConfigChecks.checkPositive("lock_ttl", lockTtl);
+    InputChecks.checkPositive("operation_timeout", operationTimeout);
+    InputChecks.checkPositive("attempt_timeout", attemptTimeout);
+    InputChecks.checkPositive("lock_ttl", lockTtl);
   }
 }

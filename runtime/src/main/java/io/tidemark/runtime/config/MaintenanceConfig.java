@@ -1,5 +1,6 @@
 package io.tidemark.runtime.config;
 
+import io.tidemark.runtime.InputChecks;
 import java.time.Duration;
 import java.util.List;
 
@@ -15,8 +16,8 @@ import java.util.List;
 public record MaintenanceConfig(
     Duration compactionInterval, Duration snapshotInterval, Duration gracePeriod) {
   public MaintenanceConfig {
-    ConfigChecks.checkPositive("compaction_interval", compactionInterval);
-    ConfigChecks.checkPositive("snapshot_interval", snapshotInterval);
+    InputChecks.checkPositive("compaction_interval", compactionInterval);
+    InputChecks.checkPositive("snapshot_interval", snapshotInterval);
   }
 
   /** Returns the defaults, for a command that runs without a cluster. */

@@ -1,5 +1,6 @@
 package io.tidemark.runtime.config;
 
+import io.tidemark.runtime.InputChecks;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -36,22 +37,22 @@ public record StoreConfig(
     Duration replacementDelay,
     Duration leaderReturnDelay) {
   public StoreConfig {
-    ConfigChecks.checkPositive("replacement_delay", replacementDelay);
-    ConfigChecks.checkPositive("leader_return_delay", leaderReturnDelay);
-    ConfigChecks.checkPositive("snapshot_log_bytes", snapshotLogBytes);
-    ConfigChecks.checkPositive("history_window", historyWindow);
-    ConfigChecks.checkPositive("election_timeout", electionTimeout);
-    ConfigChecks.checkPositive("batch_interval", batchInterval);
-    ConfigChecks.checkPositive("groups_per_node", groupsPerNode);
-    ConfigChecks.checkPositive("max_region_bytes", maxRegionBytes);
-    ConfigChecks.checkPositive("max_backlog_bytes", maxBacklogBytes);
-    ConfigChecks.checkPositive("lock_push_age", lockPushAge);
-    ConfigChecks.checkPositive("lock_push_timeout", lockPushTimeout);
+    InputChecks.checkPositive("replacement_delay", replacementDelay);
+    InputChecks.checkPositive("leader_return_delay", leaderReturnDelay);
+    InputChecks.checkPositive("snapshot_log_bytes", snapshotLogBytes);
+    InputChecks.checkPositive("history_window", historyWindow);
+    InputChecks.checkPositive("election_timeout", electionTimeout);
+    InputChecks.checkPositive("batch_interval", batchInterval);
+    InputChecks.checkPositive("groups_per_node", groupsPerNode);
+    InputChecks.checkPositive("max_region_bytes", maxRegionBytes);
+    InputChecks.checkPositive("max_backlog_bytes", maxBacklogBytes);
+    InputChecks.checkPositive("lock_push_age", lockPushAge);
+    InputChecks.checkPositive("lock_push_timeout", lockPushTimeout);
     if (blockCacheBytes != null) {
-      ConfigChecks.checkPositive("block_cache_bytes", blockCacheBytes);
+      InputChecks.checkPositive("block_cache_bytes", blockCacheBytes);
     }
     if (writeBufferBytes != null) {
-      ConfigChecks.checkPositive("write_buffer_bytes", writeBufferBytes);
+      InputChecks.checkPositive("write_buffer_bytes", writeBufferBytes);
     }
   }
 }

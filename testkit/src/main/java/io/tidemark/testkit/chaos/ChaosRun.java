@@ -112,7 +112,8 @@ public final class ChaosRun {
         Keysets.createKeyset(recording.getKeysetFile());
       }
       var tasks =
-          new TaskDriver(admin, cluster.getStorageUrl(), recording.findKeysetFile(), recorder);
+          new TaskCommandWorkload(
+              admin, cluster.getStorageUrl(), recording.findKeysetFile(), recorder);
       Task task =
           tasks.startTask(
               MAIN_TASK, List.of(new Bounds("", "")), RETENTION, UnaryOperator.identity());

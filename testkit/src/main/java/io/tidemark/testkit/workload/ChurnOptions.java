@@ -1,6 +1,6 @@
 package io.tidemark.testkit.workload;
 
-import io.tidemark.api.InvalidInputException;
+import io.tidemark.runtime.InputChecks;
 import java.time.Duration;
 
 /**
@@ -12,11 +12,8 @@ public record ChurnOptions(int operationsPerMinute, Duration duration, long seed
   private static final int MAX_OPERATIONS_PER_MINUTE = 1_000_000;
 
   public ChurnOptions {
-    if (operationsPerMinute < 1 || operationsPerMinute > MAX_OPERATIONS_PER_MINUTE) {
-      throw new InvalidInputException(
-          "churn must be from 1 to %d operations per minute: %d"
-              .formatted(MAX_OPERATIONS_PER_MINUTE, operationsPerMinute));
-    }
-    Schedule.checkPositive("duration", duration);
+    InputChecks.checkRange(
+        "churn operations per minute", operationsPerMinute, 1, MAX_OPERATIONS_PER_MINUTE);
+    InputChecks.checkPositive("duration", duration);
   }
 }

@@ -1,6 +1,6 @@
 package io.tidemark.testkit.workload;
 
-import io.tidemark.api.InvalidInputException;
+import io.tidemark.runtime.InputChecks;
 import java.time.Duration;
 
 /**
@@ -11,9 +11,7 @@ import java.time.Duration;
  */
 public record LedgerOptions(LoadProfile load, long seed, int processCount, StressOptions stress) {
   public LedgerOptions {
-    if (processCount < 1) {
-      throw new InvalidInputException("process count must be positive: " + processCount);
-    }
+    InputChecks.checkPositive("process count", processCount);
   }
 
   /** Returns the options for a single process with a constant rate and only ordinary payments. */

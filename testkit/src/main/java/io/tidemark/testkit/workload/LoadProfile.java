@@ -1,6 +1,7 @@
 package io.tidemark.testkit.workload;
 
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.runtime.InputChecks;
 import java.time.Duration;
 
 /**
@@ -17,12 +18,8 @@ public record LoadProfile(
   private static final int MAX_STEP_FACTOR = 10;
 
   public LoadProfile {
-    if (writesPerSecond < 1 || writesPerSecond > MAX_WRITES_PER_SECOND) {
-      throw new InvalidInputException(
-          "rate must be from 1 to %d writes per second: %d"
-              .formatted(MAX_WRITES_PER_SECOND, writesPerSecond));
-    }
-    Schedule.checkPositive("duration", duration);
+    InputChecks.checkRange("rate in writes per second", writesPerSecond, 1, MAX_WRITES_PER_SECOND);
+    InputChecks.checkPositive("duration", duration);
     if (!(stepFactor > 0 && stepFactor <= MAX_STEP_FACTOR)) {
       throw new InvalidInputException(
           "step factor must be above 0 and at most %d: %s".formatted(MAX_STEP_FACTOR, stepFactor));

@@ -51,7 +51,9 @@ final class RegionChurner {
   boolean splitRegion(Key key, RandomGenerator random) {
     KeyRange range = admin.findRegion(key).range();
     Optional<Key> splitKey =
-        key.equals(range.startKey()) ? SplitKeys.chooseSplitKey(range, random) : Optional.of(key);
+        key.equals(range.startKey())
+            ? SplitKeyGenerator.chooseSplitKey(range, random)
+            : Optional.of(key);
     splitKey.ifPresent(newStartKey -> addSampleKey(newStartKey, random));
     return splitKey.isPresent() && admin.splitRegion(splitKey.get());
   }

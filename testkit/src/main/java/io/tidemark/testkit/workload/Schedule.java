@@ -3,8 +3,6 @@ package io.tidemark.testkit.workload;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.tidemark.api.InvalidInputException;
-import io.tidemark.runtime.Durations;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 
@@ -17,13 +15,6 @@ final class Schedule {
   Schedule(Duration duration, CountDownLatch stopSignal) {
     this.durationNanos = duration.toNanos();
     this.stopSignal = stopSignal;
-  }
-
-  static void checkPositive(String name, Duration duration) {
-    if (!duration.isPositive()) {
-      throw new InvalidInputException(
-          name + " must be positive: " + Durations.formatDuration(duration));
-    }
   }
 
   long getElapsedNanos() {

@@ -1,5 +1,6 @@
 package io.tidemark.testkit.workload;
 
+import io.tidemark.runtime.InputChecks;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ public record StressOptions(
 
   private static void checkPositive(String name, @Nullable Duration duration) {
     if (duration != null) {
-      Schedule.checkPositive(name, duration);
+      InputChecks.checkPositive(name, duration);
     }
   }
 }

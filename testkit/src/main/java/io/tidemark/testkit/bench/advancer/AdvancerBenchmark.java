@@ -1,5 +1,7 @@
 package io.tidemark.testkit.bench.advancer;
 
+import static io.tidemark.runtime.Durations.toSeconds;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.math.Quantiles;
@@ -29,6 +31,7 @@ import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.process.Minio;
 import io.tidemark.runtime.Durations;
 import io.tidemark.runtime.PeriodicTask;
+import io.tidemark.runtime.Poller;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.testkit.bench.ProcessProbe;
 import java.io.IOException;
@@ -239,23 +242,15 @@ public final class AdvancerBenchmark {
     checkpointsExact &= published.getFloorTs() == expectedTs;
   }
 
-  private static double toSeconds(Duration duration) {
-    return duration.toNanos() / 1e9;
-  }
-
   @CanIgnoreReturnValue
-  private Checkpoint waitForCheckpoint(String description, Predicate<Checkpoint> condition)
-      throws InterruptedException {
-    var stopwatch = Stopwatch.createStarted();
-    while (stopwatch.elapsed().compareTo(STEP_TIMEOUT) < 0) {
-      Checkpoint checkpoint = checkpoints.readCheckpoint();
-      if (condition.test(checkpoint)) {
-        return checkpoint;
-      }
-      Thread.sleep(POLL_INTERVAL);
+  private Checkpoint waitForCheckpoint(String description, Predicate<Checkpoint> condition) {
+    Checkpoint checkpoint =
+        new Poller(STEP_TIMEOUT, POLL_INTERVAL).pollUntil(checkpoints::readCheckpoint, condition);
+    if (!condition.test(checkpoint)) {
+      throw new TidemarkException(
+          "timed out after %s waiting for %s"
+              .formatted(Durations.formatDuration(STEP_TIMEOUT), description));
     }
-    throw new TidemarkException(
-        "timed out after %s waiting for %s"
-            .formatted(Durations.formatDuration(STEP_TIMEOUT), description));
+    return checkpoint;
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.testkit.bench.advancer;
 
-import io.tidemark.api.InvalidInputException;
+import static io.tidemark.runtime.InputChecks.checkRange;
+
 import java.time.Duration;
 import java.util.List;
 
@@ -42,12 +43,5 @@ public record AdvancerOptions(
   /** Returns how many regions of each report a lock holds below the closed timestamp. */
   int getLockedRegionCount() {
     return (int) Math.round(LOCK_DURATION_SECONDS * writesPerSecond / nodeCount);
-  }
-
-  private static void checkRange(String parameter, long value, long minimum, long maximum) {
-    if (value < minimum || value > maximum) {
-      throw new InvalidInputException(
-          "%s must be between %d and %d: %d".formatted(parameter, minimum, maximum, value));
-    }
   }
 }

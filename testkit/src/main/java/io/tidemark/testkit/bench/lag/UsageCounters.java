@@ -7,6 +7,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
+import io.tidemark.runtime.Durations;
 import io.tidemark.testkit.bench.MetricsScraper;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -86,6 +87,6 @@ record UsageCounters(
   }
 
   private static double getCpuSeconds(ProcessHandle process) {
-    return process.info().totalCpuDuration().orElseThrow().toNanos() / 1e9;
+    return Durations.toSeconds(process.info().totalCpuDuration().orElseThrow());
   }
 }

@@ -15,6 +15,7 @@ import io.tidemark.restore.driver.RestoreResult;
 import io.tidemark.restore.proto.GetCpuTimeRequest;
 import io.tidemark.restore.proto.RestoreWorkerGrpc;
 import io.tidemark.restore.scan.ScanTotals;
+import io.tidemark.runtime.Durations;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
 import io.tidemark.runtime.rpc.RpcErrors;
@@ -83,7 +84,7 @@ public final class RestoreMeasurement {
   }
 
   private void enterStage(String stage) {
-    stageSeconds.merge(currentStage, sinceProgress.elapsed().toNanos() / 1e9, Double::sum);
+    stageSeconds.merge(currentStage, Durations.toSeconds(sinceProgress.elapsed()), Double::sum);
     sinceProgress.reset().start();
     currentStage = stage;
   }
@@ -119,7 +120,8 @@ public final class RestoreMeasurement {
                             .values())));
     cpuSeconds.put(ProcessRole.NODE.toString(), readNodeCpuSeconds());
     cpuSeconds.put(
-        "command", ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / 1e9);
+        "command",
+        Durations.toSeconds(ProcessHandle.current().info().totalCpuDuration().orElseThrow()));
     return cpuSeconds;
   }
 

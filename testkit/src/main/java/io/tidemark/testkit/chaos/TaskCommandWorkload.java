@@ -23,9 +23,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Sends task commands and records their acknowledgements. */
-public record TaskDriver(
+public record TaskCommandWorkload(
     TaskAdminClient admin, String storageUrl, Optional<Path> keysetFile, Recorder recorder) {
-  private static final Logger logger = LoggerFactory.getLogger(TaskDriver.class);
+  private static final Logger logger = LoggerFactory.getLogger(TaskCommandWorkload.class);
 
   /** Outlasts any round of faults, so that every command has a definite outcome. */
   private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(4);

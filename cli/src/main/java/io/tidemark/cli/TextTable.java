@@ -12,11 +12,11 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Text in left-aligned columns. A null cell is shown as {@code -}. */
-public final class Table {
+public final class TextTable {
   private final List<List<String>> rows = new ArrayList<>();
   private final int[] columnWidths;
 
-  public Table(String... headers) {
+  public TextTable(String... headers) {
     columnWidths = new int[headers.length];
     addRow((Object[]) headers);
   }

@@ -8,14 +8,14 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-class SplitKeysTest {
+class SplitKeyGeneratorTest {
   private final SplittableRandom random = new SplittableRandom(1);
 
   @Test
   void choosesPrintableKeyStrictlyInsideRange() {
     for (KeyRange range :
         List.of(KeyRange.ALL, KeyRange.ofUtf8("a/0f", "a/10"), KeyRange.ofUtf8("zz", ""))) {
-      Key splitKey = SplitKeys.chooseSplitKey(range, random).orElseThrow();
+      Key splitKey = SplitKeyGenerator.chooseSplitKey(range, random).orElseThrow();
 
       assertThat(splitKey).isStrictlyBetween(range.startKey(), range.endKey());
       assertThat(splitKey.toString()).matches("[a-z/0-9]+");
@@ -26,6 +26,7 @@ class SplitKeysTest {
   void findsNoKeyInRangeOfOneKey() {
     Key key = Key.ofUtf8("a");
 
-    assertThat(SplitKeys.chooseSplitKey(new KeyRange(key, key.getSuccessor()), random)).isEmpty();
+    assertThat(SplitKeyGenerator.chooseSplitKey(new KeyRange(key, key.getSuccessor()), random))
+        .isEmpty();
   }
 }

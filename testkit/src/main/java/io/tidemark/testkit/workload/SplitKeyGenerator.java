@@ -12,10 +12,10 @@ import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /** Makes up split keys for regions whose contents are unknown. */
-final class SplitKeys {
+final class SplitKeyGenerator {
   private static final byte[] ALPHABET = "0123456789abcdef".getBytes(UTF_8);
 
-  private SplitKeys() {}
+  private SplitKeyGenerator() {}
 
   /**
    * Returns a short key strictly inside {@code range}: a prefix of its start key plus one digit, so
