@@ -24,8 +24,8 @@
   </dependencies>
 
   <properties>
-    <!-- Each test class runs a cluster of about ten JVMs: one class at a time per eight cores. -->
-    <forkCount>0.125C</forkCount>
+    <!-- Each test class runs a cluster of about ten JVMs: one class at a time per four cores. -->
+    <forkCount>0.25C</forkCount>
     <program.directory>${project.parent.basedir}/cli/target/lib</program.directory>
   </properties>
 
@@ -59,6 +59,8 @@
         <configuration>
           <argLine>${argLine} -XX:TieredStopAtLevel=1 -XX:+UseSerialGC</argLine>
           <reuseForks>false</reuseForks>
+          <!-- The same on every machine, and ChaosIT, the longest class, starts early. -->
+          <runOrder>alphabetical</runOrder>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <systemPropertyVariables>
             <tidemark.class.path>${program.directory}/tidemark-cli.jar</tidemark.class.path>
