@@ -59,7 +59,7 @@ class FleetOperationsIT {
 
   @AutoClose static BackupDrill drill;
   @AutoClose static FleetAdmin fleet;
-  private static RunningLoad load;
+  @AutoClose static RunningLoad load;
   private static LocalCluster cluster;
   private static Cli cli;
 
@@ -92,7 +92,8 @@ class FleetOperationsIT {
 
   @AfterAll
   static void compareBackupWithHistory() throws IOException {
-    load.close();
+    load.requestStop();
+    load.awaitChurn();
     System.out.println(load.awaitLedger().formatSummary());
     checkedTimestamps.add(drill.waitForCheckpoint());
     try (var client = TidemarkClient.connect(cluster.loadConfig())) {
