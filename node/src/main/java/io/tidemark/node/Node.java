@@ -23,7 +23,7 @@ import io.tidemark.node.maintenance.NodeMaintenance;
 import io.tidemark.node.move.MoveTargetClient;
 import io.tidemark.node.move.MoveTargetService;
 import io.tidemark.node.move.RegionMover;
-import io.tidemark.node.peer.LeaderCaller;
+import io.tidemark.node.peer.PeerLeaderCaller;
 import io.tidemark.node.restore.GroupRestoreService;
 import io.tidemark.node.restore.StoreRestoreSink;
 import io.tidemark.placement.HeartbeatSender;
@@ -169,7 +169,7 @@ public final class Node implements Closeable {
   }
 
   private void startAdminServices(HeartbeatSender heartbeats) {
-    var caller = new LeaderCaller(metadata.getGroupTable(), this::findChannel);
+    var caller = new PeerLeaderCaller(metadata.getGroupTable(), this::findChannel);
     var service =
         new NodeAdminService(
             new ClusterInitializer(metadata, caller, config.store().groupsPerNode()),
@@ -181,7 +181,7 @@ public final class Node implements Closeable {
         .addService(new MoveTargetService(groups, heartbeats::requestHeartbeat), Role.NODE);
   }
 
-  private RegionMover startMover(LeaderCaller caller) {
+  private RegionMover startMover(PeerLeaderCaller caller) {
     var targetClient = new MoveTargetClient(caller, config.store().electionTimeout());
     var mover = new RegionMover(targetClient, client::fetchTimestamp);
     parts.register(mover::close);

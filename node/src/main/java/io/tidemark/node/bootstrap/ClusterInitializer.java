@@ -1,5 +1,7 @@
 package io.tidemark.node.bootstrap;
 
+import io.tidemark.runtime.InputChecks;
+import io.tidemark.runtime.Poller;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -19,7 +21,7 @@ import io.tidemark.metadata.topology.GroupTable;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.zookeeper.Document;
-import io.tidemark.node.peer.LeaderCaller;
+import io.tidemark.node.peer.PeerLeaderCaller;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -33,15 +35,14 @@ import java.util.stream.IntStream;
 public final class ClusterInitializer {
   private static final Duration STEP_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(20);
-  private static final Duration MEMBER_POLL_INTERVAL = Duration.ofMillis(50);
   private static final int MAX_CONCURRENT_GROUPS = 16;
 
   private final MetadataClient metadata;
-  private final LeaderCaller caller;
+  private final PeerLeaderCaller caller;
   private final int groupsPerNode;
   private final Document<BootstrapState> state;
 
-  public ClusterInitializer(MetadataClient metadata, LeaderCaller caller, int groupsPerNode) {
+  public ClusterInitializer(MetadataClient metadata, PeerLeaderCaller caller, int groupsPerNode) {
     this.metadata = metadata;
     this.caller = caller;
     this.groupsPerNode = groupsPerNode;
@@ -56,9 +57,7 @@ public final class ClusterInitializer {
    * @return the number of groups
    */
   public int initializeCluster(int nodeCount, List<ByteString> splitKeys) {
-    if (nodeCount <= 0) {
-      throw new InvalidInputException("node_count must be positive: " + nodeCount);
-    }
+    InputChecks.checkPositive("node_count", nodeCount);
     splitKeys.forEach(key -> Limits.checkKeySize(key.size()));
     if (state.readValue().complete()) {
       return awaitExistingGroups();
@@ -90,15 +89,7 @@ public final class ClusterInitializer {
   }
 
   private List<Member> awaitNodes(int nodeCount) {
-    RetryPolicy<List<Member>> policy =
-        RetryPolicy.<List<Member>>builder()
-            .handleResultIf(nodes -> nodes.size() < nodeCount)
-            .withDelay(MEMBER_POLL_INTERVAL)
-            .withMaxRetries(-1)
-            .withMaxDuration(STEP_TIMEOUT)
-            .build();
-    List<Member> nodes =
-        Failsafe.with(policy).get(() -> metadata.getMembership().getCachedMembers(MemberRole.NODE));
+    List<Member> nodes = new Poller(STEP_TIMEOUT).pollUntil(() -> metadata.getMembership().getCachedMembers(MemberRole.NODE), members -> members.size() >= nodeCount);
     if (nodes.size() < nodeCount) {
       throw new UnavailableException(
           "only %d of %d nodes have registered".formatted(nodes.size(), nodeCount));

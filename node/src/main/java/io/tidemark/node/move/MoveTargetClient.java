@@ -1,7 +1,7 @@
 package io.tidemark.node.move;
 
 import io.tidemark.api.GroupId;
-import io.tidemark.node.peer.LeaderCaller;
+import io.tidemark.node.peer.PeerLeaderCaller;
 import io.tidemark.node.proto.ImportPageRequest;
 import io.tidemark.node.proto.MoveTargetGrpc;
 import io.tidemark.store.proto.MovePage;
@@ -9,11 +9,11 @@ import java.time.Duration;
 
 /** Calls {@link MoveTargetService} on a group's leader, retrying through an election. */
 public final class MoveTargetClient {
-  private final LeaderCaller caller;
+  private final PeerLeaderCaller caller;
   private final Duration attemptTimeout;
 
   /** Creates a client that gives up on a silent leader once its group can have elected another. */
-  public MoveTargetClient(LeaderCaller caller, Duration electionTimeout) {
+  public MoveTargetClient(PeerLeaderCaller caller, Duration electionTimeout) {
     this.caller = caller;
     attemptTimeout = electionTimeout.plusSeconds(1);
   }

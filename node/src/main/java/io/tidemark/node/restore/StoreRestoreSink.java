@@ -1,5 +1,6 @@
 package io.tidemark.node.restore;
 
+import io.tidemark.runtime.Poller;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
@@ -34,13 +35,7 @@ public final class StoreRestoreSink implements RestoreSink {
   private static final int MAX_REPLICATING_BYTES = (int) (HostedGroup.MAX_OUTSTANDING_BYTES / 2);
 
   /** Polls until the followers have caught up, but lets a very slow one only delay each file. */
-  private static final RetryPolicy<Boolean> FOLLOWER_WAIT_POLICY =
-      RetryPolicy.<Boolean>builder()
-          .handleResult(false)
-          .withDelay(Duration.ofMillis(10))
-          .withMaxAttempts(-1)
-          .withMaxDuration(Duration.ofSeconds(2))
-          .build();
+  private static final Poller FOLLOWER_POLLER = new Poller(Duration.ofSeconds(2), Duration.ofMillis(10));
 
   private final HostedGroups groups;
   private final ClusterRestoreTarget cluster;
@@ -82,8 +77,7 @@ public final class StoreRestoreSink implements RestoreSink {
    */
   private static void waitForFollowers(HostedGroup group, int fileBytes) {
     var _ =
-        Failsafe.with(FOLLOWER_WAIT_POLICY)
-            .get(
+        FOLLOWER_POLLER.waitUntil(
                 () ->
                     group.getReplica().getFollowerLagEntries() * fileBytes
                         <= HostedGroup.MAX_OUTSTANDING_BYTES);

@@ -1,5 +1,6 @@
 package io.tidemark.restore.driver;
 
+import io.tidemark.runtime.Poller;
 import dev.failsafe.Failsafe;
 import dev.failsafe.RetryPolicy;
 import io.tidemark.api.GroupId;
@@ -34,14 +35,7 @@ record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool 
   private static final int CONCURRENT_CALLS = 64;
   private static final Duration MAX_CLOCK_WAIT = Duration.ofSeconds(30);
 
-  /** Repeats a step that returned false. Routes and clocks catch up within the duration. */
-  private static final RetryPolicy<Boolean> POLL_POLICY =
-      RetryPolicy.<Boolean>builder()
-          .handleIf((result, _) -> Boolean.FALSE.equals(result))
-          .withDelay(Duration.ofMillis(50))
-          .withMaxAttempts(-1)
-          .withMaxDuration(MAX_CLOCK_WAIT)
-          .build();
+  
 
   WorkerPool openWorkers(BackupLocation location) {
     Set<String> liveNames = metadata.getMembership().readLiveNames();
@@ -121,8 +115,9 @@ record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool 
     forEachGroup(group -> target.abortRestore(restoreId, group));
   }
 
-  private static void pollUntil(String failure, BooleanSupplier condition) {
-    if (!Failsafe.with(POLL_POLICY).get(condition::getAsBoolean)) {
+  /** Repeats a step that returned false. Routes and clocks catch up within the timeout. */
+private static void pollUntil(String failure, BooleanSupplier condition) {
+if (!new Poller(MAX_CLOCK_WAIT).waitUntil(condition)) {
       throw new UnavailableException(failure);
     }
   }

@@ -107,7 +107,7 @@ public final class BackupMaintainer {
   /** Deletes retired objects whose grace period has ended, and orphaned uploads. */
   public Usage collectGarbage(Backup backup) {
     return expireRetirements(backup)
-        .readWithCurrentWindow(current -> new GarbageCollector(current).deleteAllGarbage());
+        .readWithCurrentWindow(current -> new ObjectGarbageCollector(current).deleteAllGarbage());
   }
 
   /**
@@ -130,7 +130,7 @@ public final class BackupMaintainer {
   Backup runDeletionSchedule(Backup backup) {
     Backup current = expireRetirements(backup);
     if (!current.window().equals(backup.window())) {
-      new GarbageCollector(current).deleteRetiredObjects();
+      new ObjectGarbageCollector(current).deleteRetiredObjects();
     }
     return current;
   }
@@ -152,7 +152,7 @@ public final class BackupMaintainer {
     Backup current =
         snapshotBuilder.addSnapshot(
             backup, Timestamps.plus(newestTs, interval.multipliedBy(intervalCount)));
-    new GarbageCollector(current).deleteAllGarbage();
+    new ObjectGarbageCollector(current).deleteAllGarbage();
     return current;
   }
 

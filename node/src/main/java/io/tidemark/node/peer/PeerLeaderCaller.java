@@ -24,7 +24,7 @@ import java.util.function.Function;
  * Calls the leader of any group. It finds the leader among the replicas in the group table, so a
  * released region reaches its target even while placement and ZooKeeper are down. Thread-safe.
  */
-public final class LeaderCaller {
+public final class PeerLeaderCaller {
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(1);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(100);
 
@@ -33,7 +33,7 @@ public final class LeaderCaller {
   private final Map<GroupId, String> presumedLeaders = new ConcurrentHashMap<>();
 
   /** Creates a caller. {@code channelResolver} returns the channel to a node, given its name. */
-  public LeaderCaller(
+  public PeerLeaderCaller(
       Document<GroupTable> groupTable, Function<String, Optional<Channel>> channelResolver) {
     this.groupTable = groupTable;
     this.channelResolver = channelResolver;

@@ -28,14 +28,14 @@ import java.util.stream.Stream;
  * permanent, so a delete is safe however late it lands. The grace period exists only so that
  * readers of an earlier window can finish without starting over.
  */
-final class GarbageCollector {
+final class ObjectGarbageCollector {
   private static final int DELETE_BATCH_SIZE = 1000;
   private static final int PARALLEL_FOOTER_READS = 32;
 
   private final Backup backup;
 
   /** The window of {@code backup} must have been read from storage. */
-  GarbageCollector(Backup backup) {
+  ObjectGarbageCollector(Backup backup) {
     this.backup = backup;
   }
 
