@@ -49,7 +49,7 @@ not detected.
   Under load the lowest range of a dead node is always a region that happened to be locked in its last report. Status now
   samples all ranges older than the stall threshold, and blames a lock only if its group's report is recent.
 - A Netty leak warning in a benchmark log showed that `BlockingClientCall.cancel` leaves callbacks in the call's own
-  executor, which runs only within a read. A report that had already arrived kept its off-heap buffer. Cancelling calls
+  executor, which runs only within a read. A report that had already arrived kept its off-heap buffer. Canceling calls
   with an unread 200 KB response used 240 MB of direct memory after 500 calls and 676 MB after 2,000; reading each to its
   end after the cancel used 128 MB in both cases. The test of 50 owner changes had passed with this leak, because it
   measures only threads, file descriptors and heap.

@@ -69,7 +69,7 @@ shrinks between attempts, so it is a subset of whichever request took effect. Th
 ## Retries that multiplied an overload
 
 In the second 300-node run, groups that held the hottest range collapsed after a move or a leader
-transfer. One node received 1.6 million operations for 80,000 committed records, and its neighbour
+transfer. One node received 1.6 million operations for 80,000 committed records, and its neighbor
 answered `NOT_LEADER` 2.4 million times. The client took any 2 s wait for a dead leader: it resent the
 operation to the next replica, whose hint sent it back, while the first copy was still queued. The wrong
 guess was that resending is harmless because operations are idempotent. It is safe, but not free.

@@ -41,7 +41,7 @@ keeps its last few written keys, and churn asks for those.
 ## A bug in the measurement
 
 The first 5-minute run reported a maximum lag of 31.5 s; its second largest sample was 3.04 s. The
-sampler had been opened before the 30 s ramp-up, and its first read afterwards took over 100 ms, so
+sampler had been opened before the 30 s ramp-up, and its first read afterward took over 100 ms, so
 it repeated the value from before the ramp-up, as it must for a hung read. The next sample, 28 ms
 later, was 1.14 s. The sampler now opens when sampling starts.
 

@@ -23,7 +23,7 @@ public final class Key implements Comparable<Key> {
     this.bytes = bytes;
   }
 
-  /** Returns a key backed by {@code bytes}, which the caller must not modify afterwards. */
+  /** Returns a key backed by {@code bytes}, which the caller must not modify afterward. */
   public static Key wrap(byte[] bytes) {
     return new Key(bytes);
   }

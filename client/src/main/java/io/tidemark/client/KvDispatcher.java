@@ -190,7 +190,7 @@ final class KvDispatcher implements AutoCloseable {
   }
 
   /**
-   * Gives up before {@code deadline} only on a silent node. A node that answers other operations
+   * Times out before {@code deadline} only on a silent node. A node that answers other operations
    * will answer this one too, and sending it again would only add to that node's load.
    */
   private KvResult awaitResult(Call call, Deadline firstCheck, Deadline deadline) {

@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * The behaviour that Tidemark needs from a {@link ChangeFeed}. To check a store, extend this class
+ * The behavior that Tidemark needs from a {@link ChangeFeed}. To check a store, extend this class
  * in its tests. The tests can share one store, which must have no other writers.
  */
 public abstract class ChangeFeedContract {

@@ -89,7 +89,7 @@ public interface Replica<R> extends AutoCloseable {
   /** Saves a snapshot now and truncates the log. This also happens as the log grows. */
   CompletableFuture<Void> saveSnapshot();
 
-  /** Stops the replica and keeps its files. The state machine receives no call afterwards. */
+  /** Stops the replica and keeps its files. The state machine receives no call afterward. */
   @Override
   void close();
 }

@@ -30,7 +30,7 @@ public interface ReplicatedStateMachine<R> {
    * host's directory, so hard links work. Subdirectories are allowed.
    *
    * <p>The state must be captured before this method returns; writing it may continue until the
-   * future completes. The caller syncs the files. They must not change afterwards.
+   * future completes. The caller syncs the files. They must not change afterward.
    */
   CompletableFuture<Void> saveSnapshot(Path directory) throws IOException;
 

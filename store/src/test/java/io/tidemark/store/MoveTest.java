@@ -159,7 +159,7 @@ class MoveTest extends GroupTestBase {
     source.commitWrite("a=2", 20);
     target.applyCommands(source.readPages(move)[0]);
 
-    // Its history lacks a=1, which the first page has already skipped in favour of a=2.
+    // Its history lacks a=1, which the first page has already skipped in favor of a=2.
     target.assertRejection(deposed.readPages(move)[1], CONFLICT);
   }
 

@@ -66,7 +66,7 @@ class ClusterCommandsIT {
   }
 
   @Test
-  void reusedPidIsNotSignalled() throws IOException {
+  void reusedPidIsNotSignaled() throws IOException {
     cluster.killProcess("coordinator-2");
     Process unrelated = new ProcessBuilder("sleep", "600").start();
     try {

@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "truncate",
     description =
-        "Permanently give up the restorable times before a time. Without --yes, only print what would happen.",
+        "Permanently discard the restorable times before a time. Without --yes, only print what would happen.",
     footer = {
       "  tidemark backup truncate --storage s3://backups/prod --task payments --before -40d",
       "  tidemark backup truncate --storage s3://backups/prod --task payments --before -40d --yes"

@@ -24,7 +24,7 @@ public final class WorkingDirectoryOption {
       paramLabel = "D",
       description =
           "Keep data and logs in this new or empty directory. Default: a temporary directory"
-              + " that is deleted afterwards.")
+              + " that is deleted afterward.")
   private @Nullable Path directory;
 
   /** Runs {@code action}, which SIGINT and SIGTERM interrupt. */

@@ -22,7 +22,7 @@ public final class Deadlines {
 
   /**
    * Returns the result of {@code future}, or empty if {@code deadline} passes first. A future that
-   * is incomplete when the wait ends is cancelled.
+   * is incomplete when the wait ends is canceled.
    */
   public static <T> Optional<T> awaitResult(Future<T> future, Deadline deadline) {
     try {

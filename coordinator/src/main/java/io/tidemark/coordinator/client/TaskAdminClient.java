@@ -103,7 +103,7 @@ public final class TaskAdminClient implements AutoCloseable {
     return changeTask(name, Action.RESUME, timeout);
   }
 
-  /** Ends the incarnation, which publishes nothing afterwards. Its backup stays restorable. */
+  /** Ends the incarnation, which publishes nothing afterward. Its backup stays restorable. */
   @CanIgnoreReturnValue
   public ChangeTaskResponse removeTask(TaskName name, Duration timeout) {
     return changeTask(name, Action.REMOVE, timeout);

@@ -149,8 +149,7 @@ public record RegistryState(
   }
 
   /**
-   * Raises {@code retentionTs} and {@code gcTs} towards {@code limitTs}, as far as live tasks
-   * allow.
+   * Raises {@code retentionTs} and {@code gcTs} toward {@code limitTs}, as far as live tasks allow.
    *
    * @param publishedCheckpoints checkpoints that are known to be in backup storage. A task without
    *     an entry keeps its hold, so an incomplete or stale map is safe.

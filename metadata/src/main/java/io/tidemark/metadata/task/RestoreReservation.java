@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A restore into this cluster. Ingestion bypasses the changelog, so no task may cover {@code
- * ranges} while the restore is active, nor start before {@code endTs} afterwards.
+ * ranges} while the restore is active, nor start before {@code endTs} afterward.
  *
  * @param id unique to one restore, and kept when that restore resumes
  * @param source the incarnation that is being restored

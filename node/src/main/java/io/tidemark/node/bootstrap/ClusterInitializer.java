@@ -1,15 +1,10 @@
 package io.tidemark.node.bootstrap;
 
-import io.tidemark.runtime.InputChecks;
-import io.tidemark.runtime.Poller;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import dev.failsafe.Failsafe;
-import dev.failsafe.RetryPolicy;
 import io.tidemark.api.GroupId;
-import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Limits;
 import io.tidemark.api.UnavailableException;
@@ -22,6 +17,8 @@ import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.node.peer.PeerLeaderCaller;
+import io.tidemark.runtime.InputChecks;
+import io.tidemark.runtime.Poller;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -89,7 +86,11 @@ public final class ClusterInitializer {
   }
 
   private List<Member> awaitNodes(int nodeCount) {
-    List<Member> nodes = new Poller(STEP_TIMEOUT).pollUntil(() -> metadata.getMembership().getCachedMembers(MemberRole.NODE), members -> members.size() >= nodeCount);
+    List<Member> nodes =
+        new Poller(STEP_TIMEOUT)
+            .pollUntil(
+                () -> metadata.getMembership().getCachedMembers(MemberRole.NODE),
+                members -> members.size() >= nodeCount);
     if (nodes.size() < nodeCount) {
       throw new UnavailableException(
           "only %d of %d nodes have registered".formatted(nodes.size(), nodeCount));

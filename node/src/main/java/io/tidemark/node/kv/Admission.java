@@ -34,7 +34,7 @@ final class Admission {
   private Admission() {}
 
   /**
-   * Counts {@code operation} towards the group's concurrency limit, or returns why it cannot run.
+   * Counts {@code operation} toward the group's concurrency limit, or returns why it cannot run.
    */
   static Optional<KvError> admitOperation(
       KvOperation operation, RegionSet regions, ConcurrencyLimit limit) {

@@ -12,7 +12,7 @@ public final class MoveTargetClient {
   private final PeerLeaderCaller caller;
   private final Duration attemptTimeout;
 
-  /** Creates a client that gives up on a silent leader once its group can have elected another. */
+  /** Creates a client that times out on a silent leader once its group can have elected another. */
   public MoveTargetClient(PeerLeaderCaller caller, Duration electionTimeout) {
     this.caller = caller;
     attemptTimeout = electionTimeout.plusSeconds(1);

@@ -60,7 +60,7 @@ public final class RegionMover implements AutoCloseable {
       throw new UnavailableException(
           "the node is at its limit of %d running moves".formatted(MAX_RUNNING_MOVES));
     }
-    // A region that is released towards an unavailable group stays unavailable until that recovers.
+    // A region that is released toward an unavailable group stays unavailable until that recovers.
     targetClient.checkReachable(target);
     var begin = BeginMove.newBuilder().setKey(key.toByteString()).setTargetGroup(target.value());
     if (source.getStore().estimateBytes(range) < PRECOPY_THRESHOLD_BYTES) {

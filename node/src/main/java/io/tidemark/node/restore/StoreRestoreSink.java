@@ -1,12 +1,9 @@
 package io.tidemark.node.restore;
 
-import io.tidemark.runtime.Poller;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.failsafe.Failsafe;
-import dev.failsafe.RetryPolicy;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
@@ -15,6 +12,7 @@ import io.tidemark.client.admin.ClusterRestoreTarget;
 import io.tidemark.node.batch.Urgency;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
+import io.tidemark.runtime.Poller;
 import io.tidemark.store.IngestFileWriter;
 import java.io.Closeable;
 import java.io.IOException;
@@ -35,7 +33,8 @@ public final class StoreRestoreSink implements RestoreSink {
   private static final int MAX_REPLICATING_BYTES = (int) (HostedGroup.MAX_OUTSTANDING_BYTES / 2);
 
   /** Polls until the followers have caught up, but lets a very slow one only delay each file. */
-  private static final Poller FOLLOWER_POLLER = new Poller(Duration.ofSeconds(2), Duration.ofMillis(10));
+  private static final Poller FOLLOWER_POLLER =
+      new Poller(Duration.ofSeconds(2), Duration.ofMillis(10));
 
   private final HostedGroups groups;
   private final ClusterRestoreTarget cluster;
@@ -78,9 +77,9 @@ public final class StoreRestoreSink implements RestoreSink {
   private static void waitForFollowers(HostedGroup group, int fileBytes) {
     var _ =
         FOLLOWER_POLLER.waitUntil(
-                () ->
-                    group.getReplica().getFollowerLagEntries() * fileBytes
-                        <= HostedGroup.MAX_OUTSTANDING_BYTES);
+            () ->
+                group.getReplica().getFollowerLagEntries() * fileBytes
+                    <= HostedGroup.MAX_OUTSTANDING_BYTES);
   }
 
   private ByteString buildFile(Consumer<VersionWriter> producer) {

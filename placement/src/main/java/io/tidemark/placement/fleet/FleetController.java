@@ -76,7 +76,7 @@ public final class FleetController implements AutoCloseable {
   public void cancelDrain(String node) {
     checkRegistered(node);
     drainList.removeNode(node);
-    logger.info("Cancelled the drain of node {}", node);
+    logger.info("Canceled the drain of node {}", node);
   }
 
   /** Forgets a stopped node. Unless {@code isForced}, it must hold no replicas. */

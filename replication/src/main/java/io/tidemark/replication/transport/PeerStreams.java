@@ -19,7 +19,7 @@ import java.util.function.Function;
  * The sending side of the transport: one stream to each peer, shared by all groups. A node's name
  * is resolved again whenever its stream is reopened, so the node may return at another address.
  *
- * <p>Buffered data is bounded by Raft's limit on unacknowledged calls, and by cancelling a stream
+ * <p>Buffered data is bounded by Raft's limit on unacknowledged calls, and by canceling a stream
  * that stops answering. Thread-safe.
  */
 public final class PeerStreams implements AutoCloseable {

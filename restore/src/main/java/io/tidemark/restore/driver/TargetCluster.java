@@ -1,8 +1,5 @@
 package io.tidemark.restore.driver;
 
-import io.tidemark.runtime.Poller;
-import dev.failsafe.Failsafe;
-import dev.failsafe.RetryPolicy;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
@@ -19,6 +16,7 @@ import io.tidemark.metadata.topology.GroupAssignment;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.restore.catalog.BackupLocation;
 import io.tidemark.restore.sort.KeyDistribution;
+import io.tidemark.runtime.Poller;
 import io.tidemark.runtime.rpc.ChannelPool;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,8 +32,6 @@ import java.util.stream.Collectors;
 record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool channels) {
   private static final int CONCURRENT_CALLS = 64;
   private static final Duration MAX_CLOCK_WAIT = Duration.ofSeconds(30);
-
-  
 
   WorkerPool openWorkers(BackupLocation location) {
     Set<String> liveNames = metadata.getMembership().readLiveNames();
@@ -116,8 +112,8 @@ record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool 
   }
 
   /** Repeats a step that returned false. Routes and clocks catch up within the timeout. */
-private static void pollUntil(String failure, BooleanSupplier condition) {
-if (!new Poller(MAX_CLOCK_WAIT).waitUntil(condition)) {
+  private static void pollUntil(String failure, BooleanSupplier condition) {
+    if (!new Poller(MAX_CLOCK_WAIT).waitUntil(condition)) {
       throw new UnavailableException(failure);
     }
   }

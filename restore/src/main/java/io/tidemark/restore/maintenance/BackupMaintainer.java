@@ -20,10 +20,10 @@ public final class BackupMaintainer {
   /**
    * What a truncation would do.
    *
-   * @param earliestTs the earliest restorable time afterwards
+   * @param earliestTs the earliest restorable time afterward
    * @param buildsSnapshot whether it first has to build a snapshot at that time
-   * @param retiredSnapshotCount the number of snapshots that it gives up
-   * @param retiredUntilTs the time up to which it gives up the log
+   * @param retiredSnapshotCount the number of snapshots that it retires
+   * @param retiredUntilTs the time up to which it retires the log
    */
   public record TruncationPlan(
       long earliestTs, boolean buildsSnapshot, int retiredSnapshotCount, long retiredUntilTs) {}

@@ -185,7 +185,7 @@ public final class ExternalSorter implements AutoCloseable {
 
   private void checkOpen() {
     if (isClosed) {
-      throw new UnavailableException("the sort has been cancelled");
+      throw new UnavailableException("the sort has been canceled");
     }
   }
 

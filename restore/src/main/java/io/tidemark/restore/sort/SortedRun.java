@@ -186,7 +186,7 @@ final class SortedRun implements AutoCloseable {
 
   private static TidemarkException translateFailure(Path directory, IOException cause) {
     return cause instanceof ClosedChannelException
-        ? new UnavailableException("the sort has been cancelled", cause)
+        ? new UnavailableException("the sort has been canceled", cause)
         : new TidemarkException(
             "cannot use temporary directory %s: %s".formatted(directory, cause), cause);
   }

@@ -58,7 +58,7 @@ public final class RestoreWorkerService extends RestoreWorkerGrpc.RestoreWorkerI
       observer.onError(RpcErrors.toStatusException(e));
       return;
     }
-    // gRPC runs the handler after this method returns, even if the call is already cancelled.
+    // gRPC runs the handler after this method returns, even if the call is already canceled.
     ((ServerCallStreamObserver<OpenSessionResponse>) observer)
         .setOnCancelHandler(
             () -> {

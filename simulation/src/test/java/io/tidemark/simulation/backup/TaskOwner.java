@@ -67,7 +67,7 @@ final class TaskOwner {
     new Network(environment).sendMessage(() -> receiveReport(message));
   }
 
-  /** Takes the next step towards the registry's intent. */
+  /** Takes the next step toward the registry's intent. */
   void advanceTask(TaskRecord task) {
     if (checkpoint == null) {
       applyTransition(new Transition.Claim(incarnation, owner, Backup.CLUSTER_ID));

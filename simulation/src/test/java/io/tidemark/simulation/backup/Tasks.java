@@ -51,7 +51,7 @@ public final class Tasks {
     return backups.values();
   }
 
-  /** Leaves a running task under each name, and changes nothing afterwards. */
+  /** Leaves a running task under each name, and changes nothing afterward. */
   public void stopOperator() {
     NAMES.forEach(this::startTask);
     isOperatorActive = false;

@@ -76,7 +76,7 @@ public final class RegionData {
       case LATEST_VERSIONS -> storage.putRow(Table.LATEST, key, value.toByteArray());
       case OLD_VERSIONS -> storage.putRow(Table.HISTORY, key, value.toByteArray());
       case RECENT_CHANGES -> {
-        // The pre-copy may have seen this write or a newer one. It read the history afterwards, so
+        // The pre-copy may have seen this write or a newer one. It read the history afterward, so
         // it has then copied this version too.
         ChangelogRecord record = RowMessages.parseRow(ChangelogRecord.parser(), value);
         Change change = Changelog.toChange(record);

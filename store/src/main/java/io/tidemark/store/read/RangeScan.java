@@ -47,7 +47,7 @@ record RangeScan(List<KeyRange> ranges, @Nullable Key resumeKey) {
 
   /**
    * Passes the versions that are live at {@code readTs} to {@code consumer}, in key order. Rows
-   * that are not live also count towards {@code maxBytes}, which so bounds the work.
+   * that are not live also count toward {@code maxBytes}, which so bounds the work.
    *
    * @return the part of this scan that has been completed
    */

@@ -25,7 +25,7 @@ public final class Prewriter {
   /** Fits the largest transaction. It is not configurable, since all replicas must agree on it. */
   private static final long MAX_LOCK_BYTES = 2 * Limits.MAX_TRANSACTION_BYTES;
 
-  // Cached rows differ between replicas, so they cannot count towards MAX_LOCK_BYTES.
+  // Cached rows differ between replicas, so they cannot count toward MAX_LOCK_BYTES.
   private static final int MAX_CACHED_ROW_COUNT = 8192;
   private static final int MAX_CACHED_ROW_BYTES = 1024;
 

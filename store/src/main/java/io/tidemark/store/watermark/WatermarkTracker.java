@@ -104,7 +104,7 @@ public final class WatermarkTracker {
         Lists.transform(releasedRegions, ReleasedRegion::watermark));
   }
 
-  /** Gives up a region, fixes its final watermark, and returns what its next group inherits. */
+  /** Releases a region, fixes its final watermark, and returns what its next group inherits. */
   public Handoff releaseRegion(Region region, long releaseTs) {
     closeTimestamp(releaseTs);
     KeyRange range = region.range();

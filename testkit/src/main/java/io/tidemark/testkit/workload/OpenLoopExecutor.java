@@ -46,7 +46,7 @@ final class OpenLoopExecutor implements AutoCloseable {
     return true;
   }
 
-  /** Waits for all tasks. No task can start afterwards. */
+  /** Waits for all tasks. No task can start afterward. */
   void awaitTasks() {
     executor.close();
   }

@@ -77,7 +77,7 @@ final class SyntheticAgent extends AgentGrpc.AgentImplBase {
   public synchronized void subscribe(
       SubscribeRequest request, StreamObserver<AgentUpdate> observer) {
     subscriber = (ServerCallStreamObserver<AgentUpdate>) observer;
-    // With a handler, a send to a cancelled call is ignored instead of throwing.
+    // With a handler, a send to a canceled call is ignored instead of throwing.
     subscriber.setOnCancelHandler(() -> {});
     sentReport = null;
     sendUpdate();

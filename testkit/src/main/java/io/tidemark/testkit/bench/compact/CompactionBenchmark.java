@@ -37,7 +37,7 @@ public record CompactionBenchmark(
       Timing snapshot,
       boolean restoreExact) {}
 
-  /** Runs the benchmark on a new incarnation in {@code store}, and deletes that afterwards. */
+  /** Runs the benchmark on a new incarnation in {@code store}, and deletes that afterward. */
   public Result runBenchmark(ObjectStore store) {
     var layout = new BackupLayout(new TaskName("bench-compact"), IncarnationId.generate());
     try {
