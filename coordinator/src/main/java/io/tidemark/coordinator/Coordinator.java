@@ -17,6 +17,7 @@ import io.tidemark.metadata.election.Candidate;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
+import io.tidemark.runtime.PeriodicTask;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.rpc.Role;
 import io.tidemark.runtime.rpc.RpcServer;
@@ -30,12 +31,14 @@ import java.util.function.LongSupplier;
  */
 public final class Coordinator implements AutoCloseable {
   private static final Duration STATUS_READ_TIMEOUT = Duration.ofMillis(1500);
+  private static final Duration CONNECT_INTERVAL = Duration.ofSeconds(5);
 
   private final CoordinatorContext context;
   private final Membership.Registration registration;
   private final Candidate candidate;
   private final StatusMonitor statusMonitor;
   private final TaskMetrics taskMetrics;
+  private final PeriodicTask connectTask;
 
   /** Adds the role's services to {@code server}, and joins the election. */
   private Coordinator(ServerContext server, CoordinatorContext context) {
@@ -66,6 +69,7 @@ public final class Coordinator implements AutoCloseable {
                     MemberRole.COORDINATOR,
                     server.getAdvertisedAddress(),
                     Map.of()));
+    connectTask = PeriodicTask.start("connect-nodes", CONNECT_INTERVAL, this::connectToNodes);
     candidate =
         metadata.getElection(MemberRole.COORDINATOR).joinElection(server.getName(), ownerService);
   }
@@ -97,10 +101,16 @@ public final class Coordinator implements AutoCloseable {
   @Override
   public void close() {
     candidate.close();
+    connectTask.close();
     PrometheusRegistry.defaultRegistry.unregister(taskMetrics);
     statusMonitor.close();
     registration.close();
     context.metadata().close();
     context.storages().close();
+  }
+
+  /** Keeps the node list and the connections of a standby ready, which shortens a failover. */
+  private void connectToNodes() {
+    context.getNodes().forEach(node -> context.channels().requestConnection(node.address()));
   }
 }

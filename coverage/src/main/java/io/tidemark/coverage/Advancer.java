@@ -3,6 +3,7 @@ package io.tidemark.coverage;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Sets;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRange;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -143,6 +145,7 @@ public final class Advancer {
       deferReport(group, report);
       return;
     }
+    List<FinalWatermark> releasedRegions = listNewReleasedRegions(watermark);
     flushedOffsets.merge(group, report.stream().getOffsets(), OffsetRange::span);
     latestReports.merge(
         group,
@@ -160,7 +163,7 @@ public final class Advancer {
           .clip(span.range())
           .forEach(part -> gatedSpans.mergeOrGate(span.withRange(part)));
     }
-    watermark.releasedRegions().forEach(this::mergeFinalWatermark);
+    releasedRegions.forEach(this::mergeFinalWatermark);
     gatedSpans.retryGroup(group);
   }
 
@@ -183,6 +186,23 @@ public final class Advancer {
                     ConditionalSpan.of(
                         region.range(), Math.min(region.resolvedTs(), watermark.closedTs()))));
     return spans;
+  }
+
+  /**
+   * Omits the final watermarks of the group's latest merged report, which are already merged or
+   * gated. A decoded delta shares them with its parent, so identity finds them without loading
+   * keys.
+   */
+  private List<FinalWatermark> listNewReleasedRegions(Watermark watermark) {
+    GroupReport latest = latestReports.get(watermark.group());
+    if (latest == null) {
+      return watermark.releasedRegions();
+    }
+    Set<FinalWatermark> merged = Sets.newIdentityHashSet();
+    merged.addAll(latest.getWatermark().releasedRegions());
+    return watermark.releasedRegions().stream()
+        .filter(released -> !merged.contains(released))
+        .toList();
   }
 
   private void mergeFinalWatermark(FinalWatermark released) {

@@ -45,11 +45,20 @@ public final class ChannelPool implements AutoCloseable {
 
   /** Returns the channel to {@code address}, which connects on first use. Never blocks. */
   public Channel getChannel(String address) {
+    return getManagedChannel(address);
+  }
+
+  private ManagedChannel getManagedChannel(String address) {
     ManagedChannel channel = channels.computeIfAbsent(address, this::createChannel);
     if (closed) {
       channel.shutdownNow();
     }
     return channel;
+  }
+
+  /** Starts to connect to {@code address} ahead of the first call. Never blocks. */
+  public void requestConnection(String address) {
+    var _ = getManagedChannel(address).getState(/* requestConnection= */ true);
   }
 
   /** Cancels all calls. Later calls fail with UNAVAILABLE. */
