@@ -3,6 +3,7 @@ package io.tidemark.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cli.option.Converters;
+import io.tidemark.runtime.rpc.EventLoops;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
@@ -20,7 +21,9 @@ public final class Main {
   public static void main(String[] arguments) {
     // System.out would hide write errors, such as a full disk, from PrintWriter.checkError().
     var out = new PrintWriter(new FileOutputStream(FileDescriptor.out), false, UTF_8);
-    System.exit(runCommand(out, new PrintWriter(System.err, true, UTF_8), arguments));
+    int exitCode = runCommand(out, new PrintWriter(System.err, true, UTF_8), arguments);
+    EventLoops.parkThreads();
+    System.exit(exitCode);
   }
 
   /** Runs one command and returns its {@link ExitCode}. */

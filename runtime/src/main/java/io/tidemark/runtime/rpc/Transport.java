@@ -1,9 +1,6 @@
 package io.tidemark.runtime.rpc;
 
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
-import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
-import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -21,24 +18,16 @@ final class Transport {
 
   static final Duration KEEPALIVE_TIMEOUT = Duration.ofSeconds(10);
 
-  static final EventLoopGroup SERVER_EVENT_LOOPS = createEventLoops("rpc-server-loop");
+  static final EventLoopGroup SERVER_EVENT_LOOPS = EventLoops.createGroup("rpc-server-loop");
 
   /**
    * Separate from the server's, so that a process that clients overload still replicates its log,
    * fetches timestamps and pushes locks without waiting behind their requests.
    */
-  static final EventLoopGroup CHANNEL_EVENT_LOOPS = createEventLoops("rpc-channel-loop");
+  static final EventLoopGroup CHANNEL_EVENT_LOOPS = EventLoops.createGroup("rpc-channel-loop");
 
   static final Executor VIRTUAL_THREADS =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("rpc").factory());
 
   private Transport() {}
-
-  /** gRPC's default of two threads per core is too many with hundreds of processes per machine. */
-  private static EventLoopGroup createEventLoops(String name) {
-    return new MultiThreadIoEventLoopGroup(
-        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
-        new DefaultThreadFactory(name, /* daemon= */ true),
-        NioIoHandler.newFactory());
-  }
 }
