@@ -1,11 +1,8 @@
 package io.tidemark.coverage;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import io.tidemark.api.KeyRange;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * A range that is queued to follow a shared timestamp, ordered by start key. The first 16 bytes of
@@ -14,18 +11,7 @@ import java.util.List;
 record Attachment(long firstKeyWord, long secondKeyWord, KeyRange range, SharedTimestamp shared)
     implements Comparable<Attachment> {
 
-  /** Keys loaded in one loop overlap their cache misses. A block per group must fit the cache. */
-  private static final int BLOCK_SIZE = 16;
-
-  /** Returns the attachments of {@code ranges}, created lazily one block at a time. */
-  static Iterable<Attachment> createAttachments(List<KeyRange> ranges, SharedTimestamp shared) {
-    return Iterables.concat(
-        Lists.transform(
-            Lists.partition(ranges, BLOCK_SIZE),
-            block -> block.stream().map(range -> of(range, shared)).toList()));
-  }
-
-  private static Attachment of(KeyRange range, SharedTimestamp shared) {
+  static Attachment of(KeyRange range, SharedTimestamp shared) {
     var prefix = ByteBuffer.wrap(Arrays.copyOf(range.startKey().getBytes(), 2 * Long.BYTES));
     return new Attachment(prefix.getLong(), prefix.getLong(), range, shared);
   }

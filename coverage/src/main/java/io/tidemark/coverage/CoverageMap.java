@@ -4,13 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.joining;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.coverage.SpanValue.Absent;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -27,7 +26,7 @@ public final class CoverageMap {
 
   private final ValueIndex valueIndex = new ValueIndex();
   private final KeyIndex keyIndex = new KeyIndex(valueIndex);
-  private final List<Iterable<Attachment>> queuedAttachments = new ArrayList<>();
+  private List<Attachment> queuedAttachments = new ArrayList<>();
 
   /** Creates a map in which all of {@code ranges} is unknown. */
   public CoverageMap(KeyRanges ranges) {
@@ -107,12 +106,9 @@ public final class CoverageMap {
     return valueIndex.createSharedTimestamp(timestamp);
   }
 
-  /**
-   * Queues {@code ranges} for {@link #attachQueuedRanges}. Until then the map understates them.
-   * They should be in key order, which affects only speed.
-   */
-  void queueAttachments(List<KeyRange> ranges, SharedTimestamp shared) {
-    queuedAttachments.add(Attachment.createAttachments(ranges, shared));
+  /** Queues {@code ranges} for {@link #attachQueuedRanges}. Until then the map understates them. */
+  void queueAttachments(KeyRanges ranges, SharedTimestamp shared) {
+    ranges.forEach(range -> queuedAttachments.add(Attachment.of(range, shared)));
     shared.hasQueuedRanges |= !ranges.isEmpty();
   }
 
@@ -121,12 +117,13 @@ public final class CoverageMap {
    * the whole index, so attaching group by group misses the CPU cache for every region.
    */
   void attachQueuedRanges() {
-    for (Attachment attachment :
-        Iterables.mergeSorted(queuedAttachments, Comparator.<Attachment>naturalOrder())) {
+    Attachment[] attachments = queuedAttachments.toArray(Attachment[]::new);
+    queuedAttachments = new ArrayList<>();
+    Arrays.parallelSort(attachments);
+    for (Attachment attachment : attachments) {
       attachRange(attachment.range(), attachment.shared());
       attachment.shared().hasQueuedRanges = false;
     }
-    queuedAttachments.clear();
   }
 
   /**

@@ -33,21 +33,15 @@ final class GroupCoverage {
     }
     RegionSet.Difference difference = watermark.regions().diffFrom(regions);
     KeyRanges eligible = newExceptions.complement();
-    // Clipping loads the keys of every region, which is the main cost of a group's first report.
-    List<KeyRange> added =
-        newExceptions.isEmpty()
-            ? difference.added()
-            : difference.added().stream()
-                .flatMap(region -> eligible.clip(region).stream())
-                .toList();
     List<KeyRange> unattached = new ArrayList<>();
+    difference.added().forEach(region -> unattached.addAll(eligible.clip(region)));
     for (KeyRange range : Iterables.concat(exceptions, shared.displacedRanges)) {
       watermark.regions().clip(range).forEach(part -> unattached.addAll(eligible.clip(part)));
     }
 
     if (watermark.closedTs() < shared.timestamp) {
       // A reordered watermark adds nothing to the attached keys, which are already higher.
-      Iterables.concat(added, unattached).forEach(range -> map.merge(range, watermark.closedTs()));
+      unattached.forEach(range -> map.merge(range, watermark.closedTs()));
       return;
     }
     // Detaching precedes the advance, so that a departed or locked region keeps its proven
@@ -57,8 +51,7 @@ final class GroupCoverage {
     }
     map.advanceSharedTimestamp(shared, watermark.closedTs());
     shared.displacedRanges.clear();
-    map.queueAttachments(added, shared);
-    map.queueAttachments(new KeyRanges(unattached).ranges(), shared);
+    map.queueAttachments(new KeyRanges(unattached), shared);
     regions = watermark.regions();
     exceptions = newExceptions;
   }

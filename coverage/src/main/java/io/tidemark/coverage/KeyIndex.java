@@ -142,10 +142,6 @@ final class KeyIndex {
     }
 
     int findSpan(Key key) {
-      // Insertions in key order split the last span.
-      if (startKeys[size - 1].compareTo(key) <= 0) {
-        return size - 1;
-      }
       int index = Arrays.binarySearch(startKeys, 0, size, key);
       return index >= 0 ? index : -index - 2;
     }
