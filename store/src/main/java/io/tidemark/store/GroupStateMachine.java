@@ -24,6 +24,7 @@ import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.CommandBatch;
 import io.tidemark.store.proto.CommandResult;
 import io.tidemark.store.proto.GroupSnapshot;
+import io.tidemark.store.proto.MovePosition;
 import io.tidemark.store.proto.OutgoingMove;
 import io.tidemark.store.proto.StreamState;
 import io.tidemark.store.region.Region;
@@ -197,8 +198,17 @@ public final class GroupStateMachine implements AutoCloseable {
    * ended.
    */
   public Iterator<Command> readMoveCommands(OutgoingMove move, int pageBytes) {
+    return readMoveCommands(move, MoveCommandIterator.getPhaseStart(move), pageBytes);
+  }
+
+  /**
+   * As {@link #readMoveCommands(OutgoingMove, int)}, from a position that the target has reached.
+   */
+  public Iterator<Command> readMoveCommands(
+      OutgoingMove move, MovePosition startPosition, int pageBytes) {
     return new MoveCommandIterator(
         move,
+        startPosition,
         start -> readInBulk(state -> state.outgoingMoves.preparePage(move, start, pageBytes)));
   }
 

@@ -33,7 +33,7 @@ public interface ChangeFeed {
       GroupId group, IncarnationId incarnation, long registryVersion, long floorTs);
 
   /**
-   * Resolves or pushes old locks under a deadline, closes a fresh timestamp, and returns the
+   * Closes a fresh timestamp, resolves or pushes old locks under a deadline, and returns the
    * group's watermark. No later prewrite can commit at or below the closed timestamp.
    */
   Watermark closeTimestamp(GroupId group);

@@ -1,9 +1,12 @@
 package io.tidemark.node.feed;
 
 import static com.google.common.util.concurrent.Uninterruptibles.joinUninterruptibly;
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static java.util.Comparator.comparingLong;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.prometheus.metrics.core.datapoints.Timer;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -68,15 +71,17 @@ public final class TimestampCloser {
     }
   }
 
-  /** Resolves old locks under a deadline, closes a fresh timestamp and reads the watermark. */
+  /** Closes a fresh timestamp, resolves old locks under a deadline and reads the watermark. */
   Watermark closeTimestamp(HostedGroup group) {
     long currentTs = timeStage("timestamp", client::fetchTimestamp);
+    // Closing comes first: until then, a slow transaction can still take a lock that is a whole
+    // flush interval behind, and that lock would miss the push.
+    Command.Builder command = Command.newBuilder().setCloseTimestamp(currentTs);
+    timeStage("replicate", () -> group.executeCommand(command, Urgency.IMMEDIATE));
     List<LockInfo> oldLocks = listOldLocks(group, currentTs, config.lockPushAge());
     if (!oldLocks.isEmpty()) {
       awaitLockPush(group, oldLocks, currentTs);
     }
-    Command.Builder command = Command.newBuilder().setCloseTimestamp(currentTs);
-    timeStage("replicate", () -> group.executeCommand(command, Urgency.IMMEDIATE));
     Watermark watermark = timeStage("watermark", group.getStore()::readWatermark);
     recordLockLag(watermark);
     return watermark;
@@ -91,16 +96,32 @@ public final class TimestampCloser {
     Duration timeout = config.lockPushTimeout().plus(config.batchInterval().multipliedBy(2));
     try (Timer _ = STAGE_SECONDS.labelValues("lock_push").startTimer()) {
       joinUninterruptibly(
-          Thread.startVirtualThread(() -> pushLocks(group, locks, currentTs)), timeout);
+          Thread.startVirtualThread(() -> pushLocksWithRetries(group, locks, currentTs)), timeout);
     }
   }
 
-  private void pushLocks(HostedGroup group, List<LockInfo> locks, long currentTs) {
+  /**
+   * A push fails while the primary's prewrite is still in flight, and then succeeds if repeated.
+   */
+  private void pushLocksWithRetries(HostedGroup group, List<LockInfo> locks, long currentTs) {
+    var stopwatch = Stopwatch.createStarted();
+    List<LockInfo> remainingLocks = pushLocks(group, locks, currentTs);
+    while (!remainingLocks.isEmpty()
+        && stopwatch.elapsed().compareTo(config.lockPushTimeout()) < 0) {
+      sleepUninterruptibly(config.batchInterval());
+      remainingLocks = pushLocks(group, remainingLocks, currentTs);
+    }
+  }
+
+  /** Returns the locks that are worth another attempt. */
+  @CanIgnoreReturnValue
+  private List<LockInfo> pushLocks(HostedGroup group, List<LockInfo> locks, long currentTs) {
     PUSHED_TRANSACTIONS.inc(locks.size());
     try {
-      client.getLockResolver().pushLocks(group.getId(), locks, currentTs, PUSH_TIMEOUT);
+      return client.getLockResolver().pushLocks(group.getId(), locks, currentTs, PUSH_TIMEOUT);
     } catch (TidemarkException e) {
       logger.warn("Cannot push the locks of group {}: {}", group.getId(), e.getMessage());
+      return List.of();
     }
   }
 

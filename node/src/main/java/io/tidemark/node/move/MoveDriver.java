@@ -8,7 +8,10 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.node.batch.Urgency;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.runtime.LatencyHistograms;
+import io.tidemark.store.move.MoveCommandIterator;
 import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.MovePage;
+import io.tidemark.store.proto.MovePosition;
 import io.tidemark.store.proto.OutgoingMove;
 import io.tidemark.store.proto.ReleaseRegion;
 import java.util.Iterator;
@@ -47,34 +50,49 @@ final class MoveDriver {
 
   /** Returns once the target serves the region and the source has erased its copy. */
   void completeMove(OutgoingMove move) {
-    OutgoingMove released = move.hasHandoff() ? move : precopyAndRelease(move);
+    if (move.hasHandoff()) {
+      installRegion(move, MoveCommandIterator.getPhaseStart(move));
+    } else {
+      precopyAndInstall(move);
+    }
+  }
+
+  private void installRegion(OutgoingMove move, MovePosition start) {
     Timer handoffTimer = HANDOFF_SECONDS.startTimer();
-    sendPages(released);
+    sendPages(move, start);
     handoffTimer.observeDuration();
     source.executeCommand(Command.newBuilder().setFinishMove(move.getSequence()), Urgency.PACED);
     MOVES.labelValues("completed").inc();
   }
 
-  private OutgoingMove precopyAndRelease(OutgoingMove move) {
+  private void precopyAndInstall(OutgoingMove move) {
     ReleaseRegion.Builder release = ReleaseRegion.newBuilder().setSequence(move.getSequence());
+    MovePosition copiedPosition;
     try {
-      sendPages(move);
+      copiedPosition = sendPages(move, MoveCommandIterator.getPhaseStart(move));
       release.setReleaseTs(timestampSource.getAsLong());
     } catch (TidemarkException e) {
       source.executeCommand(Command.newBuilder().setAbortMove(move.getSequence()), Urgency.PACED);
       MOVES.labelValues("aborted").inc();
       throw e;
     }
-    return source
-        .executeCommand(Command.newBuilder().setReleaseRegion(release), Urgency.IMMEDIATE)
-        .getMove();
+    OutgoingMove released =
+        source
+            .executeCommand(Command.newBuilder().setReleaseRegion(release), Urgency.IMMEDIATE)
+            .getMove();
+    installRegion(released, copiedPosition);
   }
 
-  private void sendPages(OutgoingMove move) {
+  /** Returns the position that the target has reached. */
+  private MovePosition sendPages(OutgoingMove move, MovePosition start) {
     var target = new GroupId(move.getTargetGroup());
-    Iterator<Command> commands = source.getStore().readMoveCommands(move, PAGE_BYTES);
+    MovePosition position = start;
+    Iterator<Command> commands = source.getStore().readMoveCommands(move, start, PAGE_BYTES);
     while (commands.hasNext()) {
-      targetClient.importPage(target, commands.next().getImportMovePage());
+      MovePage page = commands.next().getImportMovePage();
+      targetClient.importPage(target, page);
+      position = page.getEnd();
     }
+    return position;
   }
 }

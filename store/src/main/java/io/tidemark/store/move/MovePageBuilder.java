@@ -7,7 +7,6 @@ import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.store.proto.Handoff;
 import io.tidemark.store.proto.MovePage;
-import io.tidemark.store.proto.MovePosition;
 import io.tidemark.store.proto.MoveSection;
 import io.tidemark.store.proto.MoveStage;
 import java.util.EnumMap;
@@ -62,20 +61,24 @@ final class MovePageBuilder {
     remainingBytes -= key.size() + value.length;
   }
 
+  long getReadOffset() {
+    return page.getReadOffset();
+  }
+
   MovePage buildPrecopyPage() {
-    return buildPage(MoveStage.RECENT_CHANGES);
+    return buildPage(Position.ofChange(page.getReadOffset()));
   }
 
   MovePage buildReleasedPage(Handoff handoff) {
     if (!isFull()) {
       page.setHandoff(handoff);
     }
-    return buildPage(MoveStage.COMPLETE);
+    return buildPage(new Position(MoveStage.COMPLETE, Key.MINIMUM));
   }
 
-  private MovePage buildPage(MoveStage nextStage) {
+  private MovePage buildPage(Position phaseEnd) {
     if (!isFull()) {
-      page.setEnd(MovePosition.newBuilder().setStage(nextStage));
+      page.setEnd(phaseEnd.toMessage());
     }
     sections.values().forEach(page::addSections);
     return page.build();

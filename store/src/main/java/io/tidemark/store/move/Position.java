@@ -1,11 +1,17 @@
 package io.tidemark.store.move;
 
+import com.google.common.primitives.Longs;
 import io.tidemark.api.Key;
 import io.tidemark.store.proto.MovePosition;
 import io.tidemark.store.proto.MoveStage;
 
 /** The position of a row in the data of a move. */
 record Position(MoveStage stage, Key key) {
+  /** Returns the position of the changelog record at {@code offset}. */
+  static Position ofChange(long offset) {
+    return new Position(MoveStage.RECENT_CHANGES, Key.wrap(Longs.toByteArray(offset)));
+  }
+
   static Position fromMessage(MovePosition message) {
     return new Position(message.getStage(), Key.of(message.getKey()));
   }

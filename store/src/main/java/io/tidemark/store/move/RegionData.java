@@ -52,12 +52,12 @@ public final class RegionData {
     return snapshot -> {
       exportTable(snapshot, Table.LATEST, range, MoveStage.LATEST_VERSIONS, page);
       exportTable(snapshot, Table.HISTORY, rowKeys, MoveStage.OLD_VERSIONS, page);
+      if (move.hasPrecopyOffset()) {
+        var offsets = new OffsetRange(move.getPrecopyOffset(), page.getReadOffset());
+        exportChanges(snapshot, offsets, range, page);
+      }
       if (!move.hasHandoff()) {
         return page.buildPrecopyPage();
-      }
-      if (move.hasPrecopyOffset()) {
-        var offsets = new OffsetRange(move.getPrecopyOffset(), move.getHandoff().getOffset());
-        exportChanges(snapshot, offsets, range, page);
       }
       exportTable(snapshot, Table.OUTCOMES, rowKeys, MoveStage.STORED_OUTCOMES, page);
       for (PinnedCommit pin : pins) {
@@ -133,7 +133,7 @@ public final class RegionData {
         ChangelogRecord record = records.next();
         if (range.contains(Key.of(record.getKey()))) {
           page.offerRow(
-              MoveStage.RECENT_CHANGES, Key.wrap(Longs.toByteArray(offset)), record::toByteArray);
+              MoveStage.RECENT_CHANGES, Position.ofChange(offset).key(), record::toByteArray);
         }
       }
     }
