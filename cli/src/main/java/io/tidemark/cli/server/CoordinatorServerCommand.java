@@ -19,6 +19,8 @@ final class CoordinatorServerCommand extends RoleCommand {
     Coordinator coordinator =
         Coordinator.start(context, storeClient::fetchTimestamp, ObjectStores::open);
     return () -> {
+      // Stopping the server first makes callers retry elsewhere, instead of meeting closed clients.
+      context.getRpcServer().close();
       coordinator.close();
       storeClient.close();
     };
