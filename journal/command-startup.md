@@ -30,3 +30,13 @@ met:** the fastest run took 1.4 s, and no idle machine was available.
   of 6 runs took 1.96 s with it and 1.95 s without, and CPU time rose from 2.3 s to 2.9 s. It was removed.
 - `bin/tidemark` first built with Error Prone, and a rebuild after a pull took 45 s. Without it, another took 13 s.
   `bin/test` now starts from `clean`, because Maven would otherwise skip the analysis of classes that are up to date.
+
+## The exit took 300 ms
+
+A wrong guess: that all the time went to starting. In a trace, 338 ms passed between the last class initialization and
+the end of the process. HotSpot waits up to 300 ms at exit for threads in native code, and Netty's event loops were in
+`epoll_wait`. `Main` now parks them first.
+
+With that, ten runs on an otherwise idle 32-core virtual machine, seconds after its 3-node cluster started, took 0.98 to
+1.23 s, with a median of 1.05 s. Its host was contended. During stalls, single runs before the change took 3.0 s with
+frozen storage, 1.2 s without a Raft quorum and 2.2 s without a coordinator.

@@ -30,24 +30,9 @@ import java.util.function.Consumer;
  */
 public final class ProcessControl {
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
-  private static final long OVERSUBSCRIBED_NODES_PER_CORE = 4;
 
   /** A process that was just killed keeps its sockets until its last thread has exited. */
   private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(3);
-
-  /**
-   * Runs its arguments at the lowest CPU priority. With autogroup scheduling, only the nice value
-   * of the session counts, and Linux accepts one unprivileged change of such a value per 100 ms.
-   */
-  private static final String LOW_PRIORITY_SCRIPT =
-      """
-      for attempt in $(seq 100); do
-        [ -e /proc/self/autogroup ] || break
-        echo 19 2>/dev/null >/proc/self/autogroup && break
-        sleep 0.1
-      done
-      exec nice -n 19 "$@"
-      """;
 
   private final ClusterDirectory directory;
 
@@ -175,23 +160,12 @@ public final class ProcessControl {
     environment.putAll(plan.environment());
     environment.putAll(process.environment());
 
-    if (process.role() == ProcessRole.NODE && isOversubscribed(plan)) {
-      // With equal shares, the nodes starve the servers they depend on (journal/dense-cluster.md).
-      builder.command().addAll(List.of("sh", "-c", LOW_PRIORITY_SCRIPT, "sh"));
-    }
     if (process.role() == ProcessRole.OBJECT_STORE) {
       Minio.configureProcess(builder, directory, plan, process);
     } else {
       JavaCommand.configureProcess(builder, directory, plan, process);
     }
     return builder;
-  }
-
-  private static boolean isOversubscribed(ClusterPlan plan) {
-    long localNodeCount =
-        plan.processes().stream().filter(process -> process.role() == ProcessRole.NODE).count();
-    return localNodeCount
-        > OVERSUBSCRIBED_NODES_PER_CORE * Runtime.getRuntime().availableProcessors();
   }
 
   private Path getPidFile(ProcessSpec process) {
