@@ -19,8 +19,8 @@ by a factor of 3, so the table gives user plus system CPU time.
 | Build the model of all commands | `--help` | 3.1 |
 | Build only the selected command group | `task --help` | 1.7 |
 
-All three changes are in use, and the first four rows already include the third. **The target is not shown to be
-met:** the fastest run took 1.4 s, and no idle machine was available.
+All three changes are in use, and the first four rows already include the third. At that load the fastest run
+took 1.4 s.
 
 - The cache comes from a training run in one process (`StartupTraining`), which costs about 16 CPU seconds per build.
   `-XX:+AutoCreateSharedArchive` needs no training, but would record whichever command ran first; it was not tried.
@@ -37,6 +37,9 @@ A wrong guess: that all the time went to starting. In a trace, 338 ms passed bet
 the end of the process. HotSpot waits up to 300 ms at exit for threads in native code, and Netty's event loops were in
 `epoll_wait`. `Main` now parks them first.
 
-With that, ten runs on an otherwise idle 32-core virtual machine, seconds after its 3-node cluster started, took 0.98 to
+In hyperfine, 6 runs each against one 3-node cluster without TLS, on 32 cores at a load average of 6, the change took
+`task status` from 1.150 ± 0.013 s to **0.861 ± 0.040 s**. The two builds also differ by unrelated commits.
+
+The target is not met everywhere: ten runs on an otherwise idle 32-core virtual machine, seconds after its 3-node cluster started, took 0.98 to
 1.23 s, with a median of 1.05 s. Its host was contended. During stalls, single runs before the change took 3.0 s with
 frozen storage, 1.2 s without a Raft quorum and 2.2 s without a coordinator.
