@@ -1,0 +1,50 @@
+# Fault injection and the history checker
+
+## Problem
+A premature checkpoint is invisible two seconds later, because the next flush stores the missing writes. The checker
+must know which objects existed at the moment of each publish.
+
+## Options
+- **Restore at the end.** Cannot see it.
+- **Read object times from the bucket.** They are coarse, compaction deletes the evidence, and rejected writes leave none.
+- **A proxy in front of storage.** Chosen. It serializes requests per object, keeps every body and knows the sender. The
+  checker replays that log against the clients' commits, and knows nothing of watermarks or offsets.
+
+For partitions, packet filters need root and cannot tell two loopback processes apart. gRPC honors the JVM's HTTPS proxy,
+so each process gets its own CONNECT proxy, which can block one direction and leave the stream open and silent. The price
+is that clients, and ZooKeeper servers among themselves, are never partitioned.
+
+## What the runs found
+No run found a checkpoint that was too high. They found these:
+
+| Fault | Symptom | Fix |
+|---|---|---|
+| Rolling restart | 42-65 s of lag in 7 of 7 rounds | `/healthz` waits for the replicas; then 3.0-5.1 s |
+| Placement on a new port | Permanent stall once it was elected | A standby reveals the registered addresses |
+| Coordinator shutdown | A task command failed for good on the closed S3 client | Treat that as transient |
+| The same | The same on the closed ZooKeeper client, in 3 of 13 seeds | Stop the RPC server first. The earlier fix had treated one symptom. |
+| Power loss on all machines | All three ZooKeeper servers refused to start: a log and no snapshot | Sync every snapshot |
+
+Killing every process had passed many times, because the page cache survives it. Only a real power loss found the last row.
+
+The new-port fault was narrowed: it never moves the first placement server or coordinator, because a client whose every
+configured address is gone cannot find the cluster. That is now a stated assumption.
+
+## Separate machines
+Six nodes on three VMs, with the control processes, MinIO (on disk) and the clients on three more; mutual TLS, compaction
+every 20 s, 4,000 writes/s and 600 region operations a minute.
+
+| Fault | Maximum lag |
+|---|---|
+| Power loss on one machine with two nodes | 4.2 s |
+| Power loss on the object store | 8.9 s |
+| Power loss on all five servers | 40.8 s |
+| A machine cut off from its peers | 3.8 s |
+| A one-way partition | 4.5 s |
+
+The stored checkpoint never decreased in 2,150 samples. The source store and four real restores equaled the clients'
+history of 178,107 payments.
+
+## Cost
+Checking a 10-minute run takes 5 minutes or more, because each of its many short incarnations is exported several times
+and compared with the whole model.
