@@ -16,12 +16,16 @@ import static io.tidemark.store.proto.Rejection.Reason.CONFLICT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterators;
+import com.google.common.primitives.Longs;
 import io.tidemark.api.proto.TransactionStatus;
 import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.MovePosition;
+import io.tidemark.store.proto.MoveStage;
 import io.tidemark.store.proto.OutgoingMove;
 import io.tidemark.store.proto.Rejection;
 import io.tidemark.store.storage.Table;
 import java.io.IOException;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +70,36 @@ class MoveTest extends GroupTestBase {
     assertThat(source.readValue("a", 50)).isEqualTo("WRONG_GROUP");
     assertThat(countRows(source, Table.LATEST)).isEqualTo(1);
     assertThat(source.machine().getStatus().lockCount()).isZero();
+  }
+
+  @Test
+  void installResumesAfterTheChangesThatThePrecopyHasSent() {
+    OutgoingMove move = beginMove();
+    var precopy = source.machine().readMoveCommands(move, 1);
+    target.applyCommands(precopy.next());
+    // The first page has copied key "a", so only the changelog can deliver this write at offset 3.
+    source.commitWrite("a=2", 20);
+    Command[] precopyPages = Iterators.toArray(precopy, Command.class);
+    target.applyCommands(precopyPages);
+    assertThat(listChangeOffsets(precopyPages)).containsExactly(3L);
+
+    source.commitWrite("a=3", 30);
+    source.commitWrite("b", 32);
+    MovePosition precopyEnd = precopyPages[precopyPages.length - 1].getImportMovePage().getEnd();
+    Command[] installPages =
+        Iterators.toArray(
+            source.machine().readMoveCommands(releaseRegion(move), precopyEnd, 1), Command.class);
+    assertThat(listChangeOffsets(installPages)).containsExactly(4L, 5L);
+    target.applyCommands(installPages[0]);
+    // Late and repeated pages change nothing.
+    target.applyCommands(precopyPages);
+    target.applyCommands(installPages);
+
+    assertThat(Stream.of(10, 20, 30).map(readTs -> target.readValue("a", readTs)))
+        .containsExactly("1", "2", "3");
+    assertThat(Stream.of(31, 32).map(readTs -> target.readValue("b", readTs)))
+        .containsExactly("1", null);
+    assertThat(target.readChangelog()).isEmpty();
   }
 
   @Test
@@ -205,6 +239,15 @@ class MoveTest extends GroupTestBase {
 
     target.moveRegion("a", source, 40);
     assertThat(countRows(source, Table.LATEST)).isEqualTo(1003);
+  }
+
+  private static List<Long> listChangeOffsets(Command[] pages) {
+    return Stream.of(pages)
+        .flatMap(page -> page.getImportMovePage().getSectionsList().stream())
+        .filter(section -> section.getStage() == MoveStage.RECENT_CHANGES)
+        .flatMap(section -> section.getKeysList().stream())
+        .map(key -> Longs.fromByteArray(key.toByteArray()))
+        .toList();
   }
 
   private OutgoingMove beginMove() {
