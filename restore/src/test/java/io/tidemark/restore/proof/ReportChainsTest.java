@@ -1,0 +1,55 @@
+package io.tidemark.restore.proof;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.RegionSet;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.FlushReport;
+import io.tidemark.api.feed.StreamFlush;
+import io.tidemark.api.feed.Watermark;
+import io.tidemark.coverage.ReportCodec;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReportChainsTest {
+  private static final IncarnationId INCARNATION = new IncarnationId("incarnation-1");
+
+  private final ReportChains chains = new ReportChains();
+
+  @Test
+  void decodesLiveRunWhoseFirstSegmentPrecedesThoseOfManyEndedRuns() {
+    addRuns(10);
+
+    var delta = ReportCodec.encodeReport(createReport(0, 1, 5), createReport(0, 0, 1));
+
+    assertThat(chains.decodeReport(delta)).map(FlushReport::sequence).hasValue(1L);
+  }
+
+  @Test
+  void boundsTheRunsOfANodeByCountAndAge() {
+    addRuns(100);
+    assertThat(chains.listParents()).hasSize(64);
+
+    chains.decodeReport(ReportCodec.encodeReport(createReport(100, 0, 3600), null));
+
+    assertThat(chains.listParents()).map(FlushReport::runId).containsExactly(98L, 99L, 100L);
+  }
+
+  private void addRuns(int runCount) {
+    for (int runId = 0; runId < runCount; runId++) {
+      chains.decodeReport(ReportCodec.encodeReport(createReport(runId, 0, 1), null));
+    }
+  }
+
+  private static FlushReport createReport(long runId, long sequence, long closedSecond) {
+    long closedTs = Timestamps.fromInstant(Instant.ofEpochSecond(closedSecond));
+    var watermark =
+        new Watermark(
+            new GroupId(1), 0, closedTs, 0, RegionSet.EMPTY, List.of(), List.of(), List.of());
+    return new FlushReport(
+        INCARNATION, "node-1", runId, sequence, List.of(new StreamFlush(0, watermark)));
+  }
+}
