@@ -1,7 +1,7 @@
 # Safety audit
 
 A model that wrote none of the audited code read it against each guarantee, and checked three recorded runs with its own
-script. The same model wrote the fixes below, and nobody else has reviewed them. It found no path to a checkpoint that is
+script. The same model wrote the fixes below, which the [second audit](#second-audit) read. It found no path to a checkpoint that is
 too high, a lost commit, a wrong restore or the deletion of a needed object, within the assumptions of
 [safety](../docs/safety.md). It found two stalls, two false acknowledgements and one false alarm.
 
@@ -40,7 +40,7 @@ acknowledgements were moved earlier.
 
 The script also required unbroken stream offsets at each publish, and the existence of every file that a manifest names.
 The final bucket of seed 7102 was rebuilt from the recording. Four exports, including one at a commit timestamp and one
-just below it, and a restore into a new cluster equalled the history. Both times just outside the window were refused.
+just below it, and a restore into a new cluster equaled the history. Both times just outside the window were refused.
 
 These runs prove nothing about two cases: no transaction had an unknown outcome, and no deposed owner's write reached
 storage after a claim. The third run was slower and ended before the round that had failed, so the evidence for fix 2 is
@@ -84,3 +84,70 @@ its regression test.
 Of the failures known from other systems, broken watches, control-plane outages and numerous locks had no direct test.
 `ControlPlaneOutageIT` passed at once; `TimestampCloserTest` reproduced defect 1. The other scenarios were matched to
 existing tests mostly by test name.
+
+## Second audit
+
+Another model, which wrote none of the audited code, read the later fixes and repeated the recorded run. It found no lost
+write and no checkpoint that is too high. It found one true checkpoint that a restore would refuse, and wrote that fix
+itself; nobody else has reviewed it. Since the first audit, a group with two erased disks stops for an override.
+
+### Recorded runs
+
+Both were `tidemark chaos --duration 3m --tls --encrypt`, checked by `chaos` itself and by the first audit's script. The
+script reported 556 missing versions when one upload of the first recording was moved 5 s later.
+
+| | Seed 92417, at 085c3ad | Seed 55103, at a814c70, after the fix |
+|---|---|---|
+| Rounds, region moves | 13, 615 | 12, 643 |
+| Committed, aborted, unknown transactions | 45,570, 1,107, 0 | 41,146, 1,157, 2 (one had committed) |
+| Versions required at a publish; at a delete | 959,048; 399,169 | 1,142,715; 338,962 |
+| Checkpoint writes compared with their predecessor | 196 | 235 |
+| Publishes, all by the latest claimant; owner changes | 133; 6 | 149; 12 |
+| Incarnations; commands stored before their acknowledgment | 16; 41 | 19; 55 |
+| Reads; transactions checked for timestamp order | 108,348; 46,677 | 99,604; 42,305 |
+| Lag in the round without faults; longest recovery (both from `chaos`) | 3.0 s; 2.4 s | 3.2 s; 2.5 s |
+| Maximum lag during a fault | 12.0 s | 37.8 s, in a 35 s partition with a cluster restart |
+| Violations | 0 | 0 |
+
+Storage rejected no checkpoint write in either run, so they say nothing about a deposed owner's late write. Neither
+restored into a second cluster or dropped unsynced writes.
+
+### Changes read
+
+| Commit | Change | Result |
+|---|---|---|
+| 67be071 | The pre-copy continues through the changelog | Holds. A target at changelog position N has every write below N, and offsets are equal on all replicas. It skips earlier rows, and rejects a gap or an older read. A new leader starts the phase again. A move after an abort has a higher epoch, which erases the old rows. |
+| 67be071 | A flush closes before it pushes | Holds: the watermark is still read at one applied position. |
+| 085c3ad | A coordinator stops its server first | Holds. A command whose reply is lost is retried. |
+| 6735c5a | ZooKeeper syncs its snapshots | Holds by reading. The commit has no test. |
+| 9401c9e | An erased majority stops the group | Holds, except in the cases that [replication](../docs/replication.md) lists. |
+| 07dd5fc, b7477b1, d2634c8, d8b6892 | Fixes 1 to 4 above | Hold. |
+| 1afa63e | `FleetOperationsIT` stops its load gracefully | As strict: no assertion changed, and an exception in the churn now fails it. |
+
+No store test resumed an install from the pre-copy's end position. The new `MoveTest` case fails if that position is one
+too high, and if it is ignored. The simulation always starts the install from the beginning of the phase, so a temporary
+copy was changed to resume as a node does. That change is not committed.
+
+### Defect 6: a restore evicted the live run's parent report
+
+Seed 901422 of the changed simulation published a checkpoint 9.6 s above the time that the footers proved. The move was
+the first suspect, wrongly: the change had only altered the schedule. The unchanged simulation passed the same 6,000
+seeds from 900000.
+
+A footer's delta report needs its parent, and a restore kept the parents of three runs per node. Segments sort by closed
+timestamp and then by a random run ID. After quick restarts, the live run's first segment preceded segments of three
+ended runs, which evicted it. Its next seven deltas were undecodable. Every write was in storage, but the proof stopped,
+so a restore to the checkpoint would have exited with status 3.
+
+| Option | Result |
+|---|---|
+| Only raise the count | Rejected: compaction stores every parent, so ended runs would stay in its state forever. |
+| Keep up to 64 runs for twice the longest delta chain (20 minutes), and three of any age | Chosen. `ReportChainsTest` fails without it. The changed simulation then passed seeds 900000 to 919999. |
+
+The default 2,000 seeds did not reach this case, so run new seeds before a release.
+
+### Not fixed
+
+- The replay's other memory limits can also prove less than the owner did: 64 runs of a node, and 16 blocked or 64
+  deferred reports of a group. No seed failed on them. They can refuse a restore, but cannot make one wrong.
+- Two region moves that met a rolling restart in seed 55103 failed with `the client is closed` and were not retried.
