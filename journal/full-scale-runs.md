@@ -11,7 +11,8 @@ Every failure below came from that or from fan-in, and none from the coverage ma
 | 1 | 94f64f8, 50 VMs | Collapsed on the ramp | Route lookups overloaded placement ([placement-overload](placement-overload.md)) |
 | 2 | d3d0516, 50 VMs | 380,000 writes/s, lag 81 s | Retries multiplied the load on hot groups ([hot-group-overload](hot-group-overload.md)); the object store saturated too |
 | 3 | 987b3af, 60 VMs | 399,416 writes/s; p50 3.43, p99 11.73, max 13.8 s; 63,955 payments aborted; restore exact | Handoff of hot regions |
-| 4 | With the two changes below | 400,193 writes/s; p50 2.11, p99 4.12, max 4.53 s; 3,409 aborted | Lock pushes that miss their deadline |
+| 4 | With the two changes below | 400,193 writes/s; p50 2.11, p99 4.12, max 4.53 s; 3,409 aborted | Probably lock pushes that miss their deadline |
+| 5 | 085c3ad, staggered ticks | 400,174 writes/s; p50 2.53, p99 3.83, max 4.36 s; 300 aborted; restore exact | Probably the same |
 
 Run 4's restore succeeded, but its checksum was lost with a truncated log, so it was not compared with the histories.
 
@@ -40,6 +41,10 @@ repeats a push whose primary was still absent, and waits 250 ms instead of 150.
 | Oldest lock of a group: mean; slowest is under | 583 ms; 8.2 s | 160 ms; 1.0 s |
 
 The two changes ran together. The first two rows can only come from the first; how the rest divides is not known.
+
+## Aligned against staggered
+One run each. Staggering lowered the usual peak from 2.8-3.0 s to 2.6-2.8 s and raised the median by 0.4 s. The p99 of
+both comes from a few episodes of one missed flush, so the 0.3 s between them is not evidence. Aligned stays the default.
 
 ## What is left
 Steady peaks are 2.7-3.0 s: 2 s, plus the oldest lock, plus the push deadline, plus the slowest PUT, plus the publish.
