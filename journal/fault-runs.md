@@ -30,6 +30,12 @@ Killing every process had passed many times, because the page cache survives it.
 The new-port fault was narrowed: it never moves the first placement server or coordinator, because a client whose every
 configured address is gone cannot find the cluster. That is now a stated assumption.
 
+## The long run
+At 085c3ad, after those fixes, 13 seeds of `chaos --duration 10m` ran on one 8-core VM each, six of them with TLS and
+encryption: 15, 20 and 22, which had failed, and 110-114, 116-119 and 121. They made 421 rounds of one to three faults
+and 1.88M payments, with no violation. The slowest recovery after the end of a fault took 4.8 s. All 34 planted bugs were
+caught in one run of their script.
+
 ## Separate machines
 Six nodes on three VMs, with the control processes, MinIO (on disk) and the clients on three more; mutual TLS, compaction
 every 20 s, 4,000 writes/s and 600 region operations a minute.
