@@ -67,13 +67,8 @@ public final class ProgressReporter {
               problem ->
                   progress.addBlockers(
                       TaskBlockers.createTaskBlocker(spec, Reason.PUBLISH_FAILING, problem)));
-      coverage.queryAdvancer(advancer -> advancer.findBlockers(MAX_BLOCKER_COUNT, stallTs)).stream()
+      coverage.findBlockers(MAX_BLOCKER_COUNT, stallTs).stream()
           .map(explainer::explainBlocker)
-          // Until the owner knows the checkpoint, it compares retention with the task's start time.
-          .filter(
-              blocker ->
-                  observation.checkpoint().isPresent()
-                      || blocker.getReason() != Reason.HISTORY_UNAVAILABLE)
           .forEach(progress::addBlockers);
     }
     observation.snapshot().ifPresent(snapshot -> addSnapshot(progress, snapshot));

@@ -5,6 +5,7 @@ import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.feed.Lineage;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.coverage.Advancer;
+import io.tidemark.coverage.Blocker;
 import io.tidemark.coverage.ForkDetector;
 import io.tidemark.metadata.task.TaskSpec;
 import java.util.List;
@@ -28,6 +29,9 @@ public final class TaskCoverage {
 
   private volatile Runnable minimumListener = () -> {};
 
+  /** Until the first {@link #raiseFloor}, the advancer's floor is only the task's start time. */
+  private boolean isFloorKnown;
+
   public TaskCoverage(TaskSpec spec) {
     advancer = new Advancer(spec.incarnation(), spec.ranges(), spec.startTs());
   }
@@ -42,7 +46,8 @@ public final class TaskCoverage {
   }
 
   /** Records that storage holds a checkpoint at {@code floorTs}, which can release gated spans. */
-  public void raiseFloor(long floorTs) {
+  public synchronized void raiseFloor(long floorTs) {
+    isFloorKnown = true;
     updateAdvancer(() -> advancer.raiseFloor(floorTs));
   }
 
@@ -67,6 +72,17 @@ public final class TaskCoverage {
                 new Proof(
                     minimumTs, advancer.getStreams(), advancer.getForkDetector().exportLineages()))
         .findFirst();
+  }
+
+  /**
+   * See {@link Advancer#findBlockers(int, long)}. Omits {@code RETENTION} blockers until {@link
+   * #raiseFloor} has supplied the stored checkpoint, because retention above the start time is
+   * normal.
+   */
+  public synchronized List<Blocker> findBlockers(int limit, long targetTs) {
+    return advancer.findBlockers(limit, targetTs).stream()
+        .filter(blocker -> isFloorKnown || blocker.reason() != Blocker.Reason.RETENTION)
+        .toList();
   }
 
   /** Runs {@code query} under the lock. It must neither block nor modify the advancer. */

@@ -1,0 +1,96 @@
+package io.tidemark.coordinator.diagnosis;
+
+import static io.tidemark.coordinator.Fixtures.INCARNATION;
+import static io.tidemark.coordinator.Fixtures.SPEC;
+import static io.tidemark.coordinator.Fixtures.START_TS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.RegionSet;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.FlushReport;
+import io.tidemark.api.feed.StreamFlush;
+import io.tidemark.api.feed.Watermark;
+import io.tidemark.api.proto.TaskBlocker;
+import io.tidemark.api.proto.TaskBlocker.Reason;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.TaskDescriptor;
+import io.tidemark.coordinator.subscription.TaskCoverage;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A new owner has claimed the checkpoint, and a group reports retention above the start time. */
+class ProgressReporterTest {
+  private static final long RETENTION_TS = Timestamps.plus(START_TS, Duration.ofMinutes(1));
+  private static final long NOW_TS = Timestamps.plus(START_TS, Duration.ofHours(1));
+
+  private final TaskCoverage coverage = new TaskCoverage(SPEC);
+
+  @BeforeEach
+  void mergeReport() {
+    var watermark =
+        new Watermark(
+            new GroupId(1),
+            /* offset= */ 0,
+            NOW_TS,
+            RETENTION_TS,
+            RegionSet.of(KeyRange.ALL),
+            List.of(),
+            List.of(),
+            List.of());
+    coverage.mergeReports(
+        List.of(
+            new FlushReport(
+                INCARNATION,
+                "node-1",
+                /* runId= */ 1,
+                /* sequence= */ 1,
+                List.of(new StreamFlush(0, watermark)))));
+  }
+
+  @Test
+  void reportsNoLossOfHistoryBeforeTheFloorIsKnown() {
+    assertThat(listReasons()).isEmpty();
+  }
+
+  @Test
+  void reportsNoLossOfHistoryIfTheCheckpointHasReachedRetention() {
+    coverage.raiseFloor(RETENTION_TS);
+
+    assertThat(listReasons()).doesNotContain(Reason.HISTORY_UNAVAILABLE);
+  }
+
+  @Test
+  void reportsLossOfHistoryIfTheCheckpointIsStillAtTheStartTime() {
+    coverage.raiseFloor(START_TS);
+
+    assertThat(listReasons()).containsExactly(Reason.HISTORY_UNAVAILABLE);
+  }
+
+  private List<Reason> listReasons() {
+    var task =
+        new TaskDescriptor(
+            SPEC.name(),
+            INCARNATION,
+            "cluster",
+            START_TS,
+            Optional.empty(),
+            /* encrypted= */ false);
+    var observation =
+        new ProgressReporter.Observation(
+            Timestamps.toInstant(NOW_TS),
+            Optional.of(Checkpoint.createInitial(task)),
+            Optional.empty(),
+            Optional.empty(),
+            Map.of());
+    return new ProgressReporter(SPEC, coverage, /* backlogLimitBytes= */ 1 << 30)
+        .reportProgress(observation).getBlockersList().stream()
+            .map(TaskBlocker::getReason)
+            .toList();
+  }
+}
