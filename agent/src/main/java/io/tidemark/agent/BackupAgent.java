@@ -1,12 +1,13 @@
 package io.tidemark.agent;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.toMap;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.RateLimiter;
 import io.grpc.BindableService;
+import io.grpc.Deadline;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
@@ -17,6 +18,7 @@ import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.runtime.ServerContext;
+import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.concurrent.Futures;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.rpc.Role;
@@ -133,13 +135,13 @@ public final class BackupAgent implements AutoCloseable {
   /** Returns the error of each task for which this node cannot upload, by task name. */
   private Map<String, String> probeStorage() {
     Map<String, String> errors = new HashMap<>();
-    Stopwatch stopwatch = Stopwatch.createStarted();
+    Deadline deadline = Deadlines.createDeadline(PROBE_TIMEOUT);
     startStorageProbes()
         .forEach(
             (task, probe) -> {
               try {
                 Futures.awaitResult(
-                    probe, PROBE_TIMEOUT.minus(stopwatch.elapsed()), "a test upload");
+                    probe, Duration.ofNanos(deadline.timeRemaining(NANOSECONDS)), "a test upload");
               } catch (TidemarkException e) {
                 probe.cancel(true);
                 errors.put(task, String.valueOf(e.getMessage()));

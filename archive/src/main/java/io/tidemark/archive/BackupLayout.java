@@ -44,9 +44,7 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
     return getRootDirectory() + "window";
   }
 
-  /**
-   * Returns the name of the one-byte object with which a node tests its access. Nothing reads it.
-   */
+  /** Returns the name of the object of {@link UploadProbe}. Nothing reads it. */
   public String getUploadProbeName() {
     return getRootDirectory() + "upload-probe";
   }

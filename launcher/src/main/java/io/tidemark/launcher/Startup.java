@@ -13,6 +13,7 @@ import io.tidemark.launcher.process.ClusterDirectory;
 import io.tidemark.launcher.process.Minio;
 import io.tidemark.launcher.process.NodeAotCache;
 import io.tidemark.launcher.process.ProcessControl;
+import io.tidemark.launcher.process.ProcessControl.CpuPriority;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.runtime.concurrent.Poller;
@@ -40,6 +41,7 @@ final class Startup {
   private final Duration stepTimeout;
   private final ProcessControl control;
   private final HttpProbe probe;
+  private final boolean isDense;
   private final Map<ProcessSpec, Process> startedProcesses = new LinkedHashMap<>();
 
   Startup(
@@ -51,12 +53,14 @@ final class Startup {
     this.children = children;
     this.stepTimeout = stepTimeout;
     this.control = new ProcessControl(directory);
+    this.isDense =
+        Machine.detectLocalMachine().isDense(plan.listProcesses(ProcessRole.NODE).size());
   }
 
   /** Starts every process of this machine that is not running, and waits for the whole cluster. */
   void startCluster() {
     // The training binds free ports, which running peers might know as those of stopped processes.
-    if (Machine.detectLocalMachine().isDense(plan.listProcesses(ProcessRole.NODE).size())
+    if (isDense
         && plan.processes().stream().allMatch(process -> control.findHandle(process).isEmpty())) {
       new NodeAotCache(directory).createCache();
     }
@@ -99,7 +103,12 @@ final class Startup {
 
   private void startBatch(List<ProcessSpec> processes) {
     for (ProcessSpec process : processes) {
-      startedProcesses.put(process, children.startChild(() -> control.startProcess(plan, process)));
+      // With equal shares, nodes starve the servers and clients that they wait for. See
+      // journal/dense-cluster.md.
+      CpuPriority priority =
+          isDense && process.role() == ProcessRole.NODE ? CpuPriority.LOW : CpuPriority.NORMAL;
+      startedProcesses.put(
+          process, children.startChild(() -> control.startProcess(plan, process, priority)));
     }
     for (ProcessSpec process : processes) {
       waitFor(process.name() + " to listen", () -> probe.checkListening(process));

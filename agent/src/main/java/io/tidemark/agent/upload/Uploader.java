@@ -10,6 +10,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.AgentStatusMessage;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.UploadProbe;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.storage.ObjectStore;
@@ -105,7 +106,7 @@ public final class Uploader implements AutoCloseable {
   /** Makes one attempt to load the keyset and to write to storage, and throws if either fails. */
   public void probeDestination() {
     var _ = encryption.get();
-    openStore().putImmutable(getLayout().getUploadProbeName(), new byte[1]);
+    UploadProbe.uploadProbe(openStore(), getLayout());
   }
 
   /** Returns a status with the age and the latest error of the oldest pending operation. */

@@ -1,6 +1,7 @@
 package io.tidemark.coordinator.context;
 
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.UploadProbe;
 import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointStore;
@@ -29,7 +30,7 @@ public record TaskStorage(TaskSpec spec, ObjectStore store) {
    */
   public void checkWriteAccess() {
     var _ = readCheckpoint();
-    store.putImmutable(getLayout().getUploadProbeName(), new byte[1]);
+    UploadProbe.uploadProbe(store, getLayout());
   }
 
   /** Returns the earliest restorable time, which truncation raises. */

@@ -7,7 +7,6 @@ import com.google.common.primitives.Longs;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.launcher.plan.ClusterPlan;
-import io.tidemark.launcher.plan.Machine;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
 import io.tidemark.runtime.concurrent.Poller;
@@ -49,6 +48,12 @@ public final class ProcessControl {
       exec nice -n 15 "$@"
       """;
 
+  /** The scheduling priority of a new process. */
+  public enum CpuPriority {
+    NORMAL,
+    LOW
+  }
+
   private final ClusterDirectory directory;
 
   public ProcessControl(ClusterDirectory directory) {
@@ -69,20 +74,21 @@ public final class ProcessControl {
   }
 
   /** Starts {@code process} in a new session, so that it outlives the caller's terminal. */
-  public Process startProcess(ClusterPlan plan, ProcessSpec process) {
+  public Process startProcess(ClusterPlan plan, ProcessSpec process, CpuPriority priority) {
     Path runDirectory = directory.getRunDirectory(process);
     // Without the lock, a concurrent launcher could overwrite the PID file with that of a
     // duplicate.
     try (var lockFile =
             FileChannel.open(Files.createDirectories(runDirectory).resolve("lock"), CREATE, WRITE);
         var _ = lockFile.lock()) {
-      return startLockedProcess(plan, process);
+      return startLockedProcess(plan, process, priority);
     } catch (IOException e) {
       throw new TidemarkException("cannot start %s: %s".formatted(process.name(), e), e);
     }
   }
 
-  private Process startLockedProcess(ClusterPlan plan, ProcessSpec process) throws IOException {
+  private Process startLockedProcess(ClusterPlan plan, ProcessSpec process, CpuPriority priority)
+      throws IOException {
     Optional<ProcessHandle> running = findHandle(process);
     if (running.isPresent()) {
       throw new InvalidInputException(
@@ -91,7 +97,7 @@ public final class ProcessControl {
     if (!new Poller(PORT_RELEASE_TIMEOUT).waitUntil(() -> Ports.findBindError(process).isEmpty())) {
       Ports.checkFree(process);
     }
-    Process started = createBuilder(plan, process).start();
+    Process started = createBuilder(plan, process, priority).start();
     try {
       Files.writeString(getPidFile(process), started.pid() + "\n");
     } catch (IOException e) {
@@ -157,7 +163,8 @@ public final class ProcessControl {
         || (findHandle(process).isEmpty() && Ports.findBindError(process).isEmpty());
   }
 
-  private ProcessBuilder createBuilder(ClusterPlan plan, ProcessSpec process) throws IOException {
+  private ProcessBuilder createBuilder(ClusterPlan plan, ProcessSpec process, CpuPriority priority)
+      throws IOException {
     Path logFile = directory.getLogFile(process);
     Files.createDirectories(logFile.getParent());
 
@@ -176,10 +183,7 @@ public final class ProcessControl {
     environment.putAll(plan.environment());
     environment.putAll(process.environment());
 
-    if (process.role() == ProcessRole.NODE
-        && Machine.detectLocalMachine().isDense(plan.listProcesses(ProcessRole.NODE).size())) {
-      // With equal shares, nodes starve the servers and clients that they wait for. See
-      // journal/dense-cluster.md.
+    if (priority == CpuPriority.LOW) {
       builder.command().addAll(List.of("sh", "-c", LOW_PRIORITY_SCRIPT, "sh"));
     }
     if (process.role() == ProcessRole.OBJECT_STORE) {

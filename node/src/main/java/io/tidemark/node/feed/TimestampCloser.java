@@ -22,8 +22,10 @@ import io.tidemark.runtime.concurrent.Poller;
 import io.tidemark.runtime.config.StoreConfig;
 import io.tidemark.store.proto.Command;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,7 +69,8 @@ public final class TimestampCloser {
   /** Resolves the locks of dead clients, which otherwise stay until a flush or a read. */
   public void resolveAbandonedLocks(HostedGroup group) {
     if (group.getStore().getStatus().lockCount() > 0) {
-      pushOldLocks(group, client.fetchTimestamp(), ABANDONED_LOCK_AGE);
+      long currentTs = client.fetchTimestamp();
+      pushLocks(group, listOldLocks(group, currentTs, ABANDONED_LOCK_AGE), currentTs);
     }
   }
 
@@ -88,9 +91,10 @@ public final class TimestampCloser {
     // Closing comes first, or a slow transaction could take an old lock during the push.
     Command.Builder command = Command.newBuilder().setCloseTimestamp(currentTs);
     timeStage("replicate", () -> group.executeCommand(command, Urgency.IMMEDIATE));
-    listOldLocks(group, currentTs, config.lockPushAge()).stream()
-        .findFirst()
-        .ifPresent(oldestLock -> awaitLockPush(group, oldestLock, currentTs));
+    List<LockInfo> oldLocks = listOldLocks(group, currentTs, config.lockPushAge());
+    if (!oldLocks.isEmpty()) {
+      awaitLockPush(group, oldLocks, currentTs);
+    }
     Watermark watermark = timeStage("watermark", group.getStore()::readWatermark);
     LOCK_LAG_SECONDS.observe(
         Unit.millisToSeconds(watermark.computeLockLag(KeyRanges.ALL).toMillis()));
@@ -101,16 +105,17 @@ public final class TimestampCloser {
    * Pushes the old locks, and waits briefly for that. A slow push continues in the background, and
    * benefits the next watermark. An unresolved lock only keeps its own region's watermark low.
    */
-  private void awaitLockPush(HostedGroup group, LockInfo oldestLock, long currentTs) {
+  private void awaitLockPush(HostedGroup group, List<LockInfo> oldLocks, long currentTs) {
     // A push fails while the primary's prewrite is still in flight, and succeeds if repeated.
     var poller = new Poller(config.lockPushTimeout(), PUSH_RETRY_INTERVAL);
+    Iterator<List<LockInfo>> attempts =
+        Stream.iterate(oldLocks, _ -> listOldLocks(group, currentTs, config.lockPushAge()))
+            .iterator();
     Thread pusher =
         Thread.startVirtualThread(
-            () ->
-                poller.waitUntil(
-                    () -> pushOldLocks(group, currentTs, config.lockPushAge()).isEmpty()));
+            () -> poller.waitUntil(() -> pushLocks(group, attempts.next(), currentTs).isEmpty()));
     Duration lockAge =
-        Duration.ofMillis(Timestamps.toMillis(currentTs - oldestLock.getMinCommitTs()));
+        Duration.ofMillis(Timestamps.toMillis(currentTs - oldLocks.getFirst().getMinCommitTs()));
     try (Timer _ = STAGE_SECONDS.labelValues("lock_push").startTimer()) {
       joinUninterruptibly(pusher, computePushWait(config, lockAge));
     }
@@ -129,8 +134,7 @@ public final class TimestampCloser {
 
   /** Returns the locks that are worth another attempt. */
   @CanIgnoreReturnValue
-  private List<LockInfo> pushOldLocks(HostedGroup group, long currentTs, Duration age) {
-    List<LockInfo> locks = listOldLocks(group, currentTs, age);
+  private List<LockInfo> pushLocks(HostedGroup group, List<LockInfo> locks, long currentTs) {
     PUSHED_TRANSACTIONS.inc(locks.size());
     try {
       return client.getLockResolver().pushLocks(group.getId(), locks, currentTs, PUSH_TIMEOUT);
