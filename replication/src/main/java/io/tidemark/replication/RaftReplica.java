@@ -58,7 +58,9 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
     this.members = List.copyOf(members);
     this.closeListener = closeListener;
     gate = new RejoinGate(host.localNode(), recordedIndex);
-    var attachments = new AttachmentFiles(directory.getLogPath(), stateMachine::locateAttachment);
+    var attachments =
+        new AttachmentFiles(
+            directory.getLogPath(), stateMachine::locateAttachment, listener::onFailure);
     driver = new StateMachineDriver<>(host, group, stateMachine, attachments, listener, this);
     followers = new FollowerTracker(driver::getAppliedIndex, host.config().electionTimeout());
     snapshotTrigger =

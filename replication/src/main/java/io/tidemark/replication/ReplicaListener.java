@@ -10,7 +10,8 @@ public interface ReplicaListener {
 
   /**
    * The replica stopped permanently because its disk or its state machine failed. Close it and
-   * start it again with an empty state machine, or exit the process.
+   * start it again with an empty state machine, or exit the process. A thread that cannot read the
+   * log also calls this.
    */
   void onFailure(Throwable cause);
 }

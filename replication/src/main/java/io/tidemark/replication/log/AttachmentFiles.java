@@ -5,8 +5,10 @@ import com.alipay.sofa.jraft.util.Utils;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tidemark.api.TidemarkException;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 
@@ -39,14 +42,20 @@ public final class AttachmentFiles {
 
   private final Path directory;
   private final Function<ByteString, Optional<Extent>> locator;
+  private final Consumer<TidemarkException> failureListener;
   private final Striped<Lock> fileLocks = Striped.lazyWeakLock(1024);
 
   /** The files that are complete and synced. Any other is the remainder of a crash. */
   private final Set<Path> durableFiles = ConcurrentHashMap.newKeySet();
 
-  public AttachmentFiles(Path directory, Function<ByteString, Optional<Extent>> locator) {
+  /** {@code failureListener} must stop the replica, without blocking the calling thread. */
+  public AttachmentFiles(
+      Path directory,
+      Function<ByteString, Optional<Extent>> locator,
+      Consumer<TidemarkException> failureListener) {
     this.directory = directory;
     this.locator = locator;
+    this.failureListener = failureListener;
   }
 
   /** Returns the synced file with the attachment of an entry, or empty if it has none. */
@@ -77,24 +86,37 @@ public final class AttachmentFiles {
   }
 
   /** Reverses {@link #detachAttachment}, or returns empty if the file is missing or damaged. */
-  Optional<ByteBuffer> restoreAttachment(LogId id, ByteBuffer payload) throws IOException {
+  Optional<ByteBuffer> restoreAttachment(LogId id, byte[] payloadBytes) throws IOException {
+    ByteBuffer payload = ByteBuffer.wrap(payloadBytes);
     var extent = new Extent(payload.getInt(), payload.getInt());
     int checksum = payload.getInt();
     Path path = getPath(id);
     if (Files.notExists(path) || Files.size(path) != extent.length()) {
       return Optional.empty();
     }
-    ByteBuffer attachment = ByteBuffer.wrap(Files.readAllBytes(path));
-    if (computeChecksum(attachment.duplicate()) != checksum) {
+    byte[] data = new byte[payload.remaining() + extent.length()];
+    try (var input = new RandomAccessFile(path.toFile(), "r")) {
+      input.readFully(data, extent.offset(), extent.length());
+    }
+    if (computeChecksum(ByteBuffer.wrap(data, extent.offset(), extent.length())) != checksum) {
       return Optional.empty();
     }
     durableFiles.add(path); // A record is written only after its attachment is synced.
-    return Optional.of(
-        ByteBuffer.allocate(payload.remaining() + extent.length())
-            .put(payload.slice(REFERENCE_BYTES, extent.offset()))
-            .put(attachment)
-            .put(payload.position(REFERENCE_BYTES + extent.offset()))
-            .flip());
+    payload.get(data, 0, extent.offset());
+    payload.get(data, extent.getEndOffset(), payload.remaining());
+    return Optional.of(ByteBuffer.wrap(data));
+  }
+
+  /** As {@link #restoreAttachment}, but reports and throws any failure. */
+  ByteBuffer restoreAttachmentOrFail(LogId id, byte[] payload) {
+    try {
+      return restoreAttachment(id, payload)
+          .orElseThrow(() -> new IOException("it is missing or damaged"));
+    } catch (IOException e) {
+      var failure = new TidemarkException("cannot read %s: %s".formatted(getPath(id), e), e);
+      failureListener.accept(failure);
+      throw failure;
+    }
   }
 
   /** Deletes the files of all entries before {@code index}, whatever their term. */

@@ -80,23 +80,24 @@ final class LogRecords {
     if (checksum != computeChecksum(headerBytes, ByteBuffer.wrap(payload))) {
       return Optional.empty();
     }
-    var entry = new LogEntry();
-    entry.setId(new LogId(index, header.getLong()));
+    var id = new LogId(index, header.getLong());
     byte type = header.get();
-    entry.setType(type == DETACHED_TYPE ? EntryType.ENTRY_TYPE_DATA : EntryType.forNumber(type));
+    LogEntry entry =
+        type == DETACHED_TYPE
+            ? new AttachedEntry(id, payload, attachments)
+            : decodeEntry(id, type, payload);
+    return Optional.of(new DecodedRecord(entry, HEADER_BYTES + payloadLength));
+  }
+
+  private static LogEntry decodeEntry(LogId id, byte type, byte[] payload) throws IOException {
+    var entry = new LogEntry(EntryType.forNumber(type));
+    entry.setId(id);
     if (isConfiguration(entry)) {
       decodeConfiguration(payload, entry);
-    } else if (type == DETACHED_TYPE) {
-      Optional<ByteBuffer> data =
-          attachments.restoreAttachment(entry.getId(), ByteBuffer.wrap(payload));
-      if (data.isEmpty()) {
-        return Optional.empty();
-      }
-      entry.setData(data.get());
     } else {
       entry.setData(ByteBuffer.wrap(payload));
     }
-    return Optional.of(new DecodedRecord(entry, HEADER_BYTES + payloadLength));
+    return entry;
   }
 
   static boolean isConfiguration(LogEntry entry) {

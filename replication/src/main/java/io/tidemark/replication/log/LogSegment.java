@@ -161,7 +161,8 @@ final class LogSegment implements Closeable {
         while (true) {
           Optional<DecodedRecord> record =
               LogRecords.readRecord(input, fileBytes - getByteCount(), getNextIndex(), attachments);
-          if (record.isEmpty()) {
+          if (record.isEmpty()
+              || (record.get().entry() instanceof AttachedEntry entry && !entry.tryLoadData())) {
             break;
           }
           visitor.accept(record.get().entry());

@@ -1,5 +1,6 @@
 package io.tidemark.replication.log;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +35,7 @@ class FileLogStorageTest {
   private Path firstSegment;
   private AttachmentFiles attachments;
   private FileLogStorage log;
+  private final List<Exception> failures = new ArrayList<>();
 
   @BeforeEach
   void createLog() throws IOException {
@@ -133,7 +136,7 @@ class FileLogStorageTest {
     assertThat(log.appendEntry(entry)).isTrue();
     reopenLog();
 
-    assertThat(log.getEntry(1)).isEqualTo(entry);
+    assertStored(entry);
     assertThat(Files.isSameFile(link, storeAttachment(entry))).isTrue();
     assertThat(Files.readAllBytes(link))
         .isEqualTo(
@@ -153,7 +156,7 @@ class FileLogStorageTest {
 
     assertThat(log.appendEntry(entries.get(1))).isTrue();
     reopenLog();
-    assertThat(log.getEntry(2)).isEqualTo(entries.get(1));
+    assertStored(entries.get(1));
 
     Files.delete(storeAttachment(entries.get(0)));
     reopenLog();
@@ -167,13 +170,34 @@ class FileLogStorageTest {
     assertThat(log.appendEntry(createLargeEntry(1, 2))).isTrue();
     LogEntry keptEntry = createLargeEntry(2, 2);
     assertThat(log.appendEntry(keptEntry)).isTrue();
-    assertThat(log.getEntry(1)).isEqualTo(createLargeEntry(1, 2));
+    assertStored(createLargeEntry(1, 2));
 
     assertThat(log.truncatePrefix(2)).isTrue();
 
     assertThat(MoreFiles.listFiles(directory))
         .containsExactlyInAnyOrder(
             storeAttachment(keptEntry), directory.resolve("00000000000000000002.log"));
+  }
+
+  @Test
+  void readsAnAttachmentOnlyForItsDataAndReportsDamageThen() throws IOException {
+    LogEntry entry = createLargeEntry(1, 7);
+    assertThat(log.appendEntries(List.of(entry, createLargeEntry(2, 7)))).isEqualTo(2);
+    Files.delete(storeAttachment(entry));
+
+    LogEntry storedEntry = requireNonNull(log.getEntry(1));
+
+    assertThat(storedEntry.getId().getTerm()).isEqualTo(7);
+    assertThat(failures).isEmpty();
+    assertThatThrownBy(storedEntry::getData)
+        .hasMessageContaining("missing or damaged")
+        .isIn(failures);
+  }
+
+  private void assertStored(LogEntry expected) {
+    assertThat(log.getEntry(expected.getId().getIndex()))
+        .extracting(LogEntry::getId, LogEntry::getType, LogEntry::getData)
+        .containsExactly(expected.getId(), expected.getType(), expected.getData());
   }
 
   private static LogEntry createLargeEntry(long index, long term) {
@@ -213,7 +237,9 @@ class FileLogStorageTest {
     options.setConfigurationManager(new ConfigurationManager());
     attachments =
         new AttachmentFiles(
-            directory, data -> Optional.of(new AttachmentFiles.Extent(3, data.size() - 5)));
+            directory,
+            data -> Optional.of(new AttachmentFiles.Extent(3, data.size() - 5)),
+            failures::add);
     log = new FileLogStorage(directory, SEGMENT_BYTES, attachments);
     log.recoverSegments();
     assertThat(log.init(options)).isTrue();
