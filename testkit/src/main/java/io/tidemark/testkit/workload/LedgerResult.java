@@ -1,5 +1,7 @@
 package io.tidemark.testkit.workload;
 
+import java.util.List;
+
 /**
  * The figures of a ledger run. Rates and latencies cover the measured period, and counts also the
  * ramp-up. Latency runs from a payment's scheduled arrival to its commit, including any retries.
@@ -9,6 +11,7 @@ package io.tidemark.testkit.workload;
  * @param stressCommittedCount the long and bulk transactions that committed; no other figure
  *     includes the transactions of {@link StressOptions}
  * @param stressUncommittedCount the orphaned transactions, and the long and bulk ones that failed
+ * @param stressFailures the causes of the first 100 long and bulk transactions that failed
  */
 public record LedgerResult(
     double offeredWritesPerSecond,
@@ -20,6 +23,7 @@ public record LedgerResult(
     long retryCount,
     long stressCommittedCount,
     long stressUncommittedCount,
+    List<String> stressFailures,
     double commitLatencyP50Seconds,
     double commitLatencyP99Seconds,
     double commitLatencyMaxSeconds) {
@@ -30,7 +34,7 @@ public record LedgerResult(
         Writes/s: %.0f committed of %.0f offered
         Payments: %d committed, %d aborted, %d unknown, %d dropped; %d retries
         Long, bulk and orphaned transactions: %d committed, %d not
-        Commit latency: p50 %.3f s, p99 %.3f s, max %.3f s\
+        %sCommit latency: p50 %.3f s, p99 %.3f s, max %.3f s\
         """
         .formatted(
             committedWritesPerSecond,
@@ -42,6 +46,7 @@ public record LedgerResult(
             retryCount,
             stressCommittedCount,
             stressUncommittedCount,
+            String.join("\n", stressFailures).indent(2),
             commitLatencyP50Seconds,
             commitLatencyP99Seconds,
             commitLatencyMaxSeconds);

@@ -4,6 +4,9 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.tidemark.testkit.history.Outcome;
 import io.tidemark.testkit.history.TransactionRecord;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
@@ -11,6 +14,7 @@ import org.HdrHistogram.Histogram;
 /** Accumulates a {@link LedgerResult}. Times are nanoseconds into the run. Thread-safe. */
 final class LedgerStatistics {
   private static final double NANOS_PER_SECOND = 1e9;
+  private static final int MAX_STRESS_FAILURE_COUNT = 100;
 
   private final LoadProfile load;
   private final Multiset<Outcome> outcomes = ConcurrentHashMultiset.create();
@@ -20,6 +24,7 @@ final class LedgerStatistics {
   private final LongAdder retryCount = new LongAdder();
   private final LongAdder stressCommittedCount = new LongAdder();
   private final LongAdder stressUncommittedCount = new LongAdder();
+  private final Queue<String> stressFailures = new ArrayBlockingQueue<>(MAX_STRESS_FAILURE_COUNT);
   private final Histogram latencyNanos = new ConcurrentHistogram(3);
 
   LedgerStatistics(LoadProfile load) {
@@ -56,6 +61,10 @@ final class LedgerStatistics {
         .increment();
   }
 
+  void recordStressFailure(String cause) {
+    stressFailures.offer(cause);
+  }
+
   long getCommittedCount() {
     return outcomes.count(Outcome.COMMITTED);
   }
@@ -74,6 +83,7 @@ final class LedgerStatistics {
         retryCount.sum(),
         stressCommittedCount.sum(),
         stressUncommittedCount.sum(),
+        List.copyOf(stressFailures),
         latencyNanos.getValueAtPercentile(50) / NANOS_PER_SECOND,
         latencyNanos.getValueAtPercentile(99) / NANOS_PER_SECOND,
         latencyNanos.getMaxValue() / NANOS_PER_SECOND);

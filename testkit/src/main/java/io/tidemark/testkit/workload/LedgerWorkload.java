@@ -58,7 +58,11 @@ public final class LedgerWorkload {
       client.preloadRoutes();
       var schedule = new Schedule(load.getTotalDuration(), stopSignal);
       new StressTransactions(
-              config, client, schedule, history.andThen(statistics::recordStressTransaction))
+              config,
+              client,
+              schedule,
+              history.andThen(statistics::recordStressTransaction),
+              statistics::recordStressFailure)
           .startLoops(options.stress(), executor, random.split());
       for (long nanos = drawNextArrival(0, random);
           schedule.sleepUntil(nanos);

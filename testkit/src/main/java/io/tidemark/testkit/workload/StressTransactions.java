@@ -12,12 +12,18 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/** The loops of {@link StressOptions}. They use accounts that ordinary payments do not. */
+/**
+ * The loops of {@link StressOptions}. They share accounts that ordinary payments do not use, so
+ * they sometimes conflict with each other.
+ *
+ * @param failureListener receives the cause for each long or bulk transaction that does not commit
+ */
 record StressTransactions(
     ClusterConfig config,
     TidemarkClient client,
     Schedule schedule,
-    Consumer<TransactionRecord> history) {
+    Consumer<TransactionRecord> history,
+    Consumer<String> failureListener) {
   private static final int BULK_WRITE_COUNT = 10_000;
 
   void startLoops(StressOptions options, OpenLoopExecutor executor, SplittableRandom random) {
@@ -41,8 +47,11 @@ record StressTransactions(
   private void runLongTransactions(Duration duration, RandomGenerator random)
       throws InterruptedException {
     while (schedule.sleepFor(Duration.ZERO)) {
-      createPayment(2, random)
-          .attemptCommit(client, transaction -> commitAfterDelay(transaction, duration), history);
+      reportFailure(
+          "long",
+          createPayment(2, random)
+              .attemptCommit(
+                  client, transaction -> commitAfterDelay(transaction, duration), history));
     }
   }
 
@@ -59,8 +68,21 @@ record StressTransactions(
   private void runBulkTransactions(Duration interval, RandomGenerator random)
       throws InterruptedException {
     while (schedule.sleepFor(interval)) {
-      createPayment(BULK_WRITE_COUNT / Posting.WRITE_COUNT, random)
-          .attemptCommit(client, Transaction::commit, history);
+      reportFailure(
+          "bulk",
+          createPayment(BULK_WRITE_COUNT / Posting.WRITE_COUNT, random)
+              .attemptCommit(client, Transaction::commit, history));
+    }
+  }
+
+  private void reportFailure(String kind, CommitResult result) {
+    switch (result) {
+      case CommitResult.Committed _ -> {}
+      case CommitResult.Aborted(TidemarkException cause) ->
+          failureListener.accept("%s transaction aborted: %s".formatted(kind, cause.getMessage()));
+      case CommitResult.Unknown(_, TidemarkException cause) ->
+          failureListener.accept(
+              "%s transaction has an unknown outcome: %s".formatted(kind, cause.getMessage()));
     }
   }
 
