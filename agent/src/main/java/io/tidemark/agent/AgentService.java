@@ -7,6 +7,7 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.AgentGrpc;
+import io.tidemark.api.proto.AgentStatusMessage;
 import io.tidemark.api.proto.AgentUpdate;
 import io.tidemark.api.proto.FlushNowRequest;
 import io.tidemark.api.proto.FlushNowResponse;
@@ -36,6 +37,13 @@ final class AgentService extends AgentGrpc.AgentImplBase {
   @Override
   public void subscribe(SubscribeRequest request, StreamObserver<AgentUpdate> observer) {
     startStream(request.getIncarnation(), observer, TaskAgent::serveSubscription);
+  }
+
+  @Override
+  public void getStatus(SubscribeRequest request, StreamObserver<AgentStatusMessage> observer) {
+    RpcErrors.respond(
+        observer,
+        () -> agentLookup.apply(new IncarnationId(request.getIncarnation())).describeStatus());
   }
 
   @Override

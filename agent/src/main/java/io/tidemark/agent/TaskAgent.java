@@ -84,18 +84,18 @@ final class TaskAgent implements AutoCloseable {
     serveCall(call, () -> snapshotWriter.writeFiles(group, ranges, call::onNext));
   }
 
+  AgentStatusMessage describeStatus() {
+    return uploader.describeUploads().toBuilder()
+        .addAllStreams(flushLoop.describeStreams())
+        .build();
+  }
+
   /** Cancels uploads and calls without waiting for storage or for a subscriber. */
   @Override
   public void close() {
     callExecutor.shutdownNow();
     flushLoop.close();
     uploader.close();
-  }
-
-  private AgentStatusMessage describeStatus() {
-    return uploader.describeUploads().toBuilder()
-        .addAllStreams(flushLoop.describeStreams())
-        .build();
   }
 
   /** Runs {@code handler} on a thread that is interrupted when the call or the task ends. */

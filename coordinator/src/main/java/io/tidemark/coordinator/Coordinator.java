@@ -1,5 +1,6 @@
 package io.tidemark.coordinator;
 
+import io.tidemark.coordinator.failover.LeaderProbeService;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidemark.api.proto.TaskQueryGrpc;
 import io.tidemark.archive.storage.ObjectStore;
@@ -8,8 +9,8 @@ import io.tidemark.coordinator.admin.TaskQueryService;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.StorageCache;
 import io.tidemark.coordinator.owner.OwnerService;
-import io.tidemark.coordinator.owner.StandbyWarmUp;
-import io.tidemark.coordinator.owner.StorageProbeService;
+import io.tidemark.coordinator.failover.StandbyWarmUp;
+import io.tidemark.coordinator.failover.StorageProbeService;
 import io.tidemark.coordinator.status.StatusMonitor;
 import io.tidemark.coordinator.status.StatusPage;
 import io.tidemark.coordinator.status.StatusReader;
@@ -58,7 +59,8 @@ public final class Coordinator implements AutoCloseable {
     RpcServer rpcServer = server.getRpcServer();
     rpcServer.addService(ownerService, Role.READER);
     rpcServer.addService(new StorageProbeService(context), Role.NODE);
-    rpcServer.addService(new TaskAdminService(context), Role.ADMIN);
+    rpcServer.addService(new LeaderProbeService(context), Role.NODE);
+rpcServer.addService(new TaskAdminService(context), Role.ADMIN);
     rpcServer.addService(
         new TaskQueryService(context, statusReader),
         Role.READER,

@@ -10,6 +10,7 @@ import io.tidemark.api.proto.TaskOwnerGrpc;
 import io.tidemark.api.proto.TaskProgress;
 import io.tidemark.api.proto.TaskReference;
 import io.tidemark.coordinator.context.CoordinatorContext;
+import io.tidemark.coordinator.failover.SubscriptionWatchdog;
 import io.tidemark.metadata.election.ElectionListener;
 import io.tidemark.metadata.election.Term;
 import io.tidemark.runtime.rpc.RpcErrors;
@@ -33,17 +34,19 @@ public final class OwnerService extends TaskOwnerGrpc.TaskOwnerImplBase
           .register();
 
   private final CoordinatorContext context;
+  private final SubscriptionWatchdog subscriptionWatchdog;
   private volatile @Nullable OwnerTerm currentTerm;
 
   public OwnerService(CoordinatorContext context) {
     this.context = context;
+    subscriptionWatchdog = new SubscriptionWatchdog(context);
   }
 
   @Override
   public void startTerm(Term term) {
     TERMS.inc();
     IS_OWNER.inc();
-    currentTerm = new OwnerTerm(context, term);
+    currentTerm = new OwnerTerm(context, term, subscriptionWatchdog);
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.tidemark.coordinator.owner;
 
+import io.tidemark.coordinator.failover.SubscriptionWatchdog;
+import io.tidemark.coordinator.failover.StorageWatchdog;
+import io.tidemark.coordinator.subscription.SubscriptionSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
@@ -44,11 +47,12 @@ final class OwnerTerm implements AutoCloseable {
   private final PeriodicTask taskReconciler;
   private final PeriodicTask nodeReconciler;
   private final PeriodicTask retentionTask;
-  private final PeriodicTask watchdogTask;
+  private final PeriodicTask writerChecker;
+private final PeriodicTask subscriptionChecker;
   private final Runnable changeListener;
   private volatile Set<Member> listedNodes = Set.of();
 
-  OwnerTerm(CoordinatorContext context, Term term) {
+  OwnerTerm(CoordinatorContext context, Term term, SubscriptionWatchdog subscriptionWatchdog) {
     this.context = context;
     this.term = term;
 
@@ -62,7 +66,8 @@ final class OwnerTerm implements AutoCloseable {
             "raise-retention",
             Comparators.min(historyWindow, MAX_RETENTION_INTERVAL),
             () -> raiseRetention(historyWindow));
-    watchdogTask = PeriodicTask.start("check-writers", WATCHDOG_INTERVAL, this::checkWriters);
+    writerChecker = PeriodicTask.start("check-writers", WATCHDOG_INTERVAL, this::checkWriters);
+subscriptionChecker = PeriodicTask.start("check-subscriptions", WATCHDOG_INTERVAL, () -> checkSubscriptions(subscriptionWatchdog));
     changeListener = taskReconciler::requestRun;
     context.getRegistry().addListener(changeListener);
     context.metadata().getMembership().addListener(changeListener);
@@ -76,7 +81,8 @@ final class OwnerTerm implements AutoCloseable {
   public void close() {
     context.getRegistry().removeListener(changeListener);
     context.metadata().getMembership().removeListener(changeListener);
-    watchdogTask.close();
+    subscriptionChecker.close();
+writerChecker.close();
     retentionTask.close();
     nodeReconciler.close();
     taskReconciler.close();
@@ -105,6 +111,14 @@ final class OwnerTerm implements AutoCloseable {
   private void checkWriters() throws InterruptedException {
     if (drivers.values().stream().anyMatch(TaskDriver::isWriterStalled)) {
       new StorageWatchdog(context, term).resignIfCutOff();
+    }
+  }
+
+  /** Checks one task, because all tasks share the connection to a node. */
+  private void checkSubscriptions(SubscriptionWatchdog watchdog) throws InterruptedException {
+    Optional<SubscriptionSet> stalled = drivers.values().stream().flatMap(driver -> driver.findStalledSubscriptions().stream()).findFirst();
+    if (stalled.isPresent()) {
+      watchdog.resignIfCutOff(term, stalled.get());
     }
   }
 

@@ -95,6 +95,13 @@ final class TaskDriver implements AutoCloseable {
     return System.nanoTime() - lastSuccessNanos > WRITER_STALL_TIMEOUT.toNanos();
   }
 
+  /** Returns the subscriptions if the task is running and one of its nodes is silent. */
+  Optional<SubscriptionSet> findStalledSubscriptions() {
+    return task.intent() == TaskIntent.RUN && !subscriptions.listSilentNodes().isEmpty()
+        ? Optional.of(subscriptions)
+        : Optional.empty();
+  }
+
   TaskProgress reportProgress() {
     return progressReporter.reportProgress(
         new ProgressReporter.Observation(

@@ -35,6 +35,9 @@ final class NodeSubscription implements StreamObserver<AgentUpdate> {
    */
   static final Duration IDLE_TIMEOUT = Duration.ofSeconds(4);
 
+  /** A node that has sent nothing for this long is worth a probe from a standby. */
+  private static final Duration SILENCE_THRESHOLD = Duration.ofSeconds(2);
+
   private static final Logger logger = LoggerFactory.getLogger(NodeSubscription.class);
   private static final Counter REPORT_BYTES =
       Counter.builder()
@@ -60,22 +63,27 @@ final class NodeSubscription implements StreamObserver<AgentUpdate> {
   private final Context.CancellableContext callContext = Context.ROOT.withCancellation();
   private final String node;
   private final BiConsumer<NodeSubscription, FlushReport> reportConsumer;
-  private volatile NodeCondition condition;
-  private volatile long lastUpdateNanos = System.nanoTime();
+  private volatile NodeCondition condition = NodeCondition.ofError("not connected yet");
+  private final long openNanos = System.nanoTime();
+
+  /** A replacement inherits this time. */
+  private volatile long lastUpdateNanos = openNanos;
 
   /** The parent of the next delta. Only gRPC's callbacks use it, and they never overlap. */
   private @Nullable FlushReport lastReport;
 
-  /**
-   * {@code initialCondition} holds until the first update. {@code reportConsumer} must not block.
-   */
-  NodeSubscription(
-      String node,
-      NodeCondition initialCondition,
-      BiConsumer<NodeSubscription, FlushReport> reportConsumer) {
+  /** {@code reportConsumer} must not block. */
+  NodeSubscription(String node, BiConsumer<NodeSubscription, FlushReport> reportConsumer) {
     this.node = node;
-    this.condition = initialCondition;
     this.reportConsumer = reportConsumer;
+  }
+
+  /** Returns an unopened subscription that has this one's condition until its first update. */
+  NodeSubscription createReplacement() {
+    var replacement = new NodeSubscription(node, reportConsumer);
+    replacement.condition = condition;
+    replacement.lastUpdateNanos = lastUpdateNanos;
+    return replacement;
   }
 
   void openStream(Channel channel, IncarnationId incarnation) {
@@ -113,7 +121,13 @@ final class NodeSubscription implements StreamObserver<AgentUpdate> {
   }
 
   boolean isIdle() {
-    return System.nanoTime() - lastUpdateNanos > IDLE_TIMEOUT.toNanos();
+    long nowNanos = System.nanoTime();
+    return Math.min(nowNanos - openNanos, nowNanos - lastUpdateNanos) > IDLE_TIMEOUT.toNanos();
+  }
+
+  /** Returns whether the node has sent no recent update, on this stream or on an earlier one. */
+  boolean isSilent() {
+    return System.nanoTime() - lastUpdateNanos > SILENCE_THRESHOLD.toNanos();
   }
 
   NodeCondition getCondition() {

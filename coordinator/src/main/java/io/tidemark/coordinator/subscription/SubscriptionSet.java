@@ -2,6 +2,7 @@ package io.tidemark.coordinator.subscription;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.UnavailableException;
@@ -61,7 +62,8 @@ public final class SubscriptionSet implements AutoCloseable {
     }
     for (Member node : nodes) {
       subscriptions.computeIfAbsent(
-          node, _ -> startSubscription(node, NodeCondition.ofError("not connected yet")));
+          node,
+          _ -> startSubscription(node, new NodeSubscription(node.name(), merger::submitReport)));
     }
   }
 
@@ -76,6 +78,27 @@ public final class SubscriptionSet implements AutoCloseable {
                 subscription.getCondition(),
                 (first, second) -> first.subscriptionError() == null ? first : second));
     return conditions;
+  }
+
+  public IncarnationId getIncarnation() {
+    return incarnation;
+  }
+
+  /** Returns the nodes that have sent no recent update from any of their addresses. */
+  public synchronized Set<String> listSilentNodes() {
+    Map<String, Boolean> isSilentByName = HashMap.newHashMap(subscriptions.size());
+    subscriptions.forEach(
+        (node, subscription) ->
+            isSilentByName.merge(node.name(), subscription.isSilent(), Boolean::logicalAnd));
+    return Set.copyOf(Maps.filterValues(isSilentByName, isSilent -> isSilent).keySet());
+  }
+
+  /** Returns the nodes that are not silent and lead a group. */
+  public Set<String> listConnectedLeaders() {
+    Set<String> leaders =
+        Maps.filterValues(getConditions(), condition -> condition.status().getStreamsCount() > 0)
+            .keySet();
+    return Sets.difference(leaders, listSilentNodes()).immutableCopy();
   }
 
   /** Cancels every subscription, and discards the pending reports. */
@@ -99,12 +122,11 @@ public final class SubscriptionSet implements AutoCloseable {
     subscriptions.replaceAll(
         (node, subscription) ->
             subscription.isClosed()
-                ? startSubscription(node, subscription.getCondition())
+                ? startSubscription(node, subscription.createReplacement())
                 : subscription);
   }
 
-  private NodeSubscription startSubscription(Member node, NodeCondition initialCondition) {
-    var subscription = new NodeSubscription(node.name(), initialCondition, merger::submitReport);
+  private NodeSubscription startSubscription(Member node, NodeSubscription subscription) {
     subscription.openStream(channels.getChannel(node.address()), incarnation);
     return subscription;
   }

@@ -1,4 +1,4 @@
-package io.tidemark.coordinator.owner;
+package io.tidemark.coordinator.failover;
 
 import static com.google.common.base.Preconditions.checkState;
 

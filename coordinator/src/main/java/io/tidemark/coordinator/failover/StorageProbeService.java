@@ -1,6 +1,4 @@
-package io.tidemark.coordinator.owner;
-
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+package io.tidemark.coordinator.failover;
 
 import com.google.protobuf.Empty;
 import io.grpc.stub.StreamObserver;
@@ -9,18 +7,12 @@ import io.tidemark.api.proto.WritableTasks;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.runtime.rpc.RpcErrors;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 
 /** Tests which tasks' checkpoints this coordinator can write. Thread-safe. */
 public final class StorageProbeService extends StorageProbeGrpc.StorageProbeImplBase {
-  static final Duration PROBE_TIMEOUT = Duration.ofMillis(1500);
 
-  private static final ExecutorService EXECUTOR = Executors.newVirtualThreadPerTaskExecutor();
   private final CoordinatorContext context;
 
   public StorageProbeService(CoordinatorContext context) {
@@ -38,13 +30,7 @@ public final class StorageProbeService extends StorageProbeGrpc.StorageProbeImpl
         context.getRegistry().readState().tasks().stream()
             .map(task -> createProbe(context, task))
             .toList();
-    return WritableTasks.newBuilder()
-        .addAllIncarnations(
-            EXECUTOR.invokeAll(probes, PROBE_TIMEOUT.toMillis(), MILLISECONDS).stream()
-                .filter(probe -> probe.state() == Future.State.SUCCESS)
-                .map(Future::resultNow)
-                .toList())
-        .build();
+    return WritableTasks.newBuilder().addAllIncarnations(Probes.runProbes(probes)).build();
   }
 
   private static Callable<String> createProbe(CoordinatorContext context, TaskRecord task) {

@@ -1,0 +1,75 @@
+package io.tidemark.coordinator.failover;
+
+import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.RateLimiter;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.coordinator.context.CoordinatorContext;
+import io.tidemark.coordinator.subscription.SubscriptionSet;
+import io.tidemark.metadata.election.Term;
+import java.time.Duration;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends the term of an owner that is cut off from a group's leader while a standby is not. One
+ * instance serves all terms of a process. Thread-safe.
+ */
+public final class SubscriptionWatchdog {
+  private static final Logger logger = LoggerFactory.getLogger(SubscriptionWatchdog.class);
+
+  /** After a restart or a pause, a node may answer a standby this much earlier than the owner. */
+  private static final Duration RECONNECT_DELAY = Duration.ofSeconds(1);
+
+  /**
+   * An owner that a rebuild overloads looks cut off, and so would each successor. Within this
+   * interval the first owner is elected again, and completes its rebuild.
+   */
+  private static final Duration MIN_RESIGNATION_INTERVAL = Duration.ofSeconds(30);
+
+  private final CoordinatorContext context;
+  private final RateLimiter resignationLimiter =
+      RateLimiter.create(1.0 / MIN_RESIGNATION_INTERVAL.toSeconds());
+
+  public SubscriptionWatchdog(CoordinatorContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Resigns if a standby reaches a leader that is silent in {@code subscriptions}, and also every
+   * leader and checkpoint that the owner reaches. A dead node therefore causes no failover, nor
+   * does a node without groups or a standby that would stall elsewhere.
+   */
+  public void resignIfCutOff(Term term, SubscriptionSet subscriptions) throws InterruptedException {
+    for (Standby standby : Standby.listStandbys(context)) {
+      Set<String> leaders = listGainedLeaders(standby, subscriptions);
+      if (!leaders.isEmpty() && resignationLimiter.tryAcquire()) {
+        logger.warn(
+            "Resigning: {} reaches {}, and this coordinator does not", standby.name(), leaders);
+        term.resignLeadership();
+        return;
+      }
+    }
+  }
+
+  /**
+   * Returns the leaders that only {@code standby} reaches, or none if a failover loses anything.
+   */
+  private Set<String> listGainedLeaders(Standby standby, SubscriptionSet subscriptions)
+      throws InterruptedException {
+    IncarnationId incarnation = subscriptions.getIncarnation();
+    Set<String> candidates =
+        standby.listReachableLeaders(incarnation, subscriptions.listSilentNodes());
+    if (candidates.isEmpty()) {
+      return Set.of();
+    }
+    Thread.sleep(RECONNECT_DELAY);
+    Set<String> ownerLeaders = subscriptions.listConnectedLeaders();
+    boolean losesNothing =
+        standby.listReachableLeaders(incarnation, ownerLeaders).containsAll(ownerLeaders)
+            && standby
+                .listWritableTasks()
+                .containsAll(StorageProbeService.probeTasks(context).getIncarnationsList());
+    return losesNothing ? Sets.intersection(candidates, subscriptions.listSilentNodes()) : Set.of();
+  }
+}

@@ -1,0 +1,111 @@
+package io.tidemark.systemtests;
+
+import static io.tidemark.systemtests.fixture.TaskFaultFixture.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.api.TaskName;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.launcher.plan.ClusterOptions;
+import io.tidemark.metadata.election.Election;
+import io.tidemark.systemtests.fixture.TaskFaultFixture;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An owner that cannot reach a group's leader resigns, but only if a standby does better. */
+class NodeCutOffIT {
+  /** Longer than an owner takes to resign. */
+  private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(5);
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path directory;
+
+  @AutoClose static TaskFaultFixture fixture;
+  private static BackupLayout layout;
+
+  private Election.Leader owner;
+  private BiPredicate<String, String> partition = (_, _) -> false;
+
+  @BeforeAll
+  static void startTask() {
+    fixture =
+        new TaskFaultFixture(
+            directory,
+            new ClusterOptions()
+                .setRegionCount(12)
+                .addConfigOverrides(Map.of("store.leader_return_delay", "1s")));
+    layout = fixture.startTask(new TaskName("payments"), Duration.ofMillis(200));
+  }
+
+  @BeforeEach
+  void findOwner() {
+    TaskFaultFixture.waitUntil(
+        "every node to lead a group",
+        () ->
+            fixture.client.getAdmin().listGroups().stream()
+                    .map(group -> group.getLeader().getName())
+                    .distinct()
+                    .count()
+                == fixture.cluster.getNodeCount());
+    fixture.waitForAdvance(layout);
+    owner = fixture.waitForElection();
+  }
+
+  @AfterEach
+  void removePartition() {
+    fixture.faults.network().removePartition(partition);
+  }
+
+  @Test
+  void resignsWhenOnlyTheStandbyReachesALeader() {
+    blockTraffic((sender, receiver) -> sender.equals("node-1") && receiver.equals(owner.name()));
+
+    fixture.waitForAdvance(layout);
+
+    assertThat(fixture.readCheckpoint(layout).owner().orElseThrow().name())
+        .isNotEqualTo(owner.name());
+  }
+
+  @Test
+  void keepsItsTermWhenTheStandbyMissesAnotherLeader() {
+    blockTraffic(
+        (sender, receiver) ->
+            receiver.startsWith("coordinator")
+                && sender.equals(receiver.equals(owner.name()) ? "node-1" : "node-2"));
+
+    assertTermContinues();
+  }
+
+  @Test
+  void keepsItsTermWhenANodeFreezesAndReturns() {
+    fixture.cluster.pauseProcess("node-1");
+    try {
+      assertTermContinues();
+    } finally {
+      fixture.cluster.resumeProcess("node-1");
+    }
+
+    assertTermContinues();
+  }
+
+  private void blockTraffic(BiPredicate<String, String> newPartition) {
+    partition = newPartition;
+    fixture.faults.network().addPartition(partition);
+  }
+
+  private void assertTermContinues() {
+    await()
+        .during(OBSERVATION_PERIOD)
+        .atMost(TIMEOUT)
+        .untilAsserted(() -> assertThat(fixture.waitForElection()).isEqualTo(owner));
+  }
+}
