@@ -8,10 +8,12 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.metadata.election.Election;
 import io.tidemark.metadata.election.TimestampBound;
 import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.metadata.topology.GroupTable;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
 import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.metadata.zookeeper.DocumentDirectory;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import io.tidemark.runtime.config.ClusterConfig;
 import java.time.Duration;
@@ -103,6 +105,14 @@ public final class MetadataClient implements AutoCloseable {
 
   public TaskRegistry getTaskRegistry() {
     return taskRegistry;
+  }
+
+  /**
+   * Returns the tasks that compactors have seen, by incarnation. An entry outlives the task's
+   * removal until its retired objects are deleted.
+   */
+  public DocumentDirectory<TaskSpec> getMaintainedTasks() {
+    return new DocumentDirectory<>(session, "/maintained-tasks", TaskSpec.class);
   }
 
   /** Returns the election among the processes of {@code role}. */

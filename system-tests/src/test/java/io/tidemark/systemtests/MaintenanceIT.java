@@ -8,10 +8,13 @@ import io.tidemark.archive.audit.AuditEntry;
 import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.Keysets;
+import io.tidemark.coordinator.client.TaskAdminClient;
 import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.ProcessRole;
+import io.tidemark.metadata.MetadataClient;
 import io.tidemark.restore.catalog.Backup;
+import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.CliResult;
 import io.tidemark.testkit.bench.BackupHarness;
@@ -146,6 +149,33 @@ class MaintenanceIT {
             harness.restoreIntoNewCluster(
                 new ClusterOptions().setLightweight(true).setNodeCount(3), expected.timestamp()))
         .matches(expected::matchesChecksum);
+  }
+
+  @Test
+  void compactorDeletesTheRetiredObjectsOfARemovedTask() {
+    ClusterConfig config = harness.getSource().loadConfig();
+    try (var tasks = TaskAdminClient.connect(config);
+        var metadata = MetadataClient.connect(config)) {
+      await().atMost(TIMEOUT).until(() -> !metadata.getMaintainedTasks().readValues().isEmpty());
+      harness.getSource().stopProcess("compactor-1");
+      harness.getSource().stopProcess("compactor-2");
+      harness.waitForCheckpoint();
+      tasks.removeTask(BackupHarness.TASK_NAME, TIMEOUT);
+      runBackupCommand("compact").assertSuccess();
+      assertThat(openBackup().window().getRetirementsList()).isNotEmpty();
+      long segmentCount = countSegments();
+
+      harness.getSource().startProcess("compactor-1");
+
+      await().atMost(TIMEOUT).until(() -> metadata.getMaintainedTasks().readValues().isEmpty());
+      assertThat(openBackup().window().getRetirementsList()).isEmpty();
+      assertThat(countSegments()).isLessThan(segmentCount);
+      runBackupCommand("verify").assertSuccess();
+    }
+  }
+
+  private long countSegments() {
+    return harness.getStorage().listObjects(harness.getLayout().getLogDirectory()).count();
   }
 
   /** Its window update reaches storage only after a second truncation has finished. */

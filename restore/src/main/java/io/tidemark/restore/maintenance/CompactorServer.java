@@ -1,22 +1,21 @@
 package io.tidemark.restore.maintenance;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.archive.BackupLayout;
-import io.tidemark.archive.encryption.Encryption;
-import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.election.Candidate;
 import io.tidemark.metadata.election.ElectionListener;
 import io.tidemark.metadata.election.Term;
 import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskIntent;
+import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.metadata.zookeeper.DocumentDirectory;
 import io.tidemark.restore.catalog.Backup;
-import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.concurrent.PeriodicTask;
@@ -26,6 +25,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,14 +35,15 @@ import org.slf4j.LoggerFactory;
  * the elected one compacts logs and deletes objects. The election only avoids duplicate work:
  * maintenance is safe with any number of concurrent writers.
  *
- * <p>Logs, snapshots and deletions have a thread each, so compaction goes on during a snapshot that
- * takes hours.
+ * <p>Logs, snapshots, deletions and removed tasks have a thread each, so compaction goes on during
+ * a snapshot that takes hours.
  */
 public final class CompactorServer implements ElectionListener {
   private static final Logger logger = LoggerFactory.getLogger(CompactorServer.class);
   private static final int POLLS_PER_COMPACTION_INTERVAL = 20;
 
   private final TaskRegistry registry;
+  private final DocumentDirectory<TaskSpec> maintainedTasks;
   private final MaintenanceSchedule schedule;
   private final Duration pollInterval;
 
@@ -50,8 +51,9 @@ public final class CompactorServer implements ElectionListener {
   private final List<PeriodicTask> termTasks = new ArrayList<>();
 
   private CompactorServer(
-      TaskRegistry registry, MaintenanceConfig config, SortResources resources) {
-    this.registry = registry;
+      MetadataClient metadata, MaintenanceConfig config, SortResources resources) {
+    registry = metadata.getTaskRegistry();
+    maintainedTasks = metadata.getMaintainedTasks();
     schedule =
         new MaintenanceSchedule(
             new BackupMaintainer(config, resources), config, InstantSource.system());
@@ -67,7 +69,7 @@ public final class CompactorServer implements ElectionListener {
         MetadataClient.connectServer(context.getConfig(), MetadataClient.DEFAULT_SESSION_TIMEOUT);
     var server =
         new CompactorServer(
-            metadata.getTaskRegistry(),
+            metadata,
             context.getConfig().maintenance(),
             SortResources.forProcess(context.getDataDirectory()));
     Candidate candidate =
@@ -92,6 +94,10 @@ public final class CompactorServer implements ElectionListener {
             "delete-retired-objects",
             pollInterval,
             () -> maintainBackups(schedule::runDeletionStep)));
+    var cleaner = new RemovedTaskCleaner(schedule);
+    termTasks.add(
+        PeriodicTask.start(
+            "clean-up-removed-tasks", pollInterval, () -> cleanUpRemovedTasks(cleaner)));
   }
 
   @Override
@@ -111,6 +117,21 @@ public final class CompactorServer implements ElectionListener {
       RegistryState state = registry.getCachedState();
       CompactorMetrics.removeTasks(task -> state.findTask(task).isEmpty());
     } while (backups.stream().anyMatch(schedule::isCompactionDue));
+  }
+
+  /** Keeps a copy of each task's settings, because the registry forgets a removed task at once. */
+  private void cleanUpRemovedTasks(RemovedTaskCleaner cleaner) {
+    Set<TaskSpec> maintained = Set.copyOf(maintainedTasks.readValues());
+    Set<TaskSpec> registered =
+        Set.copyOf(Lists.transform(registry.readState().tasks(), TaskRecord::spec));
+    for (TaskSpec added : Sets.difference(registered, maintained)) {
+      maintainedTasks.putValue(added.incarnation().value(), added);
+    }
+    for (TaskSpec removed : Sets.difference(maintained, registered)) {
+      if (cleaner.cleanUpTask(removed)) {
+        maintainedTasks.deleteValue(removed.incarnation().value());
+      }
+    }
   }
 
   private Backup runLogStep(Backup backup) {
@@ -133,16 +154,8 @@ public final class CompactorServer implements ElectionListener {
   }
 
   private static Optional<Backup> maintainBackup(TaskSpec spec, UnaryOperator<Backup> step) {
-    var layout = new BackupLayout(spec.name(), spec.incarnation());
-    try (ObjectStore store = ObjectStores.open(spec.storageUrl())) {
-      return new BackupCatalog(store)
-          .readCheckpoint(layout)
-          .publication()
-          .map(
-              _ ->
-                  step.apply(
-                      Backup.open(
-                          store, layout, Encryption.load(spec.findKeysetFile().orElse(null)))));
+    try {
+      return TaskBackups.applyIfPublished(spec, step);
     } catch (RuntimeException e) {
       if (Thread.currentThread().isInterrupted()) {
         throw e;
