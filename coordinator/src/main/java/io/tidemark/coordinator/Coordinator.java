@@ -1,16 +1,17 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.coordinator.failover.LeaderProbeService;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidemark.api.proto.TaskQueryGrpc;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.coordinator.admin.TaskAdminService;
 import io.tidemark.coordinator.admin.TaskQueryService;
 import io.tidemark.coordinator.context.CoordinatorContext;
+import io.tidemark.coordinator.context.SourceStore;
 import io.tidemark.coordinator.context.StorageCache;
-import io.tidemark.coordinator.owner.OwnerService;
+import io.tidemark.coordinator.failover.LeaderProbeService;
 import io.tidemark.coordinator.failover.StandbyWarmUp;
 import io.tidemark.coordinator.failover.StorageProbeService;
+import io.tidemark.coordinator.owner.OwnerService;
 import io.tidemark.coordinator.status.StatusMonitor;
 import io.tidemark.coordinator.status.StatusPage;
 import io.tidemark.coordinator.status.StatusReader;
@@ -27,7 +28,6 @@ import io.tidemark.runtime.rpc.RpcServer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 
 /**
  * The coordinator role: serves task commands and status, and owns all tasks while it is elected.
@@ -60,7 +60,7 @@ public final class Coordinator implements AutoCloseable {
     rpcServer.addService(ownerService, Role.READER);
     rpcServer.addService(new StorageProbeService(context), Role.NODE);
     rpcServer.addService(new LeaderProbeService(context), Role.NODE);
-rpcServer.addService(new TaskAdminService(context), Role.ADMIN);
+    rpcServer.addService(new TaskAdminService(context), Role.ADMIN);
     rpcServer.addService(
         new TaskQueryService(context, statusReader),
         Role.READER,
@@ -82,13 +82,10 @@ rpcServer.addService(new TaskAdminService(context), Role.ADMIN);
   /**
    * Starts a coordinator.
    *
-   * @param timestampSource fetches a new timestamp from the store that is backed up
    * @param storeFactory opens a storage URL
    */
   public static Coordinator start(
-      ServerContext server,
-      LongSupplier timestampSource,
-      Function<String, ObjectStore> storeFactory) {
+      ServerContext server, SourceStore sourceStore, Function<String, ObjectStore> storeFactory) {
     MetadataClient metadata =
         MetadataClient.connectServer(server.getConfig(), MetadataClient.ELECTION_SESSION_TIMEOUT);
     return new Coordinator(
@@ -99,7 +96,7 @@ rpcServer.addService(new TaskAdminService(context), Role.ADMIN);
             metadata,
             server.getChannelPool(),
             new StorageCache(storeFactory),
-            timestampSource));
+            sourceStore));
   }
 
   /** Leaves the election first, so that a successor takes over without waiting for a timeout. */

@@ -19,12 +19,16 @@ import io.tidemark.api.proto.ListGroupRoutesResponse;
 import io.tidemark.api.proto.ListRoutesRequest;
 import io.tidemark.api.proto.ListRoutesResponse;
 import io.tidemark.api.proto.PlacementGrpc;
+import io.tidemark.api.proto.RegionSample;
 import io.tidemark.api.proto.RemoveNodeRequest;
 import io.tidemark.api.proto.ReportGroupsRequest;
 import io.tidemark.api.proto.ReportGroupsResponse;
+import io.tidemark.api.proto.SampleRegionsRequest;
 import io.tidemark.placement.fleet.FleetController;
+import io.tidemark.placement.routing.RegionSampler;
 import io.tidemark.placement.routing.RoutingTable;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Supplier;
 
 /**
@@ -87,6 +91,15 @@ final class PlacementService extends PlacementGrpc.PlacementImplBase {
             ListGroupRoutesResponse.newBuilder()
                 .addAllGroups(getRoutingTable().listGroupRoutes())
                 .build());
+  }
+
+  @Override
+  public void sampleRegions(SampleRegionsRequest request, StreamObserver<RegionSample> observer) {
+    downloads.submitCall(
+        observer,
+        () ->
+            RegionSampler.sampleRegions(
+                getRoutingTable().listRegionSets(), new SplittableRandom()));
   }
 
   @Override

@@ -1,8 +1,10 @@
 package io.tidemark.cli.server;
 
+import io.tidemark.api.proto.RegionSample;
 import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.coordinator.Coordinator;
+import io.tidemark.coordinator.context.SourceStore;
 import io.tidemark.runtime.ServerContext;
 import picocli.CommandLine.Command;
 
@@ -17,8 +19,19 @@ final class CoordinatorServerCommand extends RoleCommand {
   protected AutoCloseable startRole(ServerContext context) {
     TidemarkClient storeClient =
         TidemarkClient.connect(context.getConfig(), context.getChannelPool());
-    Coordinator coordinator =
-        Coordinator.start(context, storeClient::fetchTimestamp, ObjectStores::open);
+    var sourceStore =
+        new SourceStore() {
+          @Override
+          public long fetchTimestamp() {
+            return storeClient.fetchTimestamp();
+          }
+
+          @Override
+          public RegionSample sampleRegions() {
+            return storeClient.getAdmin().sampleRegions();
+          }
+        };
+    Coordinator coordinator = Coordinator.start(context, sourceStore, ObjectStores::open);
     return () -> {
       // Stopping the server first makes callers retry elsewhere, instead of meeting closed clients.
       context.getRpcServer().close();

@@ -16,6 +16,7 @@ import io.tidemark.api.proto.KeyRangeMessage;
 import io.tidemark.api.proto.MergeRegionsRequest;
 import io.tidemark.api.proto.MoveRegionRequest;
 import io.tidemark.api.proto.NodeAdminGrpc;
+import io.tidemark.api.proto.RegionSample;
 import io.tidemark.api.proto.SplitRegionRequest;
 import io.tidemark.api.proto.TransferLeaderRequest;
 import io.tidemark.client.routing.LeaderCaller;
@@ -69,6 +70,11 @@ public final class ClusterAdmin {
    */
   public List<RegionLocation> listRegions(KeyRanges ranges) {
     return new RegionLister(routes, caller, createDeadline()).listRegions(ranges);
+  }
+
+  /** Returns a uniform random sample of the regions that placement knows. */
+  public RegionSample sampleRegions() {
+    return routes.sampleRegions(createDeadline());
   }
 
   /** Makes {@code splitKey} a region boundary. */

@@ -10,6 +10,7 @@ import io.tidemark.api.Route;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.GroupRoute;
 import io.tidemark.api.proto.NodeAddress;
+import io.tidemark.api.proto.RegionSample;
 import io.tidemark.runtime.concurrent.Backoff;
 import io.tidemark.runtime.concurrent.Deadlines;
 import java.time.Duration;
@@ -84,6 +85,10 @@ public final class RouteCache implements AutoCloseable {
   /** Asks placement for every group that has reported to it. */
   public List<GroupRoute> fetchGroups(Deadline deadline) {
     return loader.fetchGroups(deadline);
+  }
+
+  public RegionSample sampleRegions(Deadline deadline) {
+    return loader.sampleRegions(deadline);
   }
 
   /** Caches a route that a group reported. A mirror ignores it, since nothing would correct it. */

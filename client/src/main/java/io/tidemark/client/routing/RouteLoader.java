@@ -15,7 +15,9 @@ import io.tidemark.api.proto.GroupRoute;
 import io.tidemark.api.proto.ListGroupRoutesRequest;
 import io.tidemark.api.proto.ListRoutesRequest;
 import io.tidemark.api.proto.ListRoutesResponse;
+import io.tidemark.api.proto.RegionSample;
 import io.tidemark.api.proto.RouteVersion;
+import io.tidemark.api.proto.SampleRegionsRequest;
 import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import java.time.Duration;
@@ -116,6 +118,11 @@ final class RouteLoader implements AutoCloseable {
         placement.callLeader(deadline, stub -> stub.listGroupRoutes(request)).getGroupsList();
     groups.forEach(leaders::mergeRoute);
     return groups;
+  }
+
+  RegionSample sampleRegions(Deadline deadline) {
+    return placement.callLeader(
+        deadline, stub -> stub.sampleRegions(SampleRegionsRequest.getDefaultInstance()));
   }
 
   /** Fails all pending and later requests. */

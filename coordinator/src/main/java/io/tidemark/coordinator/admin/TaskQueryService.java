@@ -88,7 +88,7 @@ public final class TaskQueryService extends TaskQueryGrpc.TaskQueryImplBase {
                           new TidemarkException(
                               "task '%s' has been removed".formatted(request.getTask().getName())));
           long untilTs =
-              request.hasUntilTs() ? request.getUntilTs() : context.timestampSource().getAsLong();
+              request.hasUntilTs() ? request.getUntilTs() : context.sourceStore().fetchTimestamp();
           var response = PollCheckpointResponse.newBuilder().setUntilTs(untilTs);
           flushAndPoll(task, untilTs).findCheckpointTs().ifPresent(response::setCheckpointTs);
           return response.build();
@@ -116,7 +116,7 @@ public final class TaskQueryService extends TaskQueryGrpc.TaskQueryImplBase {
     if (checkpoint.publication().isEmpty()) {
       return CheckpointPoller.pollCheckpoint(storage, stored -> stored.publication().isPresent());
     }
-    if (untilTs <= context.timestampSource().getAsLong()) {
+    if (untilTs <= context.sourceStore().fetchTimestamp()) {
       requestFlush(task.getIncarnation());
     }
     return CheckpointPoller.pollCheckpoint(storage, isReached);

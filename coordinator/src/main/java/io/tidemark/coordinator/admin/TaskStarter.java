@@ -37,8 +37,13 @@ record TaskStarter(CoordinatorContext context) {
       return registered.get();
     }
     TaskSpec spec = createSpec(request, chooseStartTs(request));
+    var heapBudget =
+        new HeapBudget(
+            Runtime.getRuntime().maxMemory(),
+            context.getNodes().size(),
+            context.sourceStore().sampleRegions());
     // A dry run, so that a refused request leaves nothing in storage.
-    var _ = registry.registerTask(spec);
+    heapBudget.checkTasks(registry.registerTask(spec));
     TaskStorage storage = context.storages().getStorage(spec);
     boolean encrypted = storage.loadEncryption().isEnabled();
     probeStorage(storage);
@@ -61,7 +66,7 @@ record TaskStarter(CoordinatorContext context) {
       // An earlier attempt may have created the object, with an earlier default start time.
       return context
           .getRegistry()
-          .registerTask(createSpec(request, checkpoint.task().startTs()))
+          .registerTask(createSpec(request, checkpoint.task().startTs()), heapBudget::checkTasks)
           .findTask(spec.incarnation())
           .orElseThrow();
     } catch (InvalidInputException e) {
@@ -71,7 +76,7 @@ record TaskStarter(CoordinatorContext context) {
   }
 
   private long chooseStartTs(StartTaskRequest request) {
-    long nowTs = context.timestampSource().getAsLong();
+    long nowTs = context.sourceStore().fetchTimestamp();
     if (request.hasStartTs() && request.getStartTs() > nowTs) {
       throw new InvalidInputException(
           "start_ts %s is in the future; the cluster's time is %s"

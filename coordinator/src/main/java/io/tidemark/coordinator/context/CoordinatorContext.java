@@ -7,21 +7,15 @@ import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
 import java.util.List;
-import java.util.function.LongSupplier;
 
-/**
- * The resources of one coordinator process. They outlive its terms, and are all thread-safe.
- *
- * @param timestampSource fetches a new timestamp from the store, or throws {@link
- *     UnavailableException}
- */
+/** The resources of one coordinator process. They outlive its terms, and are all thread-safe. */
 public record CoordinatorContext(
     String name,
     ClusterConfig config,
     MetadataClient metadata,
     ChannelPool channels,
     StorageCache storages,
-    LongSupplier timestampSource) {
+    SourceStore sourceStore) {
 
   public TaskRegistry getRegistry() {
     return metadata.getTaskRegistry();

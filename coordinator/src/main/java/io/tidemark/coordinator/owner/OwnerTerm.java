@@ -1,8 +1,5 @@
 package io.tidemark.coordinator.owner;
 
-import io.tidemark.coordinator.failover.SubscriptionWatchdog;
-import io.tidemark.coordinator.failover.StorageWatchdog;
-import io.tidemark.coordinator.subscription.SubscriptionSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
@@ -10,6 +7,9 @@ import com.google.common.collect.Sets;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Timestamps;
 import io.tidemark.coordinator.context.CoordinatorContext;
+import io.tidemark.coordinator.failover.StorageWatchdog;
+import io.tidemark.coordinator.failover.SubscriptionWatchdog;
+import io.tidemark.coordinator.subscription.SubscriptionSet;
 import io.tidemark.metadata.election.Term;
 import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskRecord;
@@ -48,7 +48,7 @@ final class OwnerTerm implements AutoCloseable {
   private final PeriodicTask nodeReconciler;
   private final PeriodicTask retentionTask;
   private final PeriodicTask writerChecker;
-private final PeriodicTask subscriptionChecker;
+  private final PeriodicTask subscriptionChecker;
   private final Runnable changeListener;
   private volatile Set<Member> listedNodes = Set.of();
 
@@ -67,7 +67,11 @@ private final PeriodicTask subscriptionChecker;
             Comparators.min(historyWindow, MAX_RETENTION_INTERVAL),
             () -> raiseRetention(historyWindow));
     writerChecker = PeriodicTask.start("check-writers", WATCHDOG_INTERVAL, this::checkWriters);
-subscriptionChecker = PeriodicTask.start("check-subscriptions", WATCHDOG_INTERVAL, () -> checkSubscriptions(subscriptionWatchdog));
+    subscriptionChecker =
+        PeriodicTask.start(
+            "check-subscriptions",
+            WATCHDOG_INTERVAL,
+            () -> checkSubscriptions(subscriptionWatchdog));
     changeListener = taskReconciler::requestRun;
     context.getRegistry().addListener(changeListener);
     context.metadata().getMembership().addListener(changeListener);
@@ -82,7 +86,7 @@ subscriptionChecker = PeriodicTask.start("check-subscriptions", WATCHDOG_INTERVA
     context.getRegistry().removeListener(changeListener);
     context.metadata().getMembership().removeListener(changeListener);
     subscriptionChecker.close();
-writerChecker.close();
+    writerChecker.close();
     retentionTask.close();
     nodeReconciler.close();
     taskReconciler.close();
@@ -116,7 +120,10 @@ writerChecker.close();
 
   /** Checks one task, because all tasks share the connection to a node. */
   private void checkSubscriptions(SubscriptionWatchdog watchdog) throws InterruptedException {
-    Optional<SubscriptionSet> stalled = drivers.values().stream().flatMap(driver -> driver.findStalledSubscriptions().stream()).findFirst();
+    Optional<SubscriptionSet> stalled =
+        drivers.values().stream()
+            .flatMap(driver -> driver.findStalledSubscriptions().stream())
+            .findFirst();
     if (stalled.isPresent()) {
       watchdog.resignIfCutOff(term, stalled.get());
     }
@@ -124,7 +131,7 @@ writerChecker.close();
 
   /** Uses the store's time, because a fast local clock must not discard history that is in use. */
   private void raiseRetention(Duration historyWindow) {
-    long limitTs = Timestamps.minus(context.timestampSource().getAsLong(), historyWindow);
+    long limitTs = Timestamps.minus(context.sourceStore().fetchTimestamp(), historyWindow);
     Map<IncarnationId, Long> publishedCheckpoints = new HashMap<>();
     drivers.forEach(
         (incarnation, driver) ->

@@ -19,7 +19,7 @@ final class GroupScan {
   /** A rate-limited agent may take long to fill a file, and a dead one is noticed sooner anyway. */
   private static final Duration FILE_TIMEOUT = Duration.ofMinutes(5);
 
-  private final GroupReport report;
+  private final String node;
   private final Thread thread;
   private volatile @Nullable String error;
 
@@ -30,15 +30,23 @@ final class GroupScan {
       Channel channel,
       BackupLayout layout,
       SnapshotFileSet files) {
-    this.report = report;
-    this.thread =
-        Thread.ofVirtual()
-            .name("snapshot-" + report.node())
-            .start(() -> runScan(ranges, channel, layout, files));
+    node = report.node();
+    SnapshotRangesRequest request =
+        SnapshotRangesRequest.newBuilder()
+            .setIncarnation(layout.incarnation().value())
+            .setGroup(report.stream().getGroup().value())
+            .addAllRanges(ranges.stream().map(KeyRange::toMessage).toList())
+            .build();
+    // Sent from this thread, so that a scan of several hours does not keep its ranges in the heap.
+    var responses =
+        new ResponseStream<>(
+            AgentGrpc.newBlockingV2Stub(channel).snapshotRanges(request), FILE_TIMEOUT);
+    thread =
+        Thread.ofVirtual().name("snapshot-" + node).start(() -> addFiles(responses, layout, files));
   }
 
-  boolean isRunningOn(String node) {
-    return thread.isAlive() && report.node().equals(node);
+  boolean isRunningOn(String expectedNode) {
+    return thread.isAlive() && node.equals(expectedNode);
   }
 
   Optional<String> findError() {
@@ -49,17 +57,11 @@ final class GroupScan {
     thread.interrupt();
   }
 
-  private void runScan(
-      List<KeyRange> ranges, Channel channel, BackupLayout layout, SnapshotFileSet files) {
-    SnapshotRangesRequest request =
-        SnapshotRangesRequest.newBuilder()
-            .setIncarnation(layout.incarnation().value())
-            .setGroup(report.stream().getGroup().value())
-            .addAllRanges(ranges.stream().map(KeyRange::toMessage).toList())
-            .build();
-    try (var responses =
-        new ResponseStream<>(
-            AgentGrpc.newBlockingV2Stub(channel).snapshotRanges(request), FILE_TIMEOUT)) {
+  private void addFiles(
+      ResponseStream<SnapshotRangesResponse> responses,
+      BackupLayout layout,
+      SnapshotFileSet files) {
+    try (responses) {
       for (var response = responses.readResponse();
           response.isPresent();
           response = responses.readResponse()) {

@@ -6,6 +6,7 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Stores the {@link RegistryState} in one znode, which serializes all of its transitions. Each
@@ -38,7 +39,22 @@ public final class TaskRegistry {
 
   @CanIgnoreReturnValue
   public RegistryState registerTask(TaskSpec spec) {
-    return document.updateValue(state -> state.registerTask(spec));
+    return registerTask(spec, _ -> {});
+  }
+
+  /**
+   * Registers a task unless {@code admissionCheck}, which must be pure, throws for the resulting
+   * state.
+   */
+  public RegistryState registerTask(TaskSpec spec, Consumer<RegistryState> admissionCheck) {
+    return document.updateValue(
+        state -> {
+          RegistryState next = state.registerTask(spec);
+          if (!next.equals(state)) {
+            admissionCheck.accept(next);
+          }
+          return next;
+        });
   }
 
   @CanIgnoreReturnValue

@@ -120,6 +120,11 @@ public final class RoutingTable {
     return routes.getRegions(group);
   }
 
+  /** Returns the regions of each group. */
+  public synchronized List<RegionSet> listRegionSets() {
+    return reports.keySet().stream().map(routes::getRegions).toList();
+  }
+
   /** Returns the changes after {@code since}, or all groups if that version has expired. */
   public synchronized GetRouteChangesResponse listChanges(RouteVersion since) {
     var response = GetRouteChangesResponse.newBuilder().setVersion(changeLog.getVersion());

@@ -1,0 +1,81 @@
+package io.tidemark.systemtests;
+
+import static io.tidemark.systemtests.fixture.TaskFaultFixture.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Key;
+import io.tidemark.api.TaskName;
+import io.tidemark.api.proto.GroupRoute;
+import io.tidemark.api.proto.TaskStatus;
+import io.tidemark.launcher.plan.ClusterOptions;
+import io.tidemark.launcher.plan.ProcessRole;
+import io.tidemark.runtime.concurrent.ConcurrentCalls;
+import io.tidemark.systemtests.fixture.TaskFaultFixture;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Long region bounds make each task over all keys need 35 MiB of a coordinator's 256 MiB heap. */
+class TaskLimitIT {
+  private static final int REGION_COUNT = 2000;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path directory;
+
+  @AutoClose static TaskFaultFixture fixture;
+
+  @BeforeAll
+  static void startCluster() {
+    List<Key> splitKeys =
+        IntStream.range(1, REGION_COUNT)
+            .mapToObj(index -> Key.ofUtf8("%04d".formatted(index) + "x".repeat(4000)))
+            .toList();
+    fixture =
+        new TaskFaultFixture(
+            directory,
+            new ClusterOptions()
+                .setSplitKeys(splitKeys)
+                .addJvmOption(ProcessRole.COORDINATOR, "-Xmx256m"));
+    TaskFaultFixture.waitUntil(
+        "placement to know every region",
+        () ->
+            fixture.client.getAdmin().listGroups().stream()
+                    .mapToInt(GroupRoute::getRegionCount)
+                    .sum()
+                == REGION_COUNT);
+  }
+
+  @Test
+  void admitsOnlyTheConcurrentTasksThatFitInTheHeap() {
+    List<TaskName> names =
+        IntStream.range(0, 8).mapToObj(index -> new TaskName("task-" + index)).toList();
+
+    List<Optional<Throwable>> failures =
+        ConcurrentCalls.mapAll(names, names.size(), TaskLimitIT::tryStartTask);
+
+    assertThat(failures.stream().flatMap(Optional::stream))
+        .hasSize(5)
+        .hasOnlyElementsOfType(InvalidInputException.class)
+        .allSatisfy(failure -> assertThat(failure).hasMessageContaining("coordinator heap"));
+    List<TaskStatus> tasks = fixture.tasks.listTasks();
+    assertThat(tasks).hasSize(3);
+    for (TaskStatus task : tasks) {
+      fixture.tasks.waitForCheckpoint(new TaskName(task.getName()), OptionalLong.empty(), TIMEOUT);
+    }
+  }
+
+  private static Optional<Throwable> tryStartTask(TaskName name) {
+    return Optional.ofNullable(
+        catchThrowable(() -> fixture.startTask(name, Duration.ofSeconds(2))));
+  }
+}
