@@ -5,29 +5,20 @@ import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.archive.storage.S3Settings;
 import io.tidemark.launcher.ClusterStatus.ProcessStatus;
 import io.tidemark.launcher.plan.ClusterOptions;
-import io.tidemark.launcher.plan.ClusterPlan;
-import io.tidemark.launcher.plan.ClusterPlanner;
-import io.tidemark.launcher.plan.Machine;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
 import io.tidemark.launcher.process.ClusterDirectory;
 import io.tidemark.launcher.process.JavaCommand;
-import io.tidemark.launcher.process.Minio;
 import io.tidemark.launcher.process.PortReservation;
-import io.tidemark.launcher.process.Ports;
 import io.tidemark.launcher.process.ProcessControl;
-import io.tidemark.launcher.tls.CertificateAuthority;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.config.ClusterConfig;
-import io.tidemark.runtime.rpc.TlsCredentials;
-import io.tidemark.runtime.text.Addresses;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 
 /**
  * The processes that this machine runs for one cluster, named {@code ROLE-NUMBER} from 1.
@@ -39,9 +30,6 @@ import java.util.stream.IntStream;
 public final class LocalCluster implements AutoCloseable {
   public static final Duration DEFAULT_START_TIMEOUT = Duration.ofMinutes(5);
 
-  /** Reserved beyond the plan for {@link #changePort}. */
-  private static final int SPARE_PORT_COUNT = 30;
-
   /** Short, because a process cannot hand off its work when its peers stop too. */
   private static final Duration CLUSTER_STOP_TIMEOUT = Duration.ofSeconds(3);
 
@@ -49,13 +37,13 @@ public final class LocalCluster implements AutoCloseable {
   private final ProcessControl control;
   private final PortReservation portReservation;
   private final ChildProcesses children = new ChildProcesses();
-  private volatile ClusterPlan plan;
+  private final StoredPlan storedPlan;
 
   private LocalCluster(ClusterDirectory directory, PortReservation portReservation) {
     this.directory = directory;
     this.control = new ProcessControl(directory);
     this.portReservation = portReservation;
-    this.plan = directory.readPlan();
+    this.storedPlan = new StoredPlan(directory);
   }
 
   /** Writes a new cluster directory without starting a process. Invalid options write nothing. */
@@ -63,19 +51,7 @@ public final class LocalCluster implements AutoCloseable {
     var portReservation = new PortReservation();
     try {
       var directory = new ClusterDirectory(path);
-      if (options.generatesAuthority()) {
-        options.setAuthority(new CertificateAuthority(directory.getTlsDirectory()));
-      }
-      int portCount = ClusterPlanner.countPorts(options) + SPARE_PORT_COUNT;
-      int basePort = options.getBasePort().orElseGet(() -> portReservation.reservePorts(portCount));
-      var planner = new ClusterPlanner(options, basePort, Machine.detectLocalMachine());
-      ClusterPlan plan = planner.createPlan(System.getenv());
-      plan.processes().forEach(LocalCluster::checkStartable);
-      if (options.generatesAuthority()) {
-        CertificateAuthority.create(directory.getTlsDirectory(), List.of(Addresses.LOOPBACK_HOST));
-      }
-      Optional.ofNullable(planner.getConfig().tls()).ifPresent(TlsCredentials::forConfig);
-      directory.writeCluster(planner.getConfig(), plan, options.getSplitKeys());
+      ClusterCreator.writeCluster(directory, options, portReservation);
       return new LocalCluster(directory, portReservation);
     } catch (RuntimeException e) {
       portReservation.close();
@@ -98,7 +74,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts every process that is not running, and returns when the cluster serves. */
   public void startCluster(Duration stepTimeout) {
-    new Startup(directory, plan, children, stepTimeout).startCluster();
+    new Startup(directory, storedPlan.getPlan(), children, stepTimeout).startCluster();
   }
 
   /** Stops every process, paused ones too, before those that it depends on. Keeps the data. */
@@ -110,7 +86,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Kills every process at once and waits for their exit. Keeps the data. */
   public void killCluster() {
-    control.killProcesses(plan.processes());
+    control.killProcesses(storedPlan.getPlan().processes());
   }
 
   /** Lets the processes started so far outlive this JVM. */
@@ -123,11 +99,12 @@ public final class LocalCluster implements AutoCloseable {
    * its ports. It may need other processes to become healthy; see {@link #waitUntilHealthy}.
    */
   public void startProcess(String name) {
-    new Startup(directory, plan, children, DEFAULT_START_TIMEOUT).startProcess(getProcess(name));
+    new Startup(directory, storedPlan.getPlan(), children, DEFAULT_START_TIMEOUT)
+        .startProcess(getProcess(name));
   }
 
   public void waitUntilHealthy(String name) {
-    new Startup(directory, plan, children, DEFAULT_START_TIMEOUT)
+    new Startup(directory, storedPlan.getPlan(), children, DEFAULT_START_TIMEOUT)
         .waitUntilHealthy(getProcess(name));
   }
 
@@ -150,69 +127,38 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Changes how a process is started, from its next start on. */
-  public synchronized void updateProcess(String name, UnaryOperator<ProcessSpec> update) {
-    ClusterPlan updated = plan.withProcess(update.apply(getProcess(name)));
-    directory.writePlan(updated);
-    plan = updated;
+  public void updateProcess(String name, UnaryOperator<ProcessSpec> update) {
+    storedPlan.updateProcess(name, update);
   }
 
   /**
    * Gives a process an RPC port that the cluster has not used, from its next start on. If the
    * configuration file lists the address, processes that start later read the new one.
    */
-  public synchronized void changePort(String name) {
-    int newPort = findUnusedPorts(getProcess(name).getListenHost(), 1)[0];
-    String oldAddress = getProcess(name).getAddress();
-    updateProcess(name, process -> process.withPort(newPort));
-    directory.replaceConfiguredAddress(oldAddress, getProcess(name).getAddress());
+  public void changePort(String name) {
+    storedPlan.changePort(name);
   }
 
   /** Adds a stopped node that has the settings and labels of the node {@code templateName}. */
-  public synchronized void addNode(String name, String templateName) {
-    ProcessSpec template = getProcess(templateName);
-    int[] ports = findUnusedPorts(template.getListenHost(), 2);
-    ClusterPlan updated =
-        plan.withNewProcess(
-            new ProcessSpec(
-                name,
-                template.role(),
-                template.host(),
-                ports[0],
-                ports[1],
-                template.arguments(),
-                template.jvmOptions(),
-                template.environment()));
-    directory.writePlan(updated);
-    plan = updated;
-  }
-
-  private int[] findUnusedPorts(String host, int count) {
-    int highestPort =
-        plan.processes().stream()
-            .mapToInt(process -> Math.max(process.port(), process.httpPort()))
-            .max()
-            .orElseThrow();
-    return IntStream.rangeClosed(highestPort + 1, Addresses.MAX_PORT)
-        .filter(port -> Ports.isFree(host, port))
-        .limit(count)
-        .toArray();
+  public void addNode(String name, String templateName) {
+    storedPlan.addNode(name, templateName);
   }
 
   /** Returns the number of nodes that the cluster was created with, on all machines. */
   public int getNodeCount() {
-    return plan.nodeCount();
+    return storedPlan.getPlan().nodeCount();
   }
 
   public ProcessSpec getProcess(String name) {
-    return plan.getProcess(name);
+    return storedPlan.getPlan().getProcess(name);
   }
 
   public List<ProcessSpec> listProcesses() {
-    return plan.processes();
+    return storedPlan.getPlan().processes();
   }
 
   public List<ProcessSpec> listProcesses(ProcessRole role) {
-    return plan.listProcesses(role);
+    return storedPlan.getPlan().listProcesses(role);
   }
 
   /**
@@ -229,11 +175,11 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns the arguments with which {@code tidemark} runs a server. */
   public List<String> listServerArguments(String name) {
-    return JavaCommand.listServerArguments(directory, plan, getProcess(name));
+    return JavaCommand.listServerArguments(directory, storedPlan.getPlan(), getProcess(name));
   }
 
   public Path getDataDirectory(String name) {
-    return directory.getDataDirectory(plan, getProcess(name));
+    return directory.getDataDirectory(storedPlan.getPlan(), getProcess(name));
   }
 
   public Path getLogFile(String name) {
@@ -256,19 +202,21 @@ public final class LocalCluster implements AutoCloseable {
    * Returns the cluster's MinIO bucket or, if it has none, a {@code file://} URL in its directory.
    */
   public String getStorageUrl() {
-    return directory.getStorageUrl(plan);
+    return directory.getStorageUrl(storedPlan.getPlan());
   }
 
   /** Returns the variables of the processes: the AWS settings, and any that the options added. */
   public Map<String, String> getEnvironment() {
-    return plan.environment();
+    return storedPlan.getPlan().environment();
   }
 
   /** Opens {@link #getStorageUrl} with the cluster's credentials. The caller closes it. */
   public ObjectStore openStorage() {
     return ObjectStores.open(
         getStorageUrl(),
-        plan.hasObjectStore() ? S3Settings.fromEnvironment(getEnvironment()) : null);
+        storedPlan.getPlan().hasObjectStore()
+            ? S3Settings.fromEnvironment(getEnvironment())
+            : null);
   }
 
   public ClusterStatus getStatus() {
@@ -276,7 +224,9 @@ public final class LocalCluster implements AutoCloseable {
         getConfigFile(),
         getStorageUrl(),
         getEnvironment(),
-        plan.processes().stream().map(process -> getProcessStatus(process.name())).toList());
+        storedPlan.getPlan().processes().stream()
+            .map(process -> getProcessStatus(process.name()))
+            .toList());
   }
 
   public ProcessStatus getProcessStatus(String name) {
@@ -296,13 +246,6 @@ public final class LocalCluster implements AutoCloseable {
   public void close() {
     try (portReservation) {
       killCluster();
-    }
-  }
-
-  private static void checkStartable(ProcessSpec process) {
-    Ports.checkFree(process);
-    if (process.role() == ProcessRole.OBJECT_STORE) {
-      Minio.checkInstalled();
     }
   }
 }
