@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 
 /**
  * Executes client operations on the groups that this node leads. Thread-safe.
@@ -28,6 +29,7 @@ final class OperationDispatcher implements AutoCloseable {
   static final int MAX_OPERATION_BYTES = Replica.MAX_ENTRY_BYTES / 2;
 
   private final HostedGroups groups;
+  private final LockGracePeriod gracePeriod = new LockGracePeriod();
 
   /** Keeps scans from delaying commits. The flow control of the sessions bounds its queue. */
   private final ExecutorService scanExecutor =
@@ -86,8 +88,9 @@ final class OperationDispatcher implements AutoCloseable {
 
   private void submitOperations(
       HostedGroup group, List<KvOperation> operations, KvSession session) {
+    List<KvOperation> heartbeats = gracePeriod.createHeartbeats(group, operations);
     List<Command> commands =
-        operations.stream()
+        Stream.concat(heartbeats.stream(), operations.stream())
             .filter(operation -> !GroupStateMachine.isRead(operation))
             .map(operation -> Command.newBuilder().setKv(operation).build())
             .toList();
@@ -104,7 +107,11 @@ final class OperationDispatcher implements AutoCloseable {
               // The flush runs after the entry's other completions: one message per entry.
               executor.execute(session::flushResults);
               if (failure == null) {
-                finishOperations(group.getStore(), operations, results, session);
+                finishOperations(
+                    group.getStore(),
+                    operations,
+                    results.subList(heartbeats.size(), results.size()),
+                    session);
               } else {
                 session.addResults(KvErrors.createResults(operations, failure));
               }

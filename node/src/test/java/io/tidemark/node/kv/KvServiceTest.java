@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.Limits;
+import io.tidemark.api.proto.CheckTransactionRequest;
 import io.tidemark.api.proto.GetRequest;
 import io.tidemark.api.proto.KvError;
 import io.tidemark.api.proto.KvGrpc;
@@ -16,11 +17,13 @@ import io.tidemark.api.proto.KvRequestBatch;
 import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.Mutation;
 import io.tidemark.api.proto.PrewriteRequest;
+import io.tidemark.api.proto.TransactionStatus;
 import io.tidemark.node.InProcessCluster;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -90,6 +93,46 @@ class KvServiceTest {
     cluster.putValues(values);
 
     assertThat(cluster.getClient().openSnapshot().getAll(values.keySet())).isEqualTo(values);
+  }
+
+  @Test
+  void newLeaderPushesAnExpiredTransactionBeforeItRollsItBack() throws Exception {
+    ByteString key = ByteString.copyFromUtf8("expired");
+    long startTs = cluster.getClient().fetchTimestamp();
+    var prewrite =
+        PrewriteRequest.newBuilder()
+            .setStartTs(startTs)
+            .setPrimaryKey(key)
+            .setExpiryTs(startTs)
+            .addMutations(Mutation.newBuilder().setKey(key));
+    var prewriteOperation = KvOperation.newBuilder().setGroup(GROUP.value()).setPrewrite(prewrite);
+    assertThat(executeOperations(cluster.awaitLeader(GROUP), List.of(prewriteOperation)))
+        .noneMatch(KvResult::hasError);
+    String newLeader = cluster.getAdmin().transferLeader(GROUP, Optional.empty());
+    assertThat(cluster.awaitLeader(GROUP)).isEqualTo(newLeader);
+    long transferTs = cluster.getClient().fetchTimestamp();
+
+    TransactionStatus status = pushTransaction(newLeader, key, startTs);
+
+    assertThat(status.getState()).isEqualTo(TransactionStatus.State.PENDING);
+    assertThat(status.getMinCommitTs()).isGreaterThan(transferTs);
+    waitUpToTimeout()
+        .until(
+            () ->
+                pushTransaction(newLeader, key, startTs).getState()
+                    == TransactionStatus.State.ROLLED_BACK);
+  }
+
+  private static TransactionStatus pushTransaction(String node, ByteString primaryKey, long startTs)
+      throws Exception {
+    var check =
+        CheckTransactionRequest.newBuilder()
+            .setStartTs(startTs)
+            .setPrimaryKey(primaryKey)
+            .setCurrentTs(cluster.getClient().fetchTimestamp())
+            .setPush(true);
+    var operation = KvOperation.newBuilder().setGroup(GROUP.value()).setCheckTransaction(check);
+    return executeOperations(node, List.of(operation)).getFirst().getStatus();
   }
 
   private static KvOperation.Builder createGet() {
