@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.toMap;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.RateLimiter;
 import io.grpc.BindableService;
@@ -39,7 +40,7 @@ import org.slf4j.LoggerFactory;
 public final class BackupAgent implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(BackupAgent.class);
   private static final Duration RECONCILE_INTERVAL = Duration.ofSeconds(10);
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_OBJECT_BYTES = 32 << 20;
   private static final int HEAP_TO_OBJECT_SIZE_RATIO = 32;
 
@@ -84,6 +85,7 @@ public final class BackupAgent implements AutoCloseable {
             maxObjectBytes);
     var agent = new BackupAgent(environment, registry::getCachedState);
     context.getRpcServer().addService(agent.createService(), Role.NODE);
+    feed.monitorUploads(agent::getUploadAges);
 
     PeriodicTask reconciler =
         PeriodicTask.start("reconcile-tasks", RECONCILE_INTERVAL, agent::reconcileTasks);
@@ -130,6 +132,12 @@ public final class BackupAgent implements AutoCloseable {
   private TaskAgent startTask(TaskRecord task) {
     logger.info("Starting task {}, incarnation {}", task.getName(), task.getIncarnation());
     return new TaskAgent(environment, task, snapshotByteLimiter);
+  }
+
+  private Map<String, Duration> getUploadAges() {
+    // An ended incarnation and its successor briefly have the same name.
+    return agents.values().stream()
+        .collect(toMap(TaskAgent::getTaskName, TaskAgent::getUploadAge, Comparators::min));
   }
 
   /** Returns the error of each task for which this node cannot upload, by task name. */

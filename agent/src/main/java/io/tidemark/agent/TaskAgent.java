@@ -15,6 +15,7 @@ import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.config.BackupConfig;
 import io.tidemark.runtime.rpc.RpcErrors;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -68,6 +69,11 @@ final class TaskAgent implements AutoCloseable {
 
   FlushLoop getFlushLoop() {
     return flushLoop;
+  }
+
+  /** Returns the age of the oldest pending upload, or zero if there is none. */
+  Duration getUploadAge() {
+    return Duration.ofMillis(uploader.describeUploads().getPendingUploadMillis());
   }
 
   /** Starts a test of this node's access to the task's storage and keyset. */

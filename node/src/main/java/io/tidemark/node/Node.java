@@ -16,8 +16,11 @@ import io.tidemark.node.feed.TimestampCloser;
 import io.tidemark.node.group.AssignmentReconciler;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
+import io.tidemark.node.group.PeerProbe;
 import io.tidemark.node.group.ReplicaSupervisor;
-import io.tidemark.node.group.StorageComparison;
+import io.tidemark.node.health.ReplicaMonitor;
+import io.tidemark.node.health.Slowness;
+import io.tidemark.node.health.UploadMonitor;
 import io.tidemark.node.kv.KvService;
 import io.tidemark.node.maintenance.NodeMaintenance;
 import io.tidemark.node.move.MoveTargetClient;
@@ -46,6 +49,7 @@ import java.util.Optional;
 /** A storage server. This class starts its parts in dependency order, and stops them in reverse. */
 public final class Node implements Closeable {
   private static final Duration MOVE_RESUME_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration UPLOAD_CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration HANDOFF_TIMEOUT = Duration.ofSeconds(3);
 
   private final ServerContext context;
@@ -78,13 +82,9 @@ public final class Node implements Closeable {
     parts.register(supervisor::close);
     groups = supervisor.getGroups();
     context.getHttpEndpoint().addHealthCheck("replicas", supervisor::hasRecovered);
+    var probe = new PeerProbe(name, this::findChannel);
     parts.register(
-        new AssignmentReconciler(
-                name,
-                groups,
-                metadata,
-                config.store().leaderReturnDelay(),
-                new StorageComparison(name, this::findChannel))
+        new AssignmentReconciler(name, groups, metadata, config.store().leaderReturnDelay(), probe)
             ::close);
 
     var closer = new TimestampCloser(client, config.store());
@@ -96,7 +96,7 @@ public final class Node implements Closeable {
             groups, client.getRestoreTarget(), context.getDataDirectory().resolve("ingest"));
     context.getRpcServer().addService(new GroupRestoreService(groups), Role.ADMIN);
     startKvService();
-    startAdminServices(startHeartbeats());
+    startAdminServices(startHeartbeats(), startMonitors(probe));
 
     var member = new Member(name, MemberRole.NODE, context.getAdvertisedAddress(), labels);
     parts.register(metadata.getMembership().registerMember(member)::close);
@@ -166,13 +166,26 @@ public final class Node implements Closeable {
     return heartbeats;
   }
 
-  private void startAdminServices(HeartbeatSender heartbeats) {
+  private Slowness startMonitors(PeerProbe probe) {
+    var slowness = new Slowness(config.store().leaderReturnDelay());
+    var replicas = new ReplicaMonitor(groups, probe, slowness, config.store().electionTimeout());
+    // Virtual threads that wait for a stalled disk inside RocksDB can occupy every carrier.
+    Thread.Builder platformThread = Thread.ofPlatform().name("replica-monitor").daemon();
+    parts.register(
+        PeriodicTask.start(platformThread, Duration.ZERO, replicas::sleepAndCheckNode)::close);
+    var uploads = new UploadMonitor(groups, probe, slowness, feed::getUploadAges);
+    parts.register(
+        PeriodicTask.start("upload-monitor", UPLOAD_CHECK_INTERVAL, uploads::checkUploads)::close);
+    return slowness;
+  }
+
+  private void startAdminServices(HeartbeatSender heartbeats, Slowness slowness) {
     var caller = new PeerLeaderCaller(metadata.getGroupTable(), this::findChannel);
     var service =
         new NodeAdminService(
             new ClusterInitializer(metadata, caller, config.store().groupsPerNode()),
             new RegionAdministrator(groups, startMover(caller), heartbeats::requestHeartbeat),
-            new GroupAdministrator(context.getName(), groups, metadata.getGroupTable()));
+            new GroupAdministrator(context.getName(), groups, metadata.getGroupTable(), slowness));
     context.getRpcServer().addService(service, Role.ADMIN, NodeAdminService.METHOD_ROLES);
     context
         .getRpcServer()

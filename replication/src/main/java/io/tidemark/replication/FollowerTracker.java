@@ -1,8 +1,10 @@
 package io.tidemark.replication;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.google.common.collect.Maps;
 import io.tidemark.replication.transport.PeerResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,7 +21,8 @@ final class FollowerTracker {
   private final Duration responseTimeout;
   private final Map<String, Observation> observations = new ConcurrentHashMap<>();
 
-  private record Observation(long timeNanos, OptionalLong appliedIndex, boolean isCaughtUp) {}
+  private record Observation(
+      long timeNanos, long term, OptionalLong appliedIndex, boolean isCaughtUp) {}
 
   FollowerTracker(LongSupplier leaderAppliedIndex, Duration responseTimeout) {
     this.leaderAppliedIndex = leaderAppliedIndex;
@@ -27,19 +30,34 @@ final class FollowerTracker {
   }
 
   void recordResponse(String node, PeerResponse response) {
-    if (response.message() instanceof AppendEntriesResponse) {
+    if (response.message() instanceof AppendEntriesResponse message) {
       boolean isCaughtUp =
           response.appliedIndex().isPresent()
               && leaderAppliedIndex.getAsLong() - response.appliedIndex().getAsLong()
                   <= MAX_CAUGHT_UP_LAG_ENTRIES;
       observations.put(
-          node, new Observation(System.nanoTime(), response.appliedIndex(), isCaughtUp));
+          node,
+          new Observation(
+              System.nanoTime(), message.getTerm(), response.appliedIndex(), isCaughtUp));
     }
   }
 
   boolean isCaughtUp(String node) {
     Observation observation = observations.get(node);
     return observation != null && isRecent(observation) && observation.isCaughtUp();
+  }
+
+  /** Returns the followers that answer in {@code term} and have applied entry {@code index}. */
+  List<String> listFollowersAt(long term, long index) {
+    return List.copyOf(
+        Maps.filterValues(
+                observations,
+                observation ->
+                    isRecent(observation)
+                        && observation.term() == term
+                        && observation.appliedIndex().stream()
+                            .anyMatch(applied -> applied >= index))
+            .keySet());
   }
 
   /** Returns whether a follower answers but is behind, so that it still needs older entries. */

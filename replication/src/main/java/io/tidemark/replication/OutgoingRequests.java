@@ -1,5 +1,6 @@
 package io.tidemark.replication;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.google.protobuf.Message;
@@ -16,18 +17,29 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Sends the requests of one Raft node that the rejoin gate allows, and observes the responses. */
 final class OutgoingRequests implements PeerCaller {
+  /** Time for the followers to detect the loss of their leader and to elect one of themselves. */
+  private static final int CAMPAIGN_DELAY_ELECTION_TIMEOUTS = 3;
+
   private final GroupId group;
   private final PeerStreams streams;
   private final RejoinGate gate;
   private final FollowerTracker followers;
+  private final Duration campaignDelay;
   private final Map<String, CompletableFuture<PeerResponse>> lastInstalls =
       new ConcurrentHashMap<>();
+  private volatile long earliestCampaignNanos = System.nanoTime();
 
-  OutgoingRequests(GroupId group, PeerStreams streams, RejoinGate gate, FollowerTracker followers) {
+  OutgoingRequests(
+      GroupId group,
+      PeerStreams streams,
+      RejoinGate gate,
+      FollowerTracker followers,
+      Duration electionTimeout) {
     this.group = group;
     this.streams = streams;
     this.gate = gate;
     this.followers = followers;
+    campaignDelay = electionTimeout.multipliedBy(CAMPAIGN_DELAY_ELECTION_TIMEOUTS);
   }
 
   @Override
@@ -35,6 +47,15 @@ final class OutgoingRequests implements PeerCaller {
     // A candidate votes for itself. Stopping its pre-vote also keeps it from raising the term.
     if (request instanceof RequestVoteRequest vote && !gate.allowsVote(vote)) {
       return CompletableFuture.failedFuture(new UnavailableException("this replica is rejoining"));
+    }
+    // A slow leader steps down before its followers time out, so it would win the next election.
+    if (request instanceof AppendEntriesRequest) {
+      earliestCampaignNanos = System.nanoTime() + campaignDelay.toNanos();
+    } else if (request instanceof RequestVoteRequest vote
+        && vote.getPreVote()
+        && System.nanoTime() - earliestCampaignNanos < 0) {
+      return CompletableFuture.failedFuture(
+          new UnavailableException("this replica has just stepped down"));
     }
     CompletableFuture<PeerResponse> earlierInstall = lastInstalls.get(node);
     CompletableFuture<PeerResponse> call = streams.sendRequest(node, group, request, timeout);

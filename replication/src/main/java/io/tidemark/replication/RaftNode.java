@@ -26,6 +26,7 @@ import io.tidemark.replication.transport.PeerCaller;
 import io.tidemark.replication.transport.TransportNodeOptions;
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -121,6 +122,14 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
     }
   }
 
+  /** Returns the term in which this node is the elected leader. It takes no lock. */
+  OptionalLong findElectedTerm() {
+    // The term is stored before the volatile state becomes that of a leader.
+    return isLeader(/* blocking= */ false)
+        ? OptionalLong.of(termStorage.getTerm())
+        : OptionalLong.empty();
+  }
+
   long getSyncedIndex() {
     return log.getSyncedIndex();
   }
@@ -177,14 +186,19 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
 
   @Override
   public void startElection(long term) {
-    handleTimeoutNowRequest(
-        TimeoutNowRequest.newBuilder()
-            .setGroupId(getGroupId())
-            .setServerId(getServerId().toString())
-            .setPeerId(getServerId().toString())
-            .setTerm(term)
-            .build(),
-        new ResponseClosure(_ -> {}));
+    handleTimeoutNowRequest(createElectionRequest(getName(), term), new ResponseClosure(_ -> {}));
+  }
+
+  /**
+   * Returns a request that makes {@code candidate} campaign, if it is a follower in {@code term}.
+   */
+  TimeoutNowRequest createElectionRequest(String candidate, long term) {
+    return TimeoutNowRequest.newBuilder()
+        .setGroupId(getGroupId())
+        .setServerId(getServerId().toString())
+        .setPeerId(PeerIds.toPeerId(candidate).toString())
+        .setTerm(term)
+        .build();
   }
 
   private RaftMetaStorage createTermStorage() {

@@ -4,11 +4,13 @@ import static com.google.common.util.concurrent.Uninterruptibles.joinUninterrupt
 
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.ZeroByteStringHelper;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Names;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.replication.log.AttachmentFiles;
 import io.tidemark.replication.proto.MemberState;
 import io.tidemark.replication.rejoin.RejoinGate;
@@ -22,6 +24,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +43,10 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   private final PeerCaller caller;
   private final Thread surveyThread;
   private final RequestTracker requests;
+
+  /** The last term that a forced election ended. A stalled Raft node learns of that late. */
+  private final AtomicLong endedTerm = new AtomicLong();
+
   private boolean isClosed;
   private volatile List<String> members;
 
@@ -69,7 +76,9 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
     requests =
         new RequestTracker(
             group, () -> findLeader().filter(leader -> !leader.equals(host.localNode())));
-    caller = new OutgoingRequests(group, host.streams(), gate, followers);
+    caller =
+        new OutgoingRequests(
+            group, host.streams(), gate, followers, host.config().electionTimeout());
     var survey =
         new RejoinSurvey(group, members, node, gate, caller, host.config().electionTimeout());
     surveyThread = Thread.ofVirtual().name("rejoin-" + group).unstarted(() -> runSurvey(survey));
@@ -114,12 +123,14 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
 
   @Override
   public OptionalLong findLeaderTerm() {
-    return driver.findLeaderTerm();
+    // The driver alone would keep claiming an old term while its apply thread is stalled.
+    OptionalLong term = driver.findLeaderTerm();
+    return term.equals(findElectedTerm()) ? term : OptionalLong.empty();
   }
 
   @Override
   public Optional<String> findLeader() {
-    return driver.findLeader();
+    return driver.findLeader().filter(leader -> !leader.equals(host.localNode()) || isLeader());
   }
 
   @Override
@@ -165,6 +176,36 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
     var transfer = new LeadershipTransfer(this, node, followers, host.config().electionTimeout());
     return CompletableFuture.runAsync(
         () -> transfer.transferTo(targetNode), Thread::startVirtualThread);
+  }
+
+  @Override
+  public List<String> listSuccessors() {
+    OptionalLong term = findElectedTerm();
+    // Until a leader serves, an equal index can mean that it is waiting for its first commit.
+    long index = driver.getAppliedIndex() + (isLeader() ? 0 : 1);
+    return term.isPresent() ? followers.listFollowersAt(term.getAsLong(), index) : List.of();
+  }
+
+  @Override
+  public CompletableFuture<Void> forceElection(String successor) {
+    OptionalLong electedTerm = findElectedTerm();
+    if (electedTerm.isEmpty()) {
+      return CompletableFuture.failedFuture(requests.createNotLeaderException());
+    }
+    long term = electedTerm.getAsLong();
+    return caller
+        .callPeer(
+            successor, node.createElectionRequest(successor, term), host.config().electionTimeout())
+        .thenAccept(
+            response -> {
+              if (!(response instanceof TimeoutNowResponse answer && answer.getSuccess())) {
+                throw new UnavailableException(
+                    "node %s refused to start an election in group %s".formatted(successor, group));
+              }
+              endedTerm.accumulateAndGet(term, Math::max);
+              // Raft must step down even if the successor fails before it asks for a vote.
+              host.executor().execute(() -> node.adoptTerm(answer.getTerm()));
+            });
   }
 
   @Override
@@ -261,6 +302,11 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
     RaftMetrics.REJOINING_REPLICAS.inc();
     survey.run();
     RaftMetrics.REJOINING_REPLICAS.dec();
+  }
+
+  private OptionalLong findElectedTerm() {
+    OptionalLong term = node.findElectedTerm();
+    return term.isPresent() && term.getAsLong() > endedTerm.get() ? term : OptionalLong.empty();
   }
 
   private long getLeaderTerm() {

@@ -77,6 +77,19 @@ public interface Replica<R> extends AutoCloseable {
   CompletableFuture<Void> transferLeadership(String targetNode);
 
   /**
+   * On an elected leader, also one that does not serve yet, returns the followers that answer and
+   * are not the cause of its delay: they have applied all that it has. Never blocks.
+   */
+  List<String> listSuccessors();
+
+  /**
+   * Makes {@code successor} start an election, and ends this replica's term once it has. Unlike a
+   * transfer, this needs no lock, disk or apply thread of this replica. The successor can lose the
+   * election, which leaves the group without a leader for an election timeout. Never blocks.
+   */
+  CompletableFuture<Void> forceElection(String successor);
+
+  /**
    * Replaces the membership. Each added node must already run a replica of the group, and is caught
    * up before the change takes effect. A leader that is not in {@code members} steps down.
    */

@@ -5,6 +5,7 @@ import static io.tidemark.replication.TestRaftGroup.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.io.MoreFiles;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.UnavailableException;
@@ -55,6 +56,49 @@ class RaftReplicaTest extends RaftGroupTestBase {
         .isInstanceOfSatisfying(
             NotLeaderException.class, error -> assertThat(error.findLeader()).contains("b"));
     assertThat(group.awaitConvergence()).doesNotContain("refused");
+  }
+
+  @Test
+  void forcedElectionEndsTheTermOfALeaderThatCannotApply() {
+    Replica<Integer> leader = group.getReplica("a");
+    // The apply thread needs this monitor.
+    synchronized (group.getState("a")) {
+      var _ = group.proposeValue("a", "stalled");
+      awaitCondition().until(() -> group.getState("b").getValues().contains("stalled"));
+      awaitCondition().until(() -> leader.listSuccessors().contains("b"));
+
+      leader.forceElection("b").join();
+
+      assertThat(leader.isLeader()).isFalse();
+      assertThat(leader.findLeader()).isEmpty();
+      group.commitValue("served");
+    }
+    assertThat(group.awaitConvergence()).containsSubsequence("stalled", "served");
+  }
+
+  @Test
+  void followerThatIsBehindItsLeaderIsNoSuccessor() {
+    synchronized (group.getState("c")) {
+      group.commitValue("value");
+      awaitCondition().until(() -> group.getReplica("a").listSuccessors().equals(List.of("b")));
+    }
+    assertThat(group.getReplica("b").listSuccessors()).isEmpty();
+  }
+
+  @Test
+  void formerLeaderCampaignsOnlyAfterTheOthersHaveHadTimeTo() {
+    group.stopNodes("c");
+    var timeSinceIsolation = Stopwatch.createStarted();
+    group.isolateNode("a");
+    // This entry makes a the only member that can win.
+    assertThatThrownBy(group.proposeValue("a", "uncommitted")::join)
+        .hasCauseInstanceOf(UnavailableException.class);
+    awaitCondition().until(() -> !group.getReplica("a").isLeader());
+    group.healNetwork();
+
+    assertThat(group.awaitLeader()).isEqualTo("a");
+    assertThat(timeSinceIsolation.elapsed())
+        .isGreaterThan(TestRaftGroup.ELECTION_TIMEOUT.multipliedBy(3));
   }
 
   @Test

@@ -65,9 +65,13 @@ class UnreportedRangeIT {
     cli.run("task", "wait", steps, "--until=now").assertSuccess();
 
     RegionLocation source = client.getAdmin().findRegion(key);
+    // The node passes its storage probe, and so keeps its leadership.
     var blockedUploads =
         StorageRule.of(
-            request -> request.source().equals(source.leader()), StorageFault.Reject.SLOW_DOWN);
+            request ->
+                request.source().equals(source.leader())
+                    && request.getObjectName().contains("/log/"),
+            StorageFault.Reject.SLOW_DOWN);
     faultCluster.storage().addRule(blockedUploads);
     long commitTs;
     try {

@@ -3,8 +3,11 @@ package io.tidemark.api.feed;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.UnavailableException;
+import java.time.Duration;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * The changelogs of the replication groups on one node, as the backup agent sees them.
@@ -60,4 +63,10 @@ public interface ChangeFeed {
   default OptionalLong estimateBacklogLimitBytes() {
     return OptionalLong.empty();
   }
+
+  /**
+   * Gives the store a non-blocking source of the age of each task's oldest pending upload, by task
+   * name. The store may move its groups off a node that cannot upload.
+   */
+  default void monitorUploads(Supplier<Map<String, Duration>> uploadAges) {}
 }

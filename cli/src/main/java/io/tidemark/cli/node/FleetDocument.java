@@ -7,6 +7,8 @@ import io.tidemark.api.proto.NodeStatus;
 import io.tidemark.cli.command.TextTable;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The output of {@code node list} and {@code node wait}. */
@@ -20,7 +22,8 @@ record FleetDocument(List<Node> nodes, List<UnsettledGroup> unsettledGroups) {
       int replicaCount,
       int leaderCount,
       int ledRegionCount,
-      @Nullable String replicaFailure) {
+      @Nullable String replicaFailure,
+      @Nullable String slowness) {
     static Node fromMessage(NodeStatus node) {
       return new Node(
           node.getName(),
@@ -31,7 +34,8 @@ record FleetDocument(List<Node> nodes, List<UnsettledGroup> unsettledGroups) {
           node.getReplicaCount(),
           node.getLeaderCount(),
           node.getLedRegionCount(),
-          Strings.emptyToNull(node.getReplicaFailure()));
+          Strings.emptyToNull(node.getReplicaFailure()),
+          Strings.emptyToNull(node.getSlowness()));
     }
   }
 
@@ -63,9 +67,9 @@ record FleetDocument(List<Node> nodes, List<UnsettledGroup> unsettledGroups) {
     }
     var text = new StringBuilder(table.toString());
     for (Node node : nodes) {
-      if (node.replicaFailure() != null) {
-        text.append("\nNode %s: %s".formatted(node.name(), node.replicaFailure()));
-      }
+      Stream.of(node.replicaFailure(), node.slowness())
+          .filter(Objects::nonNull)
+          .forEach(problem -> text.append("\nNode %s: %s".formatted(node.name(), problem)));
     }
     for (UnsettledGroup group : unsettledGroups) {
       text.append("\nGroup %d: %s".formatted(group.group(), group.reason()));

@@ -14,6 +14,7 @@ import io.tidemark.metadata.topology.GroupTable;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
+import io.tidemark.node.health.Slowness;
 import io.tidemark.replication.Replica;
 import io.tidemark.runtime.concurrent.Futures;
 import io.tidemark.store.GroupStateMachine;
@@ -28,11 +29,14 @@ public final class GroupAdministrator {
   private final String nodeName;
   private final HostedGroups groups;
   private final Document<GroupTable> groupTable;
+  private final Slowness slowness;
 
-  public GroupAdministrator(String nodeName, HostedGroups groups, Document<GroupTable> groupTable) {
+  public GroupAdministrator(
+      String nodeName, HostedGroups groups, Document<GroupTable> groupTable, Slowness slowness) {
     this.nodeName = nodeName;
     this.groups = groups;
     this.groupTable = groupTable;
+    this.slowness = slowness;
   }
 
   GroupAdminResponse transferLeader(TransferLeaderRequest request) {
@@ -84,6 +88,7 @@ public final class GroupAdministrator {
   PingNodeResponse describeNode() {
     var response = PingNodeResponse.newBuilder();
     groups.findReplicaFailure().ifPresent(response::setReplicaFailure);
+    slowness.findDescription().ifPresent(response::setSlowness);
     return response.build();
   }
 

@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -60,6 +61,11 @@ public final class CommandBatcher implements AutoCloseable {
     CompletableFuture<List<CommandResult>> replicateBatch(CommandBatch batch);
   }
 
+  /** The proposed entries whose submissions have not completed. Both values are zero if none. */
+  public record EntriesInFlight(Duration oldestAge, long byteCount) {}
+
+  private record Entry(long startNanos, long byteCount, List<Submission> submissions) {}
+
   private record Submission(
       List<Command> commands,
       Urgency urgency,
@@ -78,7 +84,7 @@ public final class CommandBatcher implements AutoCloseable {
   private long queuedBytes;
   private final Multiset<Urgency> queuedUrgencies = EnumMultiset.create(Urgency.class);
   private long outstandingBytes;
-  private int entriesInFlight;
+  private final Queue<Entry> entriesInFlight = new ArrayDeque<>();
   private @Nullable Future<?> scheduledProposal;
   private Urgency scheduledUrgency = Urgency.IMMEDIATE;
   private boolean isClosed;
@@ -122,6 +128,13 @@ public final class CommandBatcher implements AutoCloseable {
    */
   public Executor getCompletionExecutor() {
     return completionExecutor;
+  }
+
+  public synchronized EntriesInFlight describeEntriesInFlight() {
+    Entry oldest = entriesInFlight.peek();
+    return new EntriesInFlight(
+        oldest == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - oldest.startNanos()),
+        entriesInFlight.stream().mapToLong(Entry::byteCount).sum());
   }
 
   /** Fails the queued submissions and all later ones. Those in flight end with the replica. */
@@ -170,7 +183,7 @@ public final class CommandBatcher implements AutoCloseable {
   }
 
   private void scheduleProposal() {
-    if (queue.isEmpty() || entriesInFlight >= MAX_ENTRIES_IN_FLIGHT) {
+    if (queue.isEmpty() || entriesInFlight.size() >= MAX_ENTRIES_IN_FLIGHT) {
       return;
     }
     Urgency urgency =
@@ -195,21 +208,21 @@ public final class CommandBatcher implements AutoCloseable {
 
   /** Runs on the single proposer thread, which keeps the entries in order. */
   private void proposeEntry() {
-    List<Submission> submissions = takeSubmissions();
-    if (submissions.isEmpty()) {
-      return;
-    }
+    takeEntry().ifPresent(this::replicateEntry);
+  }
+
+  private void replicateEntry(Entry entry) {
+    List<Submission> submissions = entry.submissions();
     CommandBatch.Builder batch = CommandBatch.newBuilder();
     submissions.forEach(submission -> submission.commands().forEach(batch::addCommands));
     COMMANDS.inc(batch.getCommandsCount());
-    long startNanos = System.nanoTime();
     replicator
         .replicateBatch(batch.build())
         .whenCompleteAsync(
             (results, failure) -> {
-              releaseEntry(submissions);
+              releaseEntry(entry);
               if (failure == null) {
-                ENTRY_SECONDS.observe(Unit.nanosToSeconds(System.nanoTime() - startNanos));
+                ENTRY_SECONDS.observe(Unit.nanosToSeconds(System.nanoTime() - entry.startNanos()));
                 completeSubmissions(submissions, results);
               } else {
                 failSubmissions(submissions, failure);
@@ -218,10 +231,10 @@ public final class CommandBatcher implements AutoCloseable {
             completionExecutor);
   }
 
-  private synchronized List<Submission> takeSubmissions() {
+  private synchronized Optional<Entry> takeEntry() {
     scheduledProposal = null;
-    if (queue.isEmpty() || entriesInFlight >= MAX_ENTRIES_IN_FLIGHT) {
-      return List.of();
+    if (queue.isEmpty() || entriesInFlight.size() >= MAX_ENTRIES_IN_FLIGHT) {
+      return Optional.empty();
     }
     List<Submission> submissions = new ArrayList<>();
     long entryBytes = 0;
@@ -232,15 +245,16 @@ public final class CommandBatcher implements AutoCloseable {
       queuedUrgencies.remove(submission.urgency());
     } while (!queue.isEmpty() && entryBytes + queue.element().byteCount() <= TARGET_ENTRY_BYTES);
     queuedBytes -= entryBytes;
-    entriesInFlight++;
-    pacer.recordEntry(System.nanoTime());
+    var entry = new Entry(System.nanoTime(), entryBytes, submissions);
+    entriesInFlight.add(entry);
+    pacer.recordEntry(entry.startNanos());
     scheduleProposal();
-    return submissions;
+    return Optional.of(entry);
   }
 
-  private synchronized void releaseEntry(List<Submission> submissions) {
-    submissions.forEach(submission -> outstandingBytes -= submission.byteCount());
-    entriesInFlight--;
+  private synchronized void releaseEntry(Entry entry) {
+    outstandingBytes -= entry.byteCount();
+    entriesInFlight.remove(entry);
     scheduleProposal();
   }
 

@@ -18,15 +18,19 @@ import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.CommitCursor;
 import io.tidemark.store.proto.OpenStream;
 import io.tidemark.store.proto.StreamState;
+import java.time.Duration;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** Exposes the changelogs and the data of a node's groups to its backup agent. */
 public final class StoreFeed implements ChangeFeed, SnapshotSource {
   private final HostedGroups groups;
   private final TimestampCloser closer;
   private final LongSupplier backlogLimitBytes;
+  private volatile Supplier<Map<String, Duration>> uploadAges = Map::of;
 
   public StoreFeed(HostedGroups groups, TimestampCloser closer, LongSupplier backlogLimitBytes) {
     this.groups = groups;
@@ -86,6 +90,16 @@ public final class StoreFeed implements ChangeFeed, SnapshotSource {
   @Override
   public OptionalLong estimateBacklogLimitBytes() {
     return OptionalLong.of(backlogLimitBytes.getAsLong());
+  }
+
+  @Override
+  public void monitorUploads(Supplier<Map<String, Duration>> uploadAges) {
+    this.uploadAges = uploadAges;
+  }
+
+  /** Returns the age of each task's oldest pending upload, by task name. */
+  public Map<String, Duration> getUploadAges() {
+    return uploadAges.get();
   }
 
   @Override

@@ -35,7 +35,7 @@ public final class AssignmentReconciler implements AutoCloseable {
   private final Document<GroupTable> groupTable;
   private final TaskRegistry taskRegistry;
   private final Duration leaderReturnDelay;
-  private final StorageComparison storageComparison;
+  private final PeerProbe probe;
   private final Set<GroupId> busyGroups = ConcurrentHashMap.newKeySet();
 
   /** How long the preferred leader of a group that this node leads has been caught up. */
@@ -48,13 +48,13 @@ public final class AssignmentReconciler implements AutoCloseable {
       HostedGroups groups,
       MetadataClient metadata,
       Duration leaderReturnDelay,
-      StorageComparison storageComparison) {
+      PeerProbe probe) {
     this.nodeName = nodeName;
     this.groups = groups;
     this.groupTable = metadata.getGroupTable();
     this.taskRegistry = metadata.getTaskRegistry();
     this.leaderReturnDelay = leaderReturnDelay;
-    this.storageComparison = storageComparison;
+    this.probe = probe;
     task = PeriodicTask.start("assignment-reconciler", INTERVAL, this::startSteps);
   }
 
@@ -120,7 +120,7 @@ public final class AssignmentReconciler implements AutoCloseable {
     Stopwatch caughtUpTime = caughtUpTimes.computeIfAbsent(group, _ -> Stopwatch.createStarted());
     if (caughtUpTime.elapsed().compareTo(leaderReturnDelay) >= 0) {
       caughtUpTimes.remove(group);
-      if (!storageComparison.wouldStallBackup(preferredLeader)) {
+      if (probe.isResponsivePeer(preferredLeader) && !probe.wouldStallBackup(preferredLeader)) {
         replica.transferLeadership(preferredLeader).join();
       }
     }

@@ -13,11 +13,11 @@ import java.util.Optional;
 
 /** Describes the nodes and groups to an operator. */
 record FleetReport(GroupTable table, FleetView view) {
-  /** Returns the nodes with a session for which the groups' reports leave open whether they run. */
+  /** Returns the nodes with a session that may be unhealthy: they lead no group or are behind. */
   List<Member> listUnconfirmedNodes() {
     return view.nodes().values().stream()
         .filter(node -> view.liveNodes().contains(node.name()))
-        .filter(node -> table.listGroupsOn(node.name()).isEmpty() || !isCaughtUp(node.name()))
+        .filter(node -> listLedGroups(node).isEmpty() || !isCaughtUp(node.name()))
         .toList();
   }
 
@@ -31,7 +31,8 @@ record FleetReport(GroupTable table, FleetView view) {
       status.addNodes(
           describeNode(node)
               .setState(classifyNode(node.name(), answer.isPresent()))
-              .setReplicaFailure(answer.map(PingNodeResponse::getReplicaFailure).orElse("")));
+              .setReplicaFailure(answer.map(PingNodeResponse::getReplicaFailure).orElse(""))
+              .setSlowness(answer.map(PingNodeResponse::getSlowness).orElse("")));
     }
     for (GroupAssignment group : plannedTable.groups()) {
       findUnsettledReason(group)
@@ -40,11 +41,14 @@ record FleetReport(GroupTable table, FleetView view) {
     return status.build();
   }
 
+  private List<GroupRoute> listLedGroups(Member node) {
+    return view.ledGroups().values().stream()
+        .filter(route -> route.getLeader().getName().equals(node.name()))
+        .toList();
+  }
+
   private NodeStatus.Builder describeNode(Member node) {
-    List<GroupRoute> ledGroups =
-        view.ledGroups().values().stream()
-            .filter(route -> route.getLeader().getName().equals(node.name()))
-            .toList();
+    List<GroupRoute> ledGroups = listLedGroups(node);
     return NodeStatus.newBuilder()
         .setName(node.name())
         .setAddress(node.address())

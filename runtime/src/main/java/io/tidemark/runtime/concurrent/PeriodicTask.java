@@ -11,8 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs an action on its own virtual thread: immediately, then {@code interval} after the end of
- * each run. Runs never overlap. A failed run is logged and does not end the task.
+ * Runs an action on its own thread, by default a virtual one: immediately, then {@code interval}
+ * after the end of each run. Runs never overlap. A failed run is logged and does not end the task.
  *
  * <p>A wait of a second or more ends up to a second early, at an instant that all tasks of the
  * process share. Waking the process costs more than most actions (journal/dense-cluster.md).
@@ -37,14 +37,19 @@ public final class PeriodicTask implements AutoCloseable {
   private final RateLimiter failureLogLimiter = RateLimiter.create(FAILURE_LOGS_PER_SECOND);
   private volatile boolean closed;
 
-  private PeriodicTask(String name, Duration interval, Action action) {
+  private PeriodicTask(Thread.Builder threadBuilder, Duration interval, Action action) {
     this.interval = interval;
     this.action = action;
-    this.thread = Thread.ofVirtual().name(name).unstarted(this::runUntilClosed);
+    this.thread = threadBuilder.unstarted(this::runUntilClosed);
   }
 
   public static PeriodicTask start(String name, Duration interval, Action action) {
-    var task = new PeriodicTask(name, interval, action);
+    return start(Thread.ofVirtual().name(name), interval, action);
+  }
+
+  /** Starts a task on a thread of {@code threadBuilder}, whose name identifies it in the log. */
+  public static PeriodicTask start(Thread.Builder threadBuilder, Duration interval, Action action) {
+    var task = new PeriodicTask(threadBuilder, interval, action);
     task.thread.start();
     return task;
   }

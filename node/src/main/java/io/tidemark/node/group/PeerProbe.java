@@ -1,0 +1,78 @@
+package io.tidemark.node.group;
+
+import com.google.common.collect.Maps;
+import io.grpc.Channel;
+import io.grpc.StatusRuntimeException;
+import io.tidemark.api.proto.AgentGrpc;
+import io.tidemark.api.proto.NodeAdminGrpc;
+import io.tidemark.api.proto.PingNodeRequest;
+import io.tidemark.api.proto.ProbeStorageRequest;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tests whether a peer can take over a group from the node {@code nodeName}. Thread-safe.
+ *
+ * @param channelResolver returns the channel to a node, given its name
+ */
+public record PeerProbe(String nodeName, Function<String, Optional<Channel>> channelResolver) {
+  private static final Logger logger = LoggerFactory.getLogger(PeerProbe.class);
+  private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration STORAGE_PROBE_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Returns whether {@code peer} is another node that answers and reports no slowness. */
+  public boolean isResponsivePeer(String peer) {
+    return !peer.equals(nodeName)
+        && callNode(
+                peer,
+                channel ->
+                    NodeAdminGrpc.newBlockingStub(channel)
+                        .withDeadlineAfter(PING_TIMEOUT)
+                        .pingNode(PingNodeRequest.getDefaultInstance()))
+            .filter(response -> response.getSlowness().isEmpty())
+            .isPresent();
+  }
+
+  /** Returns the storage errors of {@code node} by task name, or empty if it does not answer. */
+  public Optional<Map<String, String>> probeStorage(String node) {
+    return callNode(
+        node,
+        channel ->
+            AgentGrpc.newBlockingStub(channel)
+                .withDeadlineAfter(STORAGE_PROBE_TIMEOUT)
+                .probeStorage(ProbeStorageRequest.getDefaultInstance())
+                .getErrorsMap());
+  }
+
+  /**
+   * Returns whether {@code peer} cannot upload for a task that this node can upload for. A failure
+   * that both nodes have does not count, so that leaders stay balanced during a storage outage.
+   */
+  boolean wouldStallBackup(String peer) {
+    Map<String, String> errors = probeStorage(peer).orElse(Map.of());
+    if (!errors.isEmpty()) {
+      errors = Maps.difference(errors, probeStorage(nodeName).orElse(Map.of())).entriesOnlyOnLeft();
+    }
+    errors.forEach(
+        (task, error) ->
+            logger.warn(
+                "Node {} gets no group back while it cannot upload for task {}: {}",
+                peer,
+                task,
+                error));
+    return !errors.isEmpty();
+  }
+
+  private <T> Optional<T> callNode(String node, Function<Channel, T> call) {
+    try {
+      return channelResolver.apply(node).map(call);
+    } catch (StatusRuntimeException e) {
+      logger.info("Node {} did not answer a probe: {}", node, e.getMessage());
+      return Optional.empty();
+    }
+  }
+}
