@@ -13,6 +13,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import com.alipay.sofa.jraft.storage.impl.LocalRaftMetaStorage;
 import com.google.common.collect.Comparators;
 import io.tidemark.api.GroupId;
@@ -78,6 +79,11 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
           @Override
           public LogStorage createLogStorage(String uri, RaftOptions raftOptions) {
             return log;
+          }
+
+          @Override
+          public SnapshotStorage createSnapshotStorage(NodeOptions nodeOptions) {
+            return new DeferredSyncSnapshotStorage(nodeOptions);
           }
 
           @Override

@@ -5,7 +5,6 @@ import io.tidemark.replication.log.AttachmentFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * The deterministic state that a Raft group replicates.
@@ -31,7 +30,7 @@ public interface ReplicatedStateMachine<R> {
   }
 
   /**
-   * Does as much of the work of {@link #saveSnapshot} as is possible while entries are still being
+   * Does as much of the work of {@link #startSnapshot} as is possible while entries are still being
    * applied. Unlike the other methods it runs on a background thread, concurrently with them.
    */
   default void prepareSnapshot() {}
@@ -40,10 +39,11 @@ public interface ReplicatedStateMachine<R> {
    * Saves the current state into {@code directory}, which is empty and on the file system of the
    * host's directory, so hard links work. Subdirectories are allowed.
    *
-   * <p>The state must be captured before this method returns; writing it may continue until the
-   * future completes. The caller syncs the files. They must not change afterward.
+   * <p>The state must be captured before this method returns. The returned task writes the rest, on
+   * a background thread. The caller syncs the files, except those with other hard links, which must
+   * be durable already. No file may change afterward.
    */
-  CompletableFuture<Void> saveSnapshot(Path directory) throws IOException;
+  Runnable startSnapshot(Path directory) throws IOException;
 
   /**
    * Replaces the whole state with the snapshot in {@code directory}. A lagging follower receives

@@ -12,13 +12,19 @@ import java.nio.file.Path;
 final class SnapshotFiles {
   private SnapshotFiles() {}
 
-  /** Syncs everything in the writer's directory, and lists the files for followers to copy. */
+  /**
+   * Syncs the writer's directory, and lists the files for followers to copy. A file with other hard
+   * links is durable already, and syncing it again would cost a disk flush.
+   */
   static void syncAndRegisterFiles(SnapshotWriter writer) {
     Path directory = Path.of(writer.getPath());
     try {
       for (Path path : MoreFiles.fileTraverser().depthFirstPostOrder(directory)) {
-        Utils.fsync(path.toFile());
-        if (Files.isRegularFile(path)) {
+        boolean isFile = Files.isRegularFile(path);
+        if (!isFile || Files.getAttribute(path, "unix:nlink").equals(1)) {
+          Utils.fsync(path.toFile());
+        }
+        if (isFile) {
           writer.addFile(directory.relativize(path).toString());
         }
       }

@@ -36,7 +36,7 @@ final class StateMachineDriver<R> implements StateMachine {
 
   /**
    * Attached bytes count this many times less toward a snapshot. They take no disk space of their
-   * own, and each snapshot links and syncs every file that a restore has ingested so far.
+   * own, and each snapshot links every file that a restore has ingested so far.
    */
   private static final int ATTACHMENT_DISCOUNT_FACTOR = 16;
 
@@ -133,9 +133,7 @@ final class StateMachineDriver<R> implements StateMachine {
   @Override
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
     snapshotLogId = getLastLogId(writer.getCurrentMeta());
-    startSnapshot(Path.of(writer.getPath()))
-        .thenRunAsync(() -> SnapshotFiles.syncAndRegisterFiles(writer), host.executor())
-        .whenComplete((_, failure) -> done.run(finishSnapshot(failure)));
+    startSnapshot(writer).whenComplete((_, failure) -> done.run(finishSnapshot(failure)));
   }
 
   @Override
@@ -201,9 +199,11 @@ final class StateMachineDriver<R> implements StateMachine {
     onLeaderStop(new Status(RaftError.ESHUTDOWN, "the replica is closed"));
   }
 
-  private CompletableFuture<Void> startSnapshot(Path directory) {
+  private CompletableFuture<Void> startSnapshot(SnapshotWriter writer) {
     try {
-      return stateMachine.saveSnapshot(directory);
+      return CompletableFuture.runAsync(
+              stateMachine.startSnapshot(Path.of(writer.getPath())), host.executor())
+          .thenRunAsync(() -> SnapshotFiles.syncAndRegisterFiles(writer), host.executor());
     } catch (IOException | RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Appends each entry to a list and returns the list's size. Also records the role changes. */
@@ -36,11 +35,11 @@ final class ListStateMachine implements ReplicatedStateMachine<Integer>, Replica
   }
 
   @Override
-  public CompletableFuture<Void> saveSnapshot(Path directory) throws IOException {
+  public Runnable startSnapshot(Path directory) throws IOException {
     Path file = directory.resolve(SNAPSHOT_FILE);
     Files.createDirectories(file.getParent());
     Files.write(file, getValues());
-    return CompletableFuture.completedFuture(null);
+    return () -> {};
   }
 
   @Override

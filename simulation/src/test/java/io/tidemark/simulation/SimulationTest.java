@@ -39,7 +39,7 @@ class SimulationTest {
 
   @Test
   void seedDeterminesTheRunInMemoryAndOnRocksDb() {
-    try (var resources = new StoreResources(8 << 20, 64 << 20)) {
+    try (var resources = new StoreResources(8 << 20, 64 << 20, 64)) {
       MachineFactory onRocksDb =
           group ->
               GroupStateMachine.open(

@@ -53,7 +53,7 @@ import org.jspecify.annotations.Nullable;
  * One replica of a replication group. Its answers depend only on the commands that it has applied:
  * it has no threads and no clock, and knows nothing about Raft.
  *
- * <p>One thread at a time calls {@link #applyBatch}, {@link #saveSnapshot} and {@link
+ * <p>One thread at a time calls {@link #applyBatch}, {@link #startSnapshot} and {@link
  * #loadSnapshot}. Any thread may call the other methods. Each of them sees the state between two
  * batches, and throws {@link UnavailableException} once the state machine is closed or has failed.
  * Bulk reads run on a storage snapshot, so they do not delay the apply thread.
@@ -100,17 +100,20 @@ public final class GroupStateMachine implements AutoCloseable {
     return results;
   }
 
-  /** Saves the state into an empty directory on the file system of the working directory. */
-  public void saveSnapshot(Path directory) throws IOException {
+  /**
+   * Captures the state, and returns the task that saves it into an empty directory on the file
+   * system of the working directory. See {@link Storage#startCheckpoint}.
+   */
+  public Runnable startSnapshot(Path directory) throws IOException {
     GroupSnapshot.Builder snapshot = SnapshotFile.createSnapshot(group);
     lock.readLock().lock();
     try {
       getState().saveState(snapshot);
-      storage.saveCheckpoint(directory.resolve(TABLES_DIRECTORY));
+      SnapshotFile.writeSnapshot(directory, snapshot.build());
+      return storage.startCheckpoint(directory.resolve(TABLES_DIRECTORY));
     } finally {
       lock.readLock().unlock();
     }
-    SnapshotFile.writeSnapshot(directory, snapshot.build());
   }
 
   /** Replaces the state with a snapshot of any replica. It does not modify {@code directory}. */
@@ -257,7 +260,7 @@ public final class GroupStateMachine implements AutoCloseable {
     }
   }
 
-  /** Shortens the next {@link #saveSnapshot}, without delaying the apply thread. */
+  /** Shortens the next {@link #startSnapshot}, without delaying the apply thread. */
   public void flushMemtables() {
     storage.flushMemtables();
   }

@@ -41,8 +41,8 @@ public final class StoreResources implements AutoCloseable {
   private final DBOptions databaseOptions;
   private final List<ColumnFamilyDescriptor> descriptors;
 
-  /** Both sizes are totals for the process. */
-  public StoreResources(long blockCacheBytes, long writeBufferBytes) {
+  /** Both sizes are totals for the process, and {@code maxOpenFiles} is for each replica. */
+  public StoreResources(long blockCacheBytes, long writeBufferBytes, int maxOpenFiles) {
     // The write buffer manager charges memtables to the cache.
     cache =
         new LRUCache(
@@ -60,6 +60,7 @@ public final class StoreResources implements AutoCloseable {
             .setAvoidFlushDuringShutdown(true)
             .setAllowFAllocate(false)
             .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 6))
+            .setMaxOpenFiles(maxOpenFiles)
             .setMaxFileOpeningThreads(1)
             // Each checkpoint copies the manifest, which by default is compacted only at 1 GiB.
             .setMaxManifestFileSize(1 << 20)

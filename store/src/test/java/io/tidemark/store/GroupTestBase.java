@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class GroupTestBase {
   @TempDir Path directory;
 
-  private final StoreResources resources = new StoreResources(8 << 20, 64 << 20);
+  private final StoreResources resources = new StoreResources(8 << 20, 64 << 20, 64);
   private final List<GroupStateMachine> machines = new ArrayList<>();
   private final Map<TestGroup, Storage> storageByGroup = new HashMap<>();
 
@@ -40,7 +40,7 @@ abstract class GroupTestBase {
 
   Path saveSnapshot(TestGroup group) throws IOException {
     Path snapshot = Files.createTempDirectory(directory, "snapshot");
-    group.machine().saveSnapshot(snapshot);
+    group.machine().startSnapshot(snapshot).run();
     return snapshot;
   }
 

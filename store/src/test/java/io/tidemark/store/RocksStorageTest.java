@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Ordering;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Limits;
 import io.tidemark.store.storage.Storage;
@@ -18,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 class RocksStorageTest {
   private static final byte[] VALUE = {1};
 
-  private final StoreResources resources = new StoreResources(8 << 20, 64 << 20);
+  private final StoreResources resources = new StoreResources(8 << 20, 64 << 20, 64);
   private final Path directory;
   private final Storage storage;
 
@@ -52,8 +55,7 @@ class RocksStorageTest {
       file.writeLong(-1);
     }
     ByteString contents = createIngestFile("m");
-    assertThatThrownBy(
-            () -> storage.ingestFile(Table.LATEST, KeyRanges.ALL, contents, Optional.empty()))
+    assertThatThrownBy(() -> storage.ingestFile(KeyRanges.ALL, contents, Optional.empty()))
         .isInstanceOf(UncheckedIOException.class);
   }
 
@@ -62,15 +64,14 @@ class RocksStorageTest {
     ByteString contents = createIngestFile("m");
     Path damaged = Files.write(directory.resolve("attachment"), new byte[contents.size()]);
 
-    assertThatThrownBy(
-            () -> storage.ingestFile(Table.LATEST, KeyRanges.ALL, contents, Optional.of(damaged)))
+    assertThatThrownBy(() -> storage.ingestFile(KeyRanges.ALL, contents, Optional.of(damaged)))
         .isInstanceOf(UncheckedIOException.class);
   }
 
   @Test
   void keepsIndexesAndFiltersInBlockCache() throws IOException {
     Path checkpoint = directory.resolve("checkpoint");
-    storage.saveCheckpoint(checkpoint);
+    storage.startCheckpoint(checkpoint).run();
 
     assertThat(Files.readString(findFile(checkpoint, "OPTIONS-*")))
         .contains("cache_index_and_filter_blocks=true", "index_type=kTwoLevelIndexSearch")
@@ -85,13 +86,12 @@ class RocksStorageTest {
             ByteString.EMPTY,
             contents.substring(0, contents.size() - 1),
             ByteString.copyFromUtf8("damage").concat(contents.substring(6)))) {
-      assertThatThrownBy(
-              () -> storage.ingestFile(Table.LATEST, KeyRanges.ALL, damaged, Optional.empty()))
+      assertThatThrownBy(() -> storage.ingestFile(KeyRanges.ALL, damaged, Optional.empty()))
           .isInstanceOf(InvalidInputException.class);
     }
   }
 
-  /** Each checkpoint copies the manifest while the apply thread waits. */
+  /** Each checkpoint copies the manifest. */
   @Test
   void manifestDoesNotGrowWithUptime() throws IOException {
     Key longKey = Key.wrap(new byte[Limits.MAX_KEY_BYTES]);
@@ -126,11 +126,138 @@ class RocksStorageTest {
     assertThat(storage.findValue(Table.LATEST, Key.ofUtf8("a"))).isEqualTo(VALUE);
   }
 
+  @Test
+  void ingestsInBatchesAndKeepsFewFilesOpen() throws IOException {
+    long descriptorCount = countFiles(Path.of("/dev/fd"), "*");
+
+    queueLastOfFiles(300);
+
+    assertThat(countFiles(Path.of("/dev/fd"), "*") - descriptorCount).isLessThan(100);
+  }
+
+  @Test
+  void readsAndWritesFollowQueuedFiles() throws IOException {
+    queueLastOfFiles(100);
+
+    ingestFile("read");
+    assertThat(findValue("read")).isNotNull();
+    ingestFile("put");
+    storage.putRow(Table.LATEST, Key.ofUtf8("put"), VALUE);
+    ingestFile("delete");
+    storage.deleteRow(Table.LATEST, Key.ofUtf8("delete"));
+    ingestFile("erase");
+    storage.deleteRanges(Table.LATEST, List.of(new KeyRange(Key.ofUtf8("e"), Key.ofUtf8("f"))));
+    flushWrites();
+
+    assertThat(findValue("put")).isEqualTo(VALUE);
+    assertThat(findValue("delete")).isNull();
+    assertThat(findValue("erase")).isNull();
+  }
+
+  @Test
+  void checkpointHasQueuedFilesButNoWritesAfterItsStart() throws IOException {
+    String queuedKey = queueLastOfFiles(100);
+    Path checkpoint = directory.resolve("checkpoint");
+    storage.putRow(Table.LATEST, Key.ofUtf8("earlier"), VALUE);
+    storage.commitWrites();
+
+    Runnable saveTask = storage.startCheckpoint(checkpoint);
+    storage.discardRange(Table.LATEST, KeyRange.ALL);
+    storage.putRow(Table.LATEST, Key.ofUtf8("later"), VALUE);
+    flushWrites();
+    saveTask.run();
+    assertThat(countFiles(directory.resolve("database"), "*.sst")).isLessThan(10);
+    storage.loadCheckpoint(checkpoint);
+
+    assertThat(findValue(queuedKey)).isNotNull();
+    assertThat(findValue("earlier")).isEqualTo(VALUE);
+    assertThat(findValue("later")).isNull();
+  }
+
+  /** A file that is accepted but fails its batch would stop every replica, on each replay. */
+  @Test
+  void fileWithDamageAnywhereIsRejectedOrIngested() throws IOException {
+    ByteString contents = createIngestFile("m");
+    ByteString damage = ByteString.copyFromUtf8("0123456789abcdef");
+    int rejectedCount = 0;
+    for (int offset = 0; offset + damage.size() <= contents.size(); offset += 8) {
+      ByteString damaged =
+          contents
+              .substring(0, offset)
+              .concat(damage)
+              .concat(contents.substring(offset + damage.size()));
+      try {
+        storage.ingestFile(KeyRanges.ALL, damaged, Optional.empty());
+        storage.completeIngestion();
+      } catch (InvalidInputException _) {
+        rejectedCount++;
+      }
+    }
+
+    assertThat(rejectedCount).isPositive();
+  }
+
+  @Test
+  void refusesCheckpointWithTruncatedTableFile() throws IOException {
+    queueLastOfFiles(100);
+    Path checkpoint = directory.resolve("checkpoint");
+    storage.startCheckpoint(checkpoint).run();
+    try (var files = Files.newDirectoryStream(checkpoint, "*.sst")) {
+      Files.write(Ordering.<Path>natural().sortedCopy(files).get(50), VALUE);
+    }
+
+    assertThatThrownBy(() -> storage.loadCheckpoint(checkpoint))
+        .hasMessageContaining("has 1 bytes");
+  }
+
+  @Test
+  void loadsCheckpointThatIsCompactedAtOnce() throws IOException {
+    queueLastOfFiles(500);
+    for (int flushCount = 0; flushCount < 4; flushCount++) {
+      flushWrites();
+      storage.putRow(Table.HISTORY, Key.ofUtf8("a"), VALUE);
+    }
+    Path checkpoint = saveCheckpointWithRow();
+
+    for (int round = 0; round < 20; round++) {
+      storage.loadCheckpoint(checkpoint);
+      assertThat(findValue("a")).isEqualTo(VALUE);
+    }
+  }
+
+  /**
+   * Ingests at least {@code minFileCount} files, and returns the key of one that is still queued.
+   */
+  private String queueLastOfFiles(int minFileCount) throws IOException {
+    for (int index = 0; index < 2 * minFileCount; index++) {
+      String key = "key-%04d".formatted(index);
+      ingestFile(key);
+      if (index >= minFileCount && countFiles(directory.resolve("database"), "*.tmp") > 0) {
+        return key;
+      }
+    }
+    throw new AssertionError("every file was ingested alone");
+  }
+
+  private void ingestFile(String key) throws IOException {
+    storage.ingestFile(KeyRanges.ALL, createIngestFile(key), Optional.empty());
+  }
+
+  private byte @Nullable [] findValue(String key) {
+    return storage.findValue(Table.LATEST, Key.ofUtf8(key));
+  }
+
+  private static int countFiles(Path parent, String glob) throws IOException {
+    try (var files = Files.newDirectoryStream(parent, glob)) {
+      return Iterables.size(files);
+    }
+  }
+
   private Path saveCheckpointWithRow() throws IOException {
     storage.putRow(Table.LATEST, Key.ofUtf8("a"), VALUE);
     storage.commitWrites();
     Path checkpoint = directory.resolve("checkpoint");
-    storage.saveCheckpoint(checkpoint);
+    storage.startCheckpoint(checkpoint).run();
     return checkpoint;
   }
 

@@ -53,7 +53,7 @@ class WriteCostBenchmark {
 
   @Test
   void measureCpuPerWrite(@TempDir Path directory) throws IOException {
-    try (var resources = new StoreResources(64 << 20, 128 << 20);
+    try (var resources = new StoreResources(64 << 20, 128 << 20, 4096);
         var machine = GroupStateMachine.open(new GroupId(1), directory.resolve("1"), resources);
         var moveTarget =
             GroupStateMachine.open(new GroupId(2), directory.resolve("2"), resources)) {

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.primitives.Ints;
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.tidemark.api.GroupId;
 import io.tidemark.metadata.topology.GroupAssignment;
 import io.tidemark.node.batch.BatchExecutors;
@@ -15,6 +17,7 @@ import io.tidemark.store.GroupStateMachine;
 import io.tidemark.store.StoreResources;
 import io.tidemark.store.proto.CommandResult;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,7 +39,8 @@ final class ReplicaFactory implements AutoCloseable {
     resources =
         new StoreResources(
             requireNonNullElse(config.blockCacheBytes(), defaultBytes),
-            requireNonNullElse(config.writeBufferBytes(), defaultBytes));
+            requireNonNullElse(config.writeBufferBytes(), defaultBytes),
+            computeMaxOpenFiles(config));
   }
 
   /** Starts a replica with an empty store, which Raft fills from its snapshot and log. */
@@ -72,6 +76,14 @@ final class ReplicaFactory implements AutoCloseable {
   public void close() {
     executors.close();
     resources.close();
+  }
+
+  /** Divides half of the process's file descriptors among three replicas for each led group. */
+  private static int computeMaxOpenFiles(StoreConfig config) {
+    long descriptorLimit =
+        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+            .getMaxFileDescriptorCount();
+    return Ints.saturatedCast(descriptorLimit / 2 / (3L * config.groupsPerNode()));
   }
 
   private Path getWorkingDirectory(GroupId id) {

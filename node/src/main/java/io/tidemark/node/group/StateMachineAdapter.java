@@ -18,7 +18,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 
 /** Lets Raft drive a {@link GroupStateMachine}. Each entry is a serialized {@link CommandBatch}. */
 final class StateMachineAdapter implements ReplicatedStateMachine<List<CommandResult>> {
@@ -96,11 +95,10 @@ final class StateMachineAdapter implements ReplicatedStateMachine<List<CommandRe
   }
 
   @Override
-  public CompletableFuture<Void> saveSnapshot(Path directory) throws IOException {
+  public Runnable startSnapshot(Path directory) throws IOException {
     try (Timer _ = SNAPSHOT_SECONDS.startTimer()) {
-      store.saveSnapshot(directory);
+      return store.startSnapshot(directory);
     }
-    return CompletableFuture.completedFuture(null);
   }
 
   @Override

@@ -51,7 +51,7 @@ public final class Replica {
   void restartFrom(Replica source, Path scratchDirectory) {
     try {
       Path snapshot = Files.createTempDirectory(scratchDirectory, "snapshot");
-      source.machine.saveSnapshot(snapshot);
+      source.machine.startSnapshot(snapshot).run();
       machine.close();
       machine = openMachine();
       machine.loadSnapshot(snapshot);

@@ -105,13 +105,15 @@ public final class InMemoryStorage implements Storage {
   }
 
   @Override
-  public void ingestFile(
-      Table table, KeyRanges ranges, ByteString contents, Optional<Path> existingFile) {
+  public void ingestFile(KeyRanges ranges, ByteString contents, Optional<Path> existingFile) {
     throw new UnsupportedOperationException("only RocksDB can read an SST file");
   }
 
   @Override
-  public void saveCheckpoint(Path file) throws IOException {
+  public void completeIngestion() {}
+
+  @Override
+  public Runnable startCheckpoint(Path file) throws IOException {
     try (var output = new BufferedOutputStream(Files.newOutputStream(file))) {
       for (Map<Key, byte[]> rows : tables.values()) {
         var section = MoveSection.newBuilder();
@@ -121,6 +123,7 @@ public final class InMemoryStorage implements Storage {
         section.build().writeDelimitedTo(output);
       }
     }
+    return () -> {};
   }
 
   @Override

@@ -72,10 +72,11 @@ public final class RestoreIngester {
                         Rejection.Reason.CONFLICT,
                         "restore %s is not in progress",
                         command.getRestoreId()));
-    storage.ingestFile(Table.LATEST, fence, command.getContents(), existingFile);
+    storage.ingestFile(fence, command.getContents(), existingFile);
   }
 
   public void endRestore(EndRestore command) {
+    storage.completeIngestion(); // Until now, the fence has refused bulk reads.
     Optional<KeyRanges> fence = fences.findFence(command.getRestoreId());
     if (command.hasRestoredTs()) {
       fence.ifPresent(ranges -> fences.raiseMinReadTs(ranges, command.getRestoredTs()));

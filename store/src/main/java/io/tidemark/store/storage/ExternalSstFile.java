@@ -1,23 +1,21 @@
 package io.tidemark.store.storage;
 
+import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.store.storage.IngestionQueue.QueuedFile;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
-import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
 import org.rocksdb.SstFileReaderIterator;
@@ -47,17 +45,14 @@ final class ExternalSstFile {
   }
 
   /**
-   * Moves the file into {@code database}, unless it has a key outside {@code ranges}.
+   * Checks the blocks that ingestion reads, and that every key is within {@code ranges}.
    *
    * @throws InvalidInputException only because of the contents, and so on every replica
    */
-  void ingestRows(RocksDB database, ColumnFamilyHandle columnFamily, KeyRanges ranges) {
-    try (var options = new IngestExternalFileOptions().setMoveFiles(true)) {
-      options.setWriteGlobalSeqno(false); // It would modify the file, which may have other links.
-      checkKeys(ranges);
-      database.ingestExternalFile(columnFamily, List.of(path.toString()), options);
+  QueuedFile verifyFile(KeyRanges ranges) {
+    try {
+      return new QueuedFile(path.toString(), checkKeys(ranges));
     } catch (RocksDBException exception) {
-      // Ingestion also reads the database's own files, and reports their damage the same way.
       if (isCorruption(exception) && hasDamagedContents()) {
         throw new InvalidInputException("contents is not a valid SST file", exception);
       }
@@ -65,15 +60,16 @@ final class ExternalSstFile {
     }
   }
 
-  /** Costs one seek for each gap of {@code ranges} between the first key and the last. */
-  private void checkKeys(KeyRanges ranges) throws RocksDBException {
+  /** Returns the first and last key. Costs one seek for each gap of {@code ranges} between them. */
+  private Range<Key> checkKeys(KeyRanges ranges) throws RocksDBException {
     try (var options = new Options();
         var reader = new SstFileReader(options);
         var readOptions = new ReadOptions().setFillCache(false)) {
       reader.open(path.toString());
       try (SstFileReaderIterator rows = reader.newIterator(readOptions)) {
         rows.seekToFirst();
-        Key key = readKey(rows);
+        Key firstKey = readKey(rows);
+        Key key = firstKey;
         for (KeyRange gap : ranges.complement()) {
           if (key.compareTo(gap.startKey()) < 0) {
             rows.seek(gap.startKey().getBytes());
@@ -84,6 +80,8 @@ final class ExternalSstFile {
                 "the SST file has key '%s', which is outside the fenced ranges".formatted(key));
           }
         }
+        rows.seekToLast();
+        return Range.closed(firstKey, readKey(rows));
       }
     }
   }

@@ -50,11 +50,13 @@ public final class RocksStorage implements Storage {
   private final WriteBatch batch = new WriteBatch();
   private Set<Key> batchKeys = new HashSet<>();
   private long batchBytes;
+  private long acceptedFileCount;
 
   /** Keeps {@code database} open under snapshots and thread-safe methods. */
   private final ReadWriteLock lifecycleLock = new ReentrantReadWriteLock();
 
   private RocksDB database;
+  private IngestionQueue ingestionQueue;
 
   /**
    * Creates an empty database, and deletes whatever {@code directory} held.
@@ -68,6 +70,7 @@ public final class RocksStorage implements Storage {
     this.descriptors = descriptors;
     clearDirectory();
     database = openDatabase();
+    ingestionQueue = new IngestionQueue(database);
   }
 
   @Override
@@ -76,7 +79,7 @@ public final class RocksStorage implements Storage {
       commitWrites();
     }
     try {
-      return database.get(getColumnFamily(table), key.getBytes());
+      return database.get(prepareAccess(table, key, key), key.getBytes());
     } catch (RocksDBException exception) {
       throw toUnchecked(exception);
     }
@@ -85,6 +88,7 @@ public final class RocksStorage implements Storage {
   @Override
   public RowIterator openIterator(Table table, List<KeyRange> ranges) {
     commitWrites();
+    ranges.forEach(range -> prepareAccess(table, range.startKey(), range.endKey()));
     return new RocksRowIterator(database, getColumnFamily(table), null, ranges);
   }
 
@@ -122,13 +126,13 @@ public final class RocksStorage implements Storage {
 
   @Override
   public void putRow(Table table, Key key, byte[] value) {
-    runUnchecked(() -> batch.put(getColumnFamily(table), key.getBytes(), value));
+    runUnchecked(() -> batch.put(prepareAccess(table, key, key), key.getBytes(), value));
     recordWrite(key, value.length);
   }
 
   @Override
   public void deleteRow(Table table, Key key) {
-    runUnchecked(() -> batch.delete(getColumnFamily(table), key.getBytes()));
+    runUnchecked(() -> batch.delete(prepareAccess(table, key, key), key.getBytes()));
     recordWrite(key, 0);
   }
 
@@ -159,11 +163,18 @@ public final class RocksStorage implements Storage {
   }
 
   @Override
-  public void ingestFile(
-      Table table, KeyRanges ranges, ByteString contents, Optional<Path> existingFile) {
+  public void ingestFile(KeyRanges ranges, ByteString contents, Optional<Path> existingFile) {
+    checkOpen();
     commitWrites();
-    new ExternalSstFile(directory.resolve("ingest.tmp"), contents, existingFile)
-        .ingestRows(database, getColumnFamily(table), ranges);
+    // The next file replaces a rejected one.
+    Path path = directory.resolve("ingest-" + acceptedFileCount + ".tmp");
+    ingestionQueue.addFile(new ExternalSstFile(path, contents, existingFile).verifyFile(ranges));
+    acceptedFileCount++;
+  }
+
+  @Override
+  public void completeIngestion() {
+    runWhileOpen(() -> ingestionQueue.ingestFiles());
   }
 
   @Override
@@ -176,15 +187,18 @@ public final class RocksStorage implements Storage {
 
   @Override
   public void flushMemtables() {
+    completeIngestion();
     try (var flushOptions = new FlushOptions().setWaitForFlush(true)) {
       runWhileOpen(() -> database.flush(flushOptions, columnFamilies));
     }
   }
 
   @Override
-  public void saveCheckpoint(Path checkpointDirectory) throws IOException {
-    checkOpen();
-    RocksFiles.createCheckpoint(database, checkpointDirectory);
+  public Runnable startCheckpoint(Path checkpointDirectory) {
+    completeIngestion();
+    RocksDB.LiveFiles files = RocksFiles.retainLiveFiles(database);
+    return () ->
+        runWhileOpen(() -> RocksFiles.saveAndReleaseFiles(database, files, checkpointDirectory));
   }
 
   @Override
@@ -195,6 +209,8 @@ public final class RocksStorage implements Storage {
       clearDirectory();
       RocksFiles.copyCheckpoint(checkpointDirectory, directory);
       database = openDatabase();
+      ingestionQueue = new IngestionQueue(database);
+      RocksFiles.checkFileSizes(database);
     } finally {
       lifecycleLock.writeLock().unlock();
     }
@@ -242,6 +258,15 @@ public final class RocksStorage implements Storage {
     if (columnFamilies.isEmpty()) {
       throw new UnavailableException("the database in " + directory + " is closed");
     }
+  }
+
+  /** Returns the column family of {@code table}, once it has the ingested rows of these keys. */
+  private ColumnFamilyHandle prepareAccess(Table table, Key firstKey, Key lastKey) {
+    ColumnFamilyHandle columnFamily = getColumnFamily(table);
+    if (table == Table.LATEST) {
+      ingestionQueue.ingestIfOverlapping(firstKey, lastKey);
+    }
+    return columnFamily;
   }
 
   @SuppressWarnings("EnumOrdinal") // The handles are in the order of the descriptors.

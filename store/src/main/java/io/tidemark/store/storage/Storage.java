@@ -38,14 +38,18 @@ public interface Storage extends StorageReader, AutoCloseable {
   void commitWrites();
 
   /**
-   * Adds the rows of an SST file to {@code table}.
+   * Adds the rows of an SST file to {@link Table#LATEST}. Snapshots and estimates may lack them
+   * until {@link #completeIngestion}.
    *
    * @param existingFile an immutable file on the same file system that already holds {@code
    *     contents}
    * @throws InvalidInputException if {@code contents} is not such a file, or has a key outside
    *     {@code ranges}
    */
-  void ingestFile(Table table, KeyRanges ranges, ByteString contents, Optional<Path> existingFile);
+  void ingestFile(KeyRanges ranges, ByteString contents, Optional<Path> existingFile);
+
+  /** Makes the rows of all ingested files visible to later snapshots and estimates. Thread-safe. */
+  void completeIngestion();
 
   /**
    * Frees the space of those rows in {@code range} that are cheap to drop, also from open
@@ -56,8 +60,12 @@ public interface Storage extends StorageReader, AutoCloseable {
   /** Does ahead of time most of the work of the next checkpoint. Thread-safe. */
   void flushMemtables();
 
-  /** Saves the tables into {@code directory}, which must not exist. Counts as a read. */
-  void saveCheckpoint(Path directory) throws IOException;
+  /**
+   * Captures the tables, which counts as a read, and returns the task that saves them into {@code
+   * directory}, which must not exist. The caller must run it once, on any thread, before the next
+   * {@link #loadCheckpoint}.
+   */
+  Runnable startCheckpoint(Path directory) throws IOException;
 
   /** Replaces the tables with a checkpoint, once every open snapshot has been closed. */
   void loadCheckpoint(Path directory) throws IOException;

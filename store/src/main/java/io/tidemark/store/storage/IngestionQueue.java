@@ -1,0 +1,68 @@
+package io.tidemark.store.storage;
+
+import com.google.common.collect.Range;
+import io.tidemark.api.Key;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Moves SST files into the default column family in batches. Each ingestion rebuilds RocksDB's list
+ * of all files, so the batches grow with that list; see journal/restored-file-count.md.
+ *
+ * <p>Queued files do not overlap, because RocksDB would put such a batch into upper levels. A file
+ * stays queued until it is ingested, also after a failure. One thread at a time adds files, and any
+ * thread may ingest them.
+ */
+final class IngestionQueue {
+  private static final int STORED_FILES_PER_QUEUED_FILE = 16;
+  private static final int MAX_QUEUED_FILES = 1024;
+
+  private final RocksDB database;
+  private final Queue<QueuedFile> files = new ConcurrentLinkedQueue<>();
+  private volatile int capacity;
+
+  /** A verified file, with the interval from its first key to its last. */
+  record QueuedFile(String path, Range<Key> keys) {}
+
+  IngestionQueue(RocksDB database) {
+    this.database = database;
+  }
+
+  void addFile(QueuedFile file) {
+    ingestIfOverlapping(file.keys().lowerEndpoint(), file.keys().upperEndpoint());
+    files.add(file);
+    if (files.size() > capacity) {
+      ingestFiles();
+    }
+  }
+
+  /** Ensures that no queued file has a key from {@code firstKey} to {@code lastKey}, inclusive. */
+  void ingestIfOverlapping(Key firstKey, Key lastKey) {
+    if (!files.isEmpty()
+        && files.stream()
+            .map(QueuedFile::keys)
+            .anyMatch(Range.closed(firstKey, lastKey)::isConnected)) {
+      ingestFiles();
+    }
+  }
+
+  synchronized void ingestFiles() {
+    List<String> paths = files.stream().map(QueuedFile::path).toList();
+    if (paths.isEmpty()) {
+      return;
+    }
+    try (var options = new IngestExternalFileOptions().setMoveFiles(true)) {
+      options.setWriteGlobalSeqno(false); // It would modify a file, which may have other links.
+      database.ingestExternalFile(paths, options);
+      paths.forEach(_ -> files.remove());
+      int storedCount = Integer.parseInt(database.getProperty("rocksdb.num-files-at-level6"));
+      capacity = Math.min(storedCount / STORED_FILES_PER_QUEUED_FILE, MAX_QUEUED_FILES);
+    } catch (RocksDBException exception) {
+      throw RocksCalls.toUnchecked(exception);
+    }
+  }
+}
