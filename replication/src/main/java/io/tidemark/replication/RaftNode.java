@@ -169,6 +169,7 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
           .setIsLeader(isLeading)
           .setHasSurveyed(gate.hasSurveyed())
           .setHasLostEntries(gate.hasLostEntries(lastLogId.getIndex()))
+          .setRecordedIndex(gate.getRecordedIndex())
           .build();
     } finally {
       readLock.unlock();

@@ -122,6 +122,27 @@ class RejoinTest extends RaftGroupTestBase {
     assertThat(group.awaitConvergence()).contains("acknowledged");
   }
 
+  /** Only a's record shows its loss, and one old disk alone would be tolerated. */
+  @Test
+  void groupStopsWhenNoLogHoldsARecordedEntry() throws IOException {
+    saveOldDisk("a");
+    saveOldDisk("b");
+    group.stopNodes("c");
+    group.commitValue("acknowledged");
+    group.awaitConvergence();
+    group.recordDurableIndex("a");
+    group.stopNodes("a", "b");
+    damageDisk("a", DiskFault.OLD);
+    damageDisk("b", DiskFault.OLD);
+
+    group.startNodes("a", "b", "c");
+    group.assertNoLeaderIsElected();
+
+    group.stopNodes("a");
+    group.listReplicas().forEach(replica -> replica.continueWithout(Set.of("a")));
+    assertThat(group.awaitConvergence()).doesNotContain("acknowledged");
+  }
+
   @Test
   void overrideLetsAMajorityContinueWithoutALostMember() {
     group.commitValue("acknowledged");

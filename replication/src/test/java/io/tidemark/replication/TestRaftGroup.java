@@ -86,7 +86,11 @@ final class TestRaftGroup implements AutoCloseable {
 
   /** Does what each node does periodically in ZooKeeper. */
   void recordDurableIndexes() {
-    nodes.forEach((name, node) -> recordedIndexes.put(name, node.replica().getDurableIndex()));
+    nodes.keySet().forEach(this::recordDurableIndex);
+  }
+
+  void recordDurableIndex(String name) {
+    recordedIndexes.put(name, getReplica(name).getDurableIndex());
   }
 
   /** Stops the nodes without letting them hand off leadership. */

@@ -1,9 +1,12 @@
 package io.tidemark.node.group;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import io.tidemark.api.GroupId;
 import io.tidemark.metadata.topology.Membership;
 import io.tidemark.metadata.topology.ReplicaProgress;
+import io.tidemark.replication.Replica;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,20 +14,24 @@ import java.util.function.Supplier;
 
 /**
  * Keeps this node's {@link ReplicaProgress} in ZooKeeper. Thread-safe, but only one thread may call
- * {@link #recordProgress}.
+ * {@link #recordProgressIfDue}.
  */
 final class ProgressRecorder {
   private final String nodeName;
   private final Membership membership;
+  private final Duration interval;
+  private final Stopwatch timeSinceRecord = Stopwatch.createStarted();
 
   /** Read once, so that a failed replica can restart while ZooKeeper is down. */
   private final Supplier<Map<Integer, Long>> durableIndexes;
 
   private ReplicaProgress writtenProgress = new ReplicaProgress(Map.of());
 
-  ProgressRecorder(String nodeName, Membership membership) {
+  /** {@code interval} is the time between records while all members of the led groups keep up. */
+  ProgressRecorder(String nodeName, Membership membership, Duration interval) {
     this.nodeName = nodeName;
     this.membership = membership;
+    this.interval = interval;
     durableIndexes =
         Suppliers.memoize(
             () ->
@@ -40,8 +47,23 @@ final class ProgressRecorder {
     durableIndexes.get().remove(group.value());
   }
 
+  /** Records at every call while a member is behind, because only then can two disks lose data. */
+  void recordProgressIfDue(List<HostedGroup> groups) {
+    if (timeSinceRecord.elapsed().compareTo(interval) >= 0
+        || groups.stream()
+            .map(HostedGroup::getReplica)
+            .anyMatch(ProgressRecorder::leadsDegradedGroup)) {
+      timeSinceRecord.reset().start();
+      recordProgress(groups);
+    }
+  }
+
+  private static boolean leadsDegradedGroup(Replica<?> replica) {
+    return replica.isLeader() && replica.listCaughtUpMembers().size() < replica.getMembers().size();
+  }
+
   /** A replica that has not caught up keeps its record, which may be the evidence of a loss. */
-  void recordProgress(List<HostedGroup> groups) {
+  private void recordProgress(List<HostedGroup> groups) {
     for (HostedGroup group : groups) {
       if (group.getReplica().isCaughtUp()) {
         durableIndexes.get().put(group.getId().value(), group.getReplica().getDurableIndex());

@@ -33,6 +33,9 @@ public final class ReplicaSupervisor implements AutoCloseable {
   /** An old copy of a disk is recognized if it is older than about this long. */
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
 
+  /** The same for the leader of a group that has a member down or behind. */
+  private static final Duration DEGRADED_PROGRESS_INTERVAL = Duration.ofSeconds(1);
+
   private static final Counter FAILURES =
       Counter.builder()
           .name("tidemark_node_replica_failures_total")
@@ -64,12 +67,12 @@ public final class ReplicaSupervisor implements AutoCloseable {
     this.replicaHost = replicaHost;
     this.storeDirectory = storeDirectory;
     factory = new ReplicaFactory(replicaHost, storeDirectory, config);
-    progress = new ProgressRecorder(nodeName, metadata.getMembership());
+    progress = new ProgressRecorder(nodeName, metadata.getMembership(), PROGRESS_INTERVAL);
     progressTask =
         PeriodicTask.start(
             "replica-progress",
-            PROGRESS_INTERVAL,
-            () -> progress.recordProgress(groups.listGroups()));
+            DEGRADED_PROGRESS_INTERVAL,
+            () -> progress.recordProgressIfDue(groups.listGroups()));
     reconcileTask =
         PeriodicTask.start("replica-supervisor", RECONCILE_INTERVAL, this::reconcileReplicas);
     groupTable.addListener(reconcileTask::requestRun);

@@ -5,11 +5,13 @@ import static java.util.Comparator.comparing;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import io.tidemark.replication.proto.MemberState;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -72,11 +74,13 @@ public final class RejoinGate {
     // The local configuration may be as old as the disk, so the newest log names the members.
     List<String> members = newest.getMembersList();
     hasDetectedLoss = hasDetectedLoss || showsLoss(localState, newest);
-    List<String> lostMajority = findLostMajority(newest, localState, answers);
+    List<String> unrecoverableMembers = findUnrecoverableMembers(newest, localState, answers);
     List<String> missingMembers =
         members.stream()
-            .filter(member -> !member.equals(localNode))
-            .filter(member -> !answers.containsKey(member) || lostMajority.contains(member))
+            .filter(
+                member ->
+                    unrecoverableMembers.contains(member)
+                        || !(member.equals(localNode) || answers.containsKey(member)))
             .filter(member -> !excludedMembers.contains(member))
             .toList();
     // A node that is not a member yet has made no promise, and may be replacing a lost member.
@@ -110,6 +114,10 @@ public final class RejoinGate {
     return phase != Phase.SURVEYING;
   }
 
+  public long getRecordedIndex() {
+    return recordedIndex;
+  }
+
   public boolean hasRejoined() {
     return phase == Phase.REJOINED;
   }
@@ -138,20 +146,25 @@ public final class RejoinGate {
   }
 
   /**
-   * Returns the members that have lost entries, if they are a majority. They may have held every
-   * copy of a committed entry, so their answers prove nothing.
+   * Returns the members whose loss of entries the others may be unable to repair. A majority may
+   * have held every copy of a committed entry. If a minority had recorded an entry that is now in
+   * no log, a further disk has lost it unnoticed.
    */
-  private List<String> findLostMajority(
+  private List<String> findUnrecoverableMembers(
       MemberState newest, MemberState localState, Map<String, MemberState> answers) {
-    List<String> lostMembers =
-        newest.getMembersList().stream()
-            .filter(
-                member -> {
-                  MemberState state = member.equals(localNode) ? localState : answers.get(member);
-                  return state != null && showsLoss(state, newest);
-                })
-            .toList();
-    return lostMembers.size() > newest.getMembersCount() / 2 ? lostMembers : List.of();
+    Map<String, MemberState> states = new TreeMap<>(answers);
+    states.put(localNode, localState);
+    states.keySet().retainAll(newest.getMembersList());
+    Map<String, MemberState> lost = Maps.filterValues(states, state -> showsLoss(state, newest));
+    if (lost.size() > newest.getMembersCount() / 2) {
+      return lost.keySet().stream().filter(member -> !member.equals(localNode)).toList();
+    }
+    if (states.size() < newest.getMembersCount()) {
+      return List.of();
+    }
+    return List.copyOf(
+        Maps.filterValues(lost, state -> state.getRecordedIndex() > newest.getLastLogIndex())
+            .keySet());
   }
 
   /** A member without a term counts, because a majority stored one before the first entry. */

@@ -48,6 +48,23 @@ class RejoinGateTest {
     assertThat(gate.hasSurveyed()).isTrue();
   }
 
+  /** Otherwise this replica would elect a lagging member that has not restarted. */
+  @Test
+  void waitsWhileNoMemberHoldsItsRecordedEntry() {
+    MemberState lagging = createState(5, 10, "abc");
+    MemberState rolledBack =
+        lagging.toBuilder().setHasLostEntries(true).setRecordedIndex(20).build();
+
+    recordSurvey(rolledBack, Map.of("c", lagging));
+    assertThat(gate.listAwaitedMembers()).containsExactly("b");
+    recordSurvey(rolledBack, Map.of("b", createState(5, 19, "abc"), "c", lagging));
+    assertThat(gate.listAwaitedMembers()).containsExactly("a");
+    assertThat(gate.hasSurveyed()).isFalse();
+
+    recordSurvey(rolledBack, Map.of("b", createState(5, 20, "abc"), "c", lagging));
+    assertThat(gate.hasSurveyed()).isTrue();
+  }
+
   @Test
   void keepsRequiringAnEntryWhoseHolderIsErasedDuringTheCatchUp() {
     MemberState lagging = createState(5, 10, "abc");
