@@ -12,7 +12,7 @@ import java.util.List;
  * garbage, rebuilds and later splits. The constants are measured in journal/task-memory.md.
  */
 record HeapBudget(long maxHeapBytes, int nodeCount, RegionSample sample) {
-  private static final long BYTES_PER_SUBSCRIPTION = 8 << 10;
+  private static final long BYTES_PER_SUBSCRIPTION = 16 << 10;
   private static final double BYTES_PER_REGION = 40;
 
   /** Reports hold both bounds of a region, and the coverage map one, in half-empty leaves. */

@@ -18,10 +18,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HeapBudgetTest {
   @ParameterizedTest
   @CsvSource({
-    "300, 600000, 10, '', 40",
+    "300, 600000, 10, '', 38",
     "300, 600000, 100, '', 7",
-    "300, 600000, 10, 1250, 141",
-    "3000, 6000000, 10, '', 4"
+    "300, 600000, 10, 1250, 121",
+    "3000, 6000000, 10, '', 3"
   })
   void admitsTasksUpToHalfOfTheHeap(
       int nodeCount, int regionCount, int keyBytes, String taskEndKey, int expectedTaskCount) {
