@@ -10,7 +10,7 @@ import io.tidemark.api.proto.TaskOwnerGrpc;
 import io.tidemark.api.proto.TaskProgress;
 import io.tidemark.api.proto.TaskReference;
 import io.tidemark.coordinator.context.CoordinatorContext;
-import io.tidemark.coordinator.failover.SubscriptionWatchdog;
+import io.tidemark.coordinator.failover.OwnerWatchdog;
 import io.tidemark.metadata.election.ElectionListener;
 import io.tidemark.metadata.election.Term;
 import io.tidemark.runtime.rpc.RpcErrors;
@@ -34,19 +34,19 @@ public final class OwnerService extends TaskOwnerGrpc.TaskOwnerImplBase
           .register();
 
   private final CoordinatorContext context;
-  private final SubscriptionWatchdog subscriptionWatchdog;
+  private final OwnerWatchdog watchdog;
   private volatile @Nullable OwnerTerm currentTerm;
 
   public OwnerService(CoordinatorContext context) {
     this.context = context;
-    subscriptionWatchdog = new SubscriptionWatchdog(context);
+    watchdog = new OwnerWatchdog(context);
   }
 
   @Override
   public void startTerm(Term term) {
     TERMS.inc();
     IS_OWNER.inc();
-    currentTerm = new OwnerTerm(context, term, subscriptionWatchdog);
+    currentTerm = new OwnerTerm(context, term, watchdog);
   }
 
   @Override

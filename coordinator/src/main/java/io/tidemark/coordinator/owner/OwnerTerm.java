@@ -7,8 +7,7 @@ import com.google.common.collect.Sets;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Timestamps;
 import io.tidemark.coordinator.context.CoordinatorContext;
-import io.tidemark.coordinator.failover.StorageWatchdog;
-import io.tidemark.coordinator.failover.SubscriptionWatchdog;
+import io.tidemark.coordinator.failover.OwnerWatchdog;
 import io.tidemark.coordinator.subscription.SubscriptionSet;
 import io.tidemark.metadata.election.Term;
 import io.tidemark.metadata.task.RegistryState;
@@ -43,6 +42,7 @@ final class OwnerTerm implements AutoCloseable {
 
   private final CoordinatorContext context;
   private final Term term;
+  private final OwnerWatchdog watchdog;
   private final Map<IncarnationId, TaskDriver> drivers = new ConcurrentHashMap<>();
   private final PeriodicTask taskReconciler;
   private final PeriodicTask nodeReconciler;
@@ -52,9 +52,10 @@ final class OwnerTerm implements AutoCloseable {
   private final Runnable changeListener;
   private volatile Set<Member> listedNodes = Set.of();
 
-  OwnerTerm(CoordinatorContext context, Term term, SubscriptionWatchdog subscriptionWatchdog) {
+  OwnerTerm(CoordinatorContext context, Term term, OwnerWatchdog watchdog) {
     this.context = context;
     this.term = term;
+    this.watchdog = watchdog;
 
     taskReconciler =
         PeriodicTask.start("reconcile-tasks", TASK_RECONCILE_INTERVAL, this::reconcileTasks);
@@ -68,10 +69,7 @@ final class OwnerTerm implements AutoCloseable {
             () -> raiseRetention(historyWindow));
     writerChecker = PeriodicTask.start("check-writers", WATCHDOG_INTERVAL, this::checkWriters);
     subscriptionChecker =
-        PeriodicTask.start(
-            "check-subscriptions",
-            WATCHDOG_INTERVAL,
-            () -> checkSubscriptions(subscriptionWatchdog));
+        PeriodicTask.start("check-subscriptions", WATCHDOG_INTERVAL, this::checkSubscriptions);
     changeListener = taskReconciler::requestRun;
     context.getRegistry().addListener(changeListener);
     context.metadata().getMembership().addListener(changeListener);
@@ -114,18 +112,18 @@ final class OwnerTerm implements AutoCloseable {
 
   private void checkWriters() throws InterruptedException {
     if (drivers.values().stream().anyMatch(TaskDriver::isWriterStalled)) {
-      new StorageWatchdog(context, term).resignIfCutOff();
+      watchdog.resignIfCutOffFromStorage(term);
     }
   }
 
   /** Checks one task, because all tasks share the connection to a node. */
-  private void checkSubscriptions(SubscriptionWatchdog watchdog) throws InterruptedException {
+  private void checkSubscriptions() throws InterruptedException {
     Optional<SubscriptionSet> stalled =
         drivers.values().stream()
             .flatMap(driver -> driver.findStalledSubscriptions().stream())
             .findFirst();
     if (stalled.isPresent()) {
-      watchdog.resignIfCutOff(term, stalled.get());
+      watchdog.resignIfCutOffFromLeader(term, stalled.get());
     }
   }
 

@@ -7,16 +7,17 @@ import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.subscription.SubscriptionSet;
 import io.tidemark.metadata.election.Term;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Ends the term of an owner that is cut off from a group's leader while a standby is not. One
- * instance serves all terms of a process. Thread-safe.
+ * Ends the term of an owner that is cut off from backup storage, or from a group's leader, while a
+ * standby is not. One instance serves all terms of a process. Thread-safe.
  */
-public final class SubscriptionWatchdog {
-  private static final Logger logger = LoggerFactory.getLogger(SubscriptionWatchdog.class);
+public final class OwnerWatchdog {
+  private static final Logger logger = LoggerFactory.getLogger(OwnerWatchdog.class);
 
   /** After a restart or a pause, a node may answer a standby this much earlier than the owner. */
   private static final Duration RECONNECT_DELAY = Duration.ofSeconds(1);
@@ -31,8 +32,22 @@ public final class SubscriptionWatchdog {
   private final RateLimiter resignationLimiter =
       RateLimiter.create(1.0 / MIN_RESIGNATION_INTERVAL.toSeconds());
 
-  public SubscriptionWatchdog(CoordinatorContext context) {
+  public OwnerWatchdog(CoordinatorContext context) {
     this.context = context;
+  }
+
+  /**
+   * Resigns if a standby can write every checkpoint that the owner can, and at least one more. A
+   * shared outage therefore causes no failover, nor does a standby that would stall another task.
+   */
+  public void resignIfCutOffFromStorage(Term term) throws InterruptedException {
+    for (Standby standby : Standby.listStandbys(context)) {
+      if (canWriteMoreTasks(standby)) {
+        resignUnlessThrottled(
+            term, standby.name() + " can write a checkpoint that this coordinator cannot");
+        return;
+      }
+    }
   }
 
   /**
@@ -40,16 +55,34 @@ public final class SubscriptionWatchdog {
    * leader and checkpoint that the owner reaches. A dead node therefore causes no failover, nor
    * does a node without groups or a standby that would stall elsewhere.
    */
-  public void resignIfCutOff(Term term, SubscriptionSet subscriptions) throws InterruptedException {
+  public void resignIfCutOffFromLeader(Term term, SubscriptionSet subscriptions)
+      throws InterruptedException {
     for (Standby standby : Standby.listStandbys(context)) {
       Set<String> leaders = listGainedLeaders(standby, subscriptions);
-      if (!leaders.isEmpty() && resignationLimiter.tryAcquire()) {
-        logger.warn(
-            "Resigning: {} reaches {}, and this coordinator does not", standby.name(), leaders);
-        term.resignLeadership();
+      if (!leaders.isEmpty()) {
+        resignUnlessThrottled(
+            term,
+            "%s reaches %s, and this coordinator does not".formatted(standby.name(), leaders));
         return;
       }
     }
+  }
+
+  private void resignUnlessThrottled(Term term, String reason) {
+    if (resignationLimiter.tryAcquire()) {
+      logger.warn("Resigning: {}", reason);
+      term.resignLeadership();
+    }
+  }
+
+  private boolean canWriteMoreTasks(Standby standby) throws InterruptedException {
+    Set<String> standbyTasks = standby.listWritableTasks();
+    if (standbyTasks.isEmpty()) {
+      return false;
+    }
+    // The owner probes last, so that the end of a shared outage does not favor the standby.
+    List<String> ownerTasks = StorageProbeService.probeTasks(context).getIncarnationsList();
+    return standbyTasks.size() > ownerTasks.size() && standbyTasks.containsAll(ownerTasks);
   }
 
   /**
