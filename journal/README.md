@@ -21,6 +21,7 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [Checking a backup against what clients saw](ledger-history.md)
 - [Safety audit](audit.md)
 - [Using the product at its limits](limits.md)
+- [Why long and bulk transactions did not commit](lock-expiry.md)
 
 ## Lag
 
@@ -35,6 +36,7 @@ at that time. The [manual](../README.md#manual) describes it now.
 
 - [The coverage map: one shared timestamp per group](coverage-map.md)
 - [The coordinator at 600,000 and 6 million regions](coordinator-scale.md)
+- [Many tasks and the owner's heap](task-memory.md)
 
 ## Restore and storage
 

@@ -64,8 +64,33 @@ compared by reasoning; only the last was built, and `StorageCutOffIT` tests it.
 
 The first probe was a create-only PUT of `checkpoint.json`, which storage authorizes and then rejects. The audit pointed out
 that it runs exactly while storage is failing, and that one ignored condition would erase the checkpoint. It now reads the
-checkpoint and writes a separate object. An owner
-that is cut off from one *node* while a standby is not still does not resign.
+checkpoint and writes a separate object.
+
+## An owner that is cut off from a node
+The node keeps its groups and serves clients, so in 0.2.0 the checkpoint stalled for the whole partition. Only the last option was built.
+
+| Option | Defect |
+|---|---|
+| Resign when a node is silent | Every dead node causes failovers until it is removed. |
+| Relay the reports through a standby, or read the node's segments | It also survives a partition that affects every coordinator, but adds a second path into the coverage map. |
+| Move the node's leaderships | A backup fault would disturb transactions. |
+| Resign if a standby reaches that node, the node leads a group, and the standby loses no leader or checkpoint | The next candidate is elected, not the one that answered, so it can take several failovers. |
+
+The owner waits a second after the standby's answer and checks again, because a restarted node can answer the standby first.
+The table has four nodes, three coordinators and 1,000 writes/s on 12 shared cores. The first row alternates both builds.
+
+| Fault | Maximum lag before (s) | After (s) | Failovers after |
+|---|---|---|---|
+| The owner and one node, for 20 s | 21.3, 20.7, 20.0 | 3.6, 3.8, 4.7 | 1 |
+| The owner, its successor and one node, for 20 s | not run | 9.6 | 2 |
+| All coordinators and one node, for 12 s | not run | 12.3 | 0 |
+| A node is killed and restarted | not run | 2.5 | 0 |
+
+## An overloaded owner looks cut off
+With [too many tasks](task-memory.md) for their heaps, all three coordinators resigned under the storage rule, although no storage
+fault was injected. A slow owner misses its own probe's timeout, and an idle standby does not. A coordinator now resigns at most
+once in 30 s, for either cause, so the rotation stops when it returns to the first. That bound was not measured: the limit on tasks
+now prevents the run that showed the problem.
 
 ## Future timestamps
 Comparing a report with a fresh timestamp would be exact, but would make merging depend on the placement leader, and so

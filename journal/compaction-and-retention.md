@@ -136,3 +136,19 @@ That run, damaging each object in turn, and reading the code found four smaller 
 - Compaction sorts through the local disk. The measured logs fit in the page cache; the 51 GB of a full 10-minute interval
   did not fit on the VM's disk. [Rolling snapshots](rolling-snapshots.md) need no disk.
 - A backlog after an outage is named by the time of its upload, so each 10-minute step within it reads all of it.
+
+## Removed tasks
+
+The registry forgets a task as soon as its removal is in storage, so the last grace period's segments, and any retired snapshot,
+stayed until an operator ran `backup compact`. These options were compared by reasoning, and the last was built.
+
+| The compactor finds a removed task | Defect |
+|---|---|
+| In the registry, until it is cleaned up | It counts toward the task limit and shows as `removing` for an hour, or forever without a compactor. |
+| In a new field of the registry | Processes of the previous release refuse unknown fields, which breaks a rolling upgrade. |
+| By listing the buckets of the remaining tasks | It misses a bucket's last task, and meets the backups of other clusters. |
+| In its own copy of the task's settings in ZooKeeper | It misses a task that no compactor has seen. |
+
+It only expires and deletes, with the code that it uses for a live task. Applying retention would give up restorable times after
+the operator has been told that the backup stays. The last step waits a grace period, for a compaction that was running at the
+removal, and lists all garbage again, because a deletion that fails after its window update is otherwise repeated only at the next one.

@@ -83,7 +83,7 @@ the repeated runs. Old and new did not alternate, and most ran on different mach
 - Hedging still gains nothing measurable with 6 nodes.
 - The task's CPU is 0.5% upload, 0.35% encode, 0.25% seal and 0.7% other work in the agent, the feed and the watermarks.
 - Beside the 14 orphans that the interval implies, 2, 1 and 1 of about 33 long and bulk transactions did not commit. The
-  cause was again not recorded.
+  cause was again not recorded. A [later run](lock-expiry.md) showed conflicts.
 
 With 12 nodes and 50,000 writes/s, `baseline` and ed1bc6a alternated in this order. The tail follows the time that the
 virtual CPUs waited for the host more than it follows the commit.

@@ -59,6 +59,7 @@ remains slow, so bulk loads need `--concurrency`.
 
 Each export equaled the scan, and each restore had the source's checksum, also with 6,000 regions bounded by binary keys
 of 4 KiB. Not fixed: the owner's memory still grows with the regions of each task, so many tasks over all keys can exhaust it.
+A [later change](task-memory.md) limits them.
 
 ## Full disks
 
