@@ -19,7 +19,9 @@ import org.rocksdb.RocksDBException;
  */
 final class IngestionQueue {
   private static final int STORED_FILES_PER_QUEUED_FILE = 16;
-  private static final int MAX_QUEUED_FILES = 1024;
+
+  /** More than arrive between two Raft snapshots, which ingest them on a background thread. */
+  private static final int MAX_QUEUED_FILES = 512;
 
   private final RocksDB database;
   private final Queue<QueuedFile> files = new ConcurrentLinkedQueue<>();
