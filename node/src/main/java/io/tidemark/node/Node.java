@@ -59,7 +59,7 @@ public final class Node implements Closeable {
   private final TidemarkClient client;
   private final HostedGroups groups;
   private final StoreFeed feed;
-  private final RestoreSink restoreSink;
+  private final StoreRestoreSink restoreSink;
 
   private Node(
       ServerContext context, MetadataClient metadata, Map<String, String> labels, Closer parts)
@@ -94,7 +94,7 @@ public final class Node implements Closeable {
     restoreSink =
         new StoreRestoreSink(
             groups, client.getRestoreTarget(), context.getDataDirectory().resolve("ingest"));
-    context.getRpcServer().addService(new GroupRestoreService(groups), Role.ADMIN);
+    context.getRpcServer().addService(new GroupRestoreService(groups, restoreSink), Role.ADMIN);
     startKvService();
     startAdminServices(startHeartbeats(), startMonitors(probe));
 

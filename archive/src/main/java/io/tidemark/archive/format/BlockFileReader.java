@@ -5,6 +5,7 @@ import io.tidemark.api.Change;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.proto.FileFooter;
+import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.StoredObject;
 import java.nio.ByteBuffer;
@@ -32,6 +33,15 @@ public final class BlockFileReader {
 
   /** The offset of each block, followed by the offset of the footer. */
   private final long[] blockOffsets;
+
+  /** Reads the footer of a file that a manifest lists. */
+  public static BlockFileReader open(ObjectStore store, FileReference file, Encryption encryption) {
+    BlockFileReader reader = open(store, file.getName(), file.getSizeBytes(), encryption);
+    if (reader.getMetadata().fileId() != file.getFileId()) {
+      throw new DamagedObjectException(file.getName(), "has been replaced by another file");
+    }
+    return reader;
+  }
 
   /**
    * Reads the footer of the object {@code name}, whose size is known from a listing or manifest.

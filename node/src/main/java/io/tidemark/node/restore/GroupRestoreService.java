@@ -1,6 +1,5 @@
 package io.tidemark.node.restore;
 
-import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.proto.BeginRestoreRequest;
@@ -14,14 +13,15 @@ import io.tidemark.node.peer.Redirects;
 import io.tidemark.store.proto.BeginRestore;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.EndRestore;
-import io.tidemark.store.proto.IngestFile;
 
 /** Replicates the commands of a restore in the groups that this node leads. */
 public final class GroupRestoreService extends GroupRestoreGrpc.GroupRestoreImplBase {
   private final HostedGroups groups;
+  private final StoreRestoreSink sink;
 
-  public GroupRestoreService(HostedGroups groups) {
+  public GroupRestoreService(HostedGroups groups, StoreRestoreSink sink) {
     this.groups = groups;
+    this.sink = sink;
   }
 
   @Override
@@ -37,15 +37,13 @@ public final class GroupRestoreService extends GroupRestoreGrpc.GroupRestoreImpl
 
   @Override
   public void ingestFile(IngestFileRequest request, StreamObserver<GroupAdminResponse> observer) {
-    respond(
+    Redirects.respondOrRedirect(
         observer,
-        request.getGroup(),
-        createIngestCommand(request.getRestoreId(), request.getContents()));
-  }
-
-  static Command.Builder createIngestCommand(String restoreId, ByteString contents) {
-    return Command.newBuilder()
-        .setIngestFile(IngestFile.newBuilder().setRestoreId(restoreId).setContents(contents));
+        () -> {
+          sink.replicateFile(
+              request.getRestoreId(), new GroupId(request.getGroup()), request.getContents());
+          return GroupAdminResponse.getDefaultInstance();
+        });
   }
 
   @Override

@@ -14,6 +14,8 @@ import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
 import io.tidemark.runtime.concurrent.Poller;
 import io.tidemark.store.IngestFileWriter;
+import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.IngestFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,16 +57,23 @@ public final class StoreRestoreSink implements RestoreSink {
   @Override
   public void ingestVersions(String restoreId, GroupId group, Consumer<VersionWriter> producer) {
     ByteString contents = buildFile(producer);
-    int permits = Math.min(contents.size(), MAX_REPLICATING_BYTES);
-    replicatingBytes.acquireUninterruptibly(permits); // Every holder has a timeout.
     try {
-      HostedGroup ledGroup = groups.getLedGroup(group);
-      waitForFollowers(ledGroup, contents.size());
-      ledGroup.executeCommand(
-          GroupRestoreService.createIngestCommand(restoreId, contents), Urgency.IMMEDIATE);
+      replicateFile(restoreId, group, contents);
     } catch (UnavailableException e) {
       logger.debug("Forwarding a file to the leader of group {}: {}", group, e.getMessage());
       cluster.ingestFile(restoreId, group, contents);
+    }
+  }
+
+  /** Replicates a file in a group that this node leads, no faster than its followers apply them. */
+  void replicateFile(String restoreId, GroupId group, ByteString contents) {
+    HostedGroup ledGroup = groups.getLedGroup(group);
+    int permits = Math.min(contents.size(), MAX_REPLICATING_BYTES);
+    replicatingBytes.acquireUninterruptibly(permits); // Every holder has a timeout.
+    try {
+      waitForFollowers(ledGroup, contents.size());
+      var ingest = IngestFile.newBuilder().setRestoreId(restoreId).setContents(contents);
+      ledGroup.executeCommand(Command.newBuilder().setIngestFile(ingest), Urgency.IMMEDIATE);
     } finally {
       replicatingBytes.release(permits);
     }

@@ -180,11 +180,7 @@ public record Backup(
 
   /** Reads the footer of a file that a manifest lists. */
   public BlockFileReader openFile(FileReference file) {
-    var reader = BlockFileReader.open(store, file.getName(), file.getSizeBytes(), encryption);
-    if (reader.getMetadata().fileId() != file.getFileId()) {
-      throw new DamagedObjectException(file.getName(), "has been replaced by another file");
-    }
-    return reader;
+    return BlockFileReader.open(store, file, encryption);
   }
 
   private FileFooter readManifest(String name, Predicate<FileFooter> isExpected) {

@@ -51,7 +51,7 @@ final class RestoreAttempt {
         state = state.beginLoading(input.totals());
         pipeline.loadRecords(
             cluster.fenceRanges(restore.id(), ranges),
-            input.distribution(),
+            input,
             Optional.of(restore.id()),
             this::addLoaded);
       }

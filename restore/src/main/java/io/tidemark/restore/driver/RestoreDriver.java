@@ -92,7 +92,7 @@ public final class RestoreDriver implements AutoCloseable {
       throw new UnavailableException(
           e.getMessage() + "; run the restore again to resume it, or with --abort to clear it", e);
     } catch (TidemarkException e) {
-      abortIfNothingLoaded(restore.id(), e);
+      abortFailedRestore(restore.id(), resumed.isPresent(), e);
       throw e;
     }
     listener.onProgress(Stage.COMMITTING, 0);
@@ -120,7 +120,7 @@ public final class RestoreDriver implements AutoCloseable {
             List<StateChecksum> checksums = new ArrayList<>();
             pipeline.loadRecords(
                 cluster.target().locateRanges(ranges),
-                input.distribution(),
+                input,
                 Optional.empty(),
                 (_, checksum) -> checksums.add(checksum));
             return new RestoreResult(
@@ -159,10 +159,14 @@ public final class RestoreDriver implements AutoCloseable {
     registry.finishRestore(restoreId, cluster.target().fetchTimestamp());
   }
 
-  /** Leaves the target as it was after a permanent failure, unless that would discard progress. */
-  private void abortIfNothingLoaded(String restoreId, TidemarkException cause) {
+  /**
+   * Leaves the target as it was after a permanent failure, unless that would discard progress. A
+   * restore that finds damage discards what this command has loaded, because it cannot complete.
+   */
+  private void abortFailedRestore(String restoreId, boolean isResumed, TidemarkException cause) {
     try {
-      if (registry.readState(restoreId).loadedRanges().isEmpty()) {
+      if ((cause instanceof DamagedBackupException && !isResumed)
+          || registry.readState(restoreId).loadedRanges().isEmpty()) {
         abortRestore(restoreId);
       }
     } catch (TidemarkException e) {

@@ -1,15 +1,24 @@
 package io.tidemark.restore.driver;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Route;
 import io.tidemark.api.StateChecksum;
+import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.restore.catalog.BackupLocation;
 import io.tidemark.restore.driver.RestoreListener.Stage;
+import io.tidemark.restore.proto.LoadSliceRequest;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.scan.BackupScan;
+import io.tidemark.restore.scan.DamagedSnapshotException;
+import io.tidemark.restore.scan.DeferredFiles;
 import io.tidemark.restore.scan.ScanObserver;
 import io.tidemark.restore.scan.ScanTotals;
 import io.tidemark.restore.sort.KeyDistribution;
+import io.tidemark.restore.sort.KeySample;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,13 +27,17 @@ import java.util.function.BiConsumer;
 /** Moves the records of one attempt through the workers. Not thread-safe. */
 final class RestorePipeline implements AutoCloseable {
   /** Enough slices that the last ones leave few cores idle. */
-  private static final int SLICES_PER_CALL_SLOT = 4;
+  private static final int SLICES_PER_CALL_SLOT = 16;
 
   private static final long MIN_SLICE_BYTES = 16 << 20;
   private static final long MAX_SLICE_BYTES = 512 << 20;
 
-  /** What the workers hold once they have read, proven and sorted a recovery point. */
-  record SortedInput(ScanTotals totals, KeyDistribution distribution) {}
+  /** A proven recovery point: the records that the workers have sorted, and the deferred files. */
+  record SortedInput(
+      ScanTotals totals,
+      KeyDistribution distribution,
+      long snapshotTs,
+      DeferredFiles deferredFiles) {}
 
   private final TargetCluster cluster;
   private final RestoreListener listener;
@@ -38,7 +51,8 @@ final class RestorePipeline implements AutoCloseable {
 
   SortedInput sortRecords(RecoveryPoint point) {
     point.backup().checkTimestamp(point.timestamp());
-    long snapshotTs = point.backup().findSnapshot(point.timestamp()).getSnapshotTs();
+    SnapshotEntry snapshot = point.backup().findSnapshot(point.timestamp());
+    long snapshotTs = snapshot.getSnapshotTs();
     var observer =
         new ScanObserver() {
           @Override
@@ -55,9 +69,23 @@ final class RestorePipeline implements AutoCloseable {
         };
     listener.onProgress(Stage.READING_SNAPSHOT, 0);
     var scan = new BackupScan(point.backup(), point.ranges(), workers, observer);
-    scan.scanState(point.timestamp());
+    DeferredFiles deferredFiles = selectDeferredFiles(point, snapshot);
+    List<KeySample> samples = new ArrayList<>(scan.scanState(point.timestamp(), deferredFiles));
     listener.onProgress(Stage.SORTING, 0);
-    return new SortedInput(scan.getTotals(), workers.finishSort());
+    samples.addAll(workers.finishSort());
+    return new SortedInput(
+        scan.getTotals(), new KeyDistribution(samples), snapshotTs, deferredFiles);
+  }
+
+  /** Defers nothing for a target with small regions, each of which would take its own request. */
+  private DeferredFiles selectDeferredFiles(RecoveryPoint point, SnapshotEntry snapshot) {
+    var files =
+        DeferredFiles.selectFiles(
+            point.backup().readSnapshotManifest(snapshot).getFilesList(), point.ranges());
+    return Slice.hasSmallRoutes(
+            cluster.target().locateRanges(point.ranges()), files.sumLogicalBytes())
+        ? DeferredFiles.NONE
+        : files;
   }
 
   /**
@@ -68,10 +96,10 @@ final class RestorePipeline implements AutoCloseable {
    */
   void loadRecords(
       List<Route> routes,
-      KeyDistribution distribution,
+      SortedInput input,
       Optional<String> restoreId,
       BiConsumer<KeyRanges, StateChecksum> consumer) {
-    long totalBytes = distribution.getTotalBytes();
+    long totalBytes = input.distribution().getTotalBytes();
     long sliceBytes =
         Math.clamp(
             totalBytes / SLICES_PER_CALL_SLOT / workers.countCallSlots(),
@@ -79,11 +107,11 @@ final class RestorePipeline implements AutoCloseable {
             MAX_SLICE_BYTES);
     var loadedBytes = new AtomicLong();
     listener.onProgress(Stage.LOADING, 0);
-    workers.loadSlices(
-        Slice.planSlices(routes, distribution, sliceBytes),
+    workers.distributeSlices(
+        Slice.planSlices(routes, input.distribution(), sliceBytes),
         cluster.target()::findLeader,
-        restoreId,
-        (slice, checksum) -> {
+        (worker, slice) -> {
+          StateChecksum checksum = loadSlice(worker, slice, input, restoreId);
           synchronized (this) {
             consumer.accept(slice.getRanges(), checksum);
             listener.onProgress(
@@ -91,6 +119,22 @@ final class RestorePipeline implements AutoCloseable {
                 (double) loadedBytes.addAndGet(slice.sizeBytes()) / Math.max(1, totalBytes));
           }
         });
+  }
+
+  private StateChecksum loadSlice(
+      WorkerClient worker, Slice slice, SortedInput input, Optional<String> restoreId) {
+    KeyRanges ranges = slice.getRanges();
+    var request =
+        LoadSliceRequest.newBuilder()
+            .addAllDeferredFiles(input.deferredFiles().findOverlapping(ranges));
+    slice.routes().forEach(route -> request.addRoutes(route.toMessage()));
+    restoreId.ifPresent(request::setRestoreId);
+    try {
+      return workers.loadSlice(worker, request);
+    } catch (DamagedBackupException e) {
+      throw new DamagedSnapshotException(
+          input.snapshotTs(), ranges.getSpan(), requireNonNull(e.getMessage()));
+    }
   }
 
   @Override

@@ -27,7 +27,7 @@ record Slice(List<Route> routes, GroupId mainGroup, long sizeBytes) {
    */
   static List<Slice> planSlices(
       List<Route> routes, KeyDistribution distribution, long targetBytes) {
-    if (distribution.getTotalBytes() >= routes.size() * MIN_MEAN_ROUTE_BYTES) {
+    if (!hasSmallRoutes(routes, distribution.getTotalBytes())) {
       return packRoutes(routes, distribution, targetBytes);
     }
     // Consecutive small routes would give each of many groups a small file. Otherwise they are
@@ -38,6 +38,10 @@ record Slice(List<Route> routes, GroupId mainGroup, long sizeBytes) {
         .stream()
         .flatMap(groupRoutes -> packRoutes(groupRoutes, distribution, targetBytes).stream())
         .toList();
+  }
+
+  static boolean hasSmallRoutes(List<Route> routes, long totalBytes) {
+    return totalBytes < routes.size() * MIN_MEAN_ROUTE_BYTES;
   }
 
   private static List<Slice> packRoutes(

@@ -3,6 +3,7 @@ package io.tidemark.restore.driver;
 import io.grpc.Channel;
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
+import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.NodeAddress;
@@ -41,6 +42,9 @@ final class WorkerClient implements AutoCloseable {
                 .openSession(request, new FirstResponseObserver<>(response)));
     try {
       this.concurrency = response.join().getConcurrency();
+      if (!response.join().getReadsDeferredFiles()) {
+        throw new TidemarkException("runs an older release than this command; upgrade it");
+      }
     } catch (RuntimeException e) {
       sessionContext.close();
       throw translateFailure(node, e);
@@ -84,9 +88,11 @@ final class WorkerClient implements AutoCloseable {
   private static TidemarkException translateFailure(NodeAddress node, RuntimeException cause) {
     TidemarkException failure = RpcErrors.fromThrowable(cause);
     String message = "node %s: %s".formatted(node.getName(), failure.getMessage());
-    return failure instanceof UnavailableException
-        ? new UnavailableException(message, cause)
-        : new TidemarkException(message, cause);
+    return switch (failure) {
+      case UnavailableException _ -> new UnavailableException(message, cause);
+      case DamagedBackupException _ -> failure;
+      default -> new TidemarkException(message, cause);
+    };
   }
 
   /** Ends the session, which frees its temporary files and fails its running calls. */

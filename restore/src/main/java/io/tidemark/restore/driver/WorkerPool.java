@@ -1,9 +1,10 @@
 package io.tidemark.restore.driver;
 
 import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import io.tidemark.api.GroupId;
-import io.tidemark.api.Key;
 import io.tidemark.api.StateChecksum;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.NodeAddress;
@@ -21,11 +22,10 @@ import io.tidemark.restore.sort.KeySample;
 import io.tidemark.runtime.concurrent.ConcurrentCalls;
 import io.tidemark.runtime.concurrent.Futures;
 import io.tidemark.runtime.rpc.ChannelPool;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -42,7 +42,6 @@ import org.slf4j.LoggerFactory;
 final class WorkerPool implements FileScanner, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(WorkerPool.class);
   private static final int SAMPLES_PER_WORKER = 2048;
-  private static final int MAX_TOTAL_SAMPLES = 100_000;
 
   /** While one scan waits for storage, another uses the core. */
   private static final int SCANS_PER_CALL_SLOT = 2;
@@ -129,61 +128,53 @@ final class WorkerPool implements FileScanner, AutoCloseable {
     }
   }
 
-  KeyDistribution finishSort() {
+  List<KeySample> finishSort() {
     FinishSortRequest request =
         FinishSortRequest.newBuilder()
             .setSessionId(sessionId)
-            .setMaxSampleCount(Math.min(SAMPLES_PER_WORKER, MAX_TOTAL_SAMPLES / workers.size()))
+            .setMaxSampleCount(
+                Math.min(SAMPLES_PER_WORKER, KeyDistribution.MAX_SAMPLE_COUNT / workers.size()))
             .build();
-    return new KeyDistribution(
-        ConcurrentCalls.mapAll(
-                workers,
-                workers.size(),
-                worker -> worker.callWorker(stub -> stub.finishSort(request)))
-            .stream()
-            .flatMap(response -> response.getSamplesList().stream())
-            .map(sample -> new KeySample(Key.of(sample.getKey()), sample.getSizeBytes()))
-            .toList());
+    return ConcurrentCalls.mapAll(
+            workers, workers.size(), worker -> worker.callWorker(stub -> stub.finishSort(request)))
+        .stream()
+        .flatMap(response -> response.getSamplesList().stream())
+        .map(KeySample::fromMessage)
+        .toList();
   }
 
   /**
-   * Loads every slice, on the node that {@code findLeader} names for it if that is a worker.
-   *
-   * @param restoreId empty to compute the checksums without ingesting
-   * @param consumer receives each loaded slice and its checksum, from any thread
+   * Runs {@code loader} once for every slice, in parallel, preferably with the worker that {@code
+   * findLeader} names for it.
    */
-  void loadSlices(
+  void distributeSlices(
       List<Slice> slices,
       Function<GroupId, String> findLeader,
-      Optional<String> restoreId,
-      BiConsumer<Slice, StateChecksum> consumer) {
+      BiConsumer<WorkerClient, Slice> loader) {
     Map<String, WorkerClient> workersByName =
         Maps.uniqueIndex(workers, worker -> worker.getNode().getName());
-    Map<WorkerClient, List<Slice>> slicesByWorker = new HashMap<>();
-    for (int index = 0; index < slices.size(); index++) {
-      Slice slice = slices.get(index);
-      WorkerClient worker =
-          workersByName.getOrDefault(
-              findLeader.apply(slice.mainGroup()), workers.get(index % workers.size()));
-      slicesByWorker.computeIfAbsent(worker, _ -> new ArrayList<>()).add(slice);
-    }
+    Iterator<WorkerClient> substitutes = Iterators.cycle(workers);
+    var queue =
+        new SliceQueue<>(
+            Multimaps.index(
+                slices,
+                slice ->
+                    workersByName.getOrDefault(
+                        findLeader.apply(slice.mainGroup()), substitutes.next())));
+    List<WorkerClient> callSlots =
+        workers.stream()
+            .flatMap(worker -> Collections.nCopies(worker.getConcurrency(), worker).stream())
+            .toList();
     ConcurrentCalls.runAll(
-        slicesByWorker.entrySet(),
-        workers.size(),
-        assignment -> {
-          WorkerClient worker = assignment.getKey();
-          ConcurrentCalls.runAll(
-              assignment.getValue(),
-              worker.getConcurrency(),
-              slice -> consumer.accept(slice, loadSlice(worker, slice, restoreId)));
-        });
+        callSlots,
+        callSlots.size(),
+        worker -> queue.drainSlices(worker, slice -> loader.accept(worker, slice)));
   }
 
-  private StateChecksum loadSlice(WorkerClient worker, Slice slice, Optional<String> restoreId) {
-    var request = LoadSliceRequest.newBuilder().setSessionId(sessionId);
+  /** Completes {@code request} with the session, and sends it to {@code worker}. */
+  StateChecksum loadSlice(WorkerClient worker, LoadSliceRequest.Builder request) {
+    request.setSessionId(sessionId);
     workers.forEach(peer -> request.addWorkers(peer.getNode()));
-    slice.routes().forEach(route -> request.addRoutes(route.toMessage()));
-    restoreId.ifPresent(request::setRestoreId);
     LoadSliceResponse response = worker.callWorker(stub -> stub.loadSlice(request.build()));
     return new StateChecksum(response.getKeyCount(), response.getHashSum());
   }

@@ -3,27 +3,20 @@ package io.tidemark.restore.scan;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
-import io.tidemark.api.Timestamps;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.CompactedLogEntry;
-import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.archive.proto.SnapshotEntry;
-import io.tidemark.archive.proto.SnapshotFooter;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.proof.UnprovenTimeException;
-import io.tidemark.restore.proto.ScannedFile;
-import java.util.ArrayList;
+import io.tidemark.restore.sort.KeySample;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /**
  * The read path of restore, export, verification and compaction. It decides which files a read
@@ -57,59 +50,26 @@ public final class BackupScan {
 
   /** Scans versions of which the newest for each key is its state at {@code timestamp}. */
   public void scanState(long timestamp) {
+    var _ = scanState(timestamp, DeferredFiles.NONE);
+  }
+
+  /**
+   * As {@link #scanState(long)}, but leaves the records of {@code deferredFiles}, which belong to
+   * the snapshot for {@code timestamp}, for the caller to read. Returns samples of those records.
+   */
+  public List<KeySample> scanState(long timestamp, DeferredFiles deferredFiles) {
     backup.checkTimestamp(timestamp);
     SnapshotEntry snapshot = backup.findSnapshot(timestamp);
-    scanSnapshot(snapshot);
+    List<KeySample> samples =
+        new SnapshotScan(backup, snapshot, ranges).scanFiles(pipeline, observer, deferredFiles);
     // A segment can hold a put from before the snapshot without the delete that followed it.
     scanLog(snapshot.getSnapshotTs(), timestamp, Strictness.NEEDED_OBJECTS);
+    return samples;
   }
 
   /** Scans a snapshot, and checks that the footers of its files cover the ranges. */
   public void scanSnapshot(SnapshotEntry snapshot) {
-    Map<Boolean, List<FileReference>> filesByOverlap =
-        backup.readSnapshotManifest(snapshot).getFilesList().stream()
-            .collect(Collectors.partitioningBy(file -> ranges.overlaps(getKeyRange(file))));
-    List<FileReference> files = requireNonNull(filesByOverlap.get(true));
-    long initialCount = getTotals().objectCount();
-    List<KeyRange> coveredRanges = new ArrayList<>();
-    pipeline.scanListedFiles(
-        files,
-        new RecordFilter(ranges, Long.MIN_VALUE, snapshot.getSnapshotTs()),
-        (reference, file) -> {
-          if (file.hasDamage()) {
-            throw createSnapshotFailure(snapshot, getKeyRange(reference), file.getDamage());
-          }
-          coveredRanges.addAll(listCoveredRanges(snapshot, file));
-          observer.onSnapshotProgress(getTotals().objectCount() - initialCount, files.size());
-        });
-    if (!ranges.subtract(new KeyRanges(coveredRanges)).isEmpty()) {
-      // A file can cover empty ranges beyond its first and last keys.
-      pipeline.scanListedFiles(
-          requireNonNull(filesByOverlap.get(false)),
-          RecordFilter.NO_RECORDS,
-          (_, file) -> coveredRanges.addAll(listCoveredRanges(snapshot, file)));
-    }
-    KeyRanges uncovered = ranges.subtract(new KeyRanges(coveredRanges));
-    if (!uncovered.isEmpty()) {
-      throw createSnapshotFailure(
-          snapshot,
-          uncovered.ranges().getFirst(),
-          "no intact file of " + snapshot.getManifestName() + " covers it");
-    }
-  }
-
-  private static List<KeyRange> listCoveredRanges(SnapshotEntry snapshot, ScannedFile file) {
-    SnapshotFooter footer = file.getFooter().getSnapshot();
-    return footer.getSnapshotTs() == snapshot.getSnapshotTs()
-        ? Lists.transform(footer.getCoveredRangesList(), KeyRange::fromMessage)
-        : List.of();
-  }
-
-  private static DamagedBackupException createSnapshotFailure(
-      SnapshotEntry snapshot, KeyRange range, String cause) {
-    return new DamagedBackupException(
-        "cannot prove range '%s' at %s: %s; no time is provable from this snapshot"
-            .formatted(range, Timestamps.format(snapshot.getSnapshotTs()), cause));
+    new SnapshotScan(backup, snapshot, ranges).scanFiles(pipeline, observer, DeferredFiles.NONE);
   }
 
   /** Scans every version with {@code afterTs < commitTs <= untilTs}. */
@@ -162,12 +122,6 @@ public final class BackupScan {
       throw new UnprovenTimeException(
           filter.untilTs(), filter.afterTs(), KeyRange.ALL, requireNonNull(e.getMessage()));
     }
-  }
-
-  private static KeyRange getKeyRange(FileReference file) {
-    return file.getRecords().getRecordCount() > 0
-        ? RecordFilter.getKeyRange(file.getRecords())
-        : KeyRange.ALL;
   }
 
   public ScanTotals getTotals() {

@@ -114,7 +114,8 @@ public final class CompactedState {
         .map(
             sequence ->
                 sequence.readBlocks(
-                    backup, Math.round(bufferedFraction * (double) sequence.getSizeBytes())))
+                    backup::openFile,
+                    Math.round(bufferedFraction * (double) sequence.getSizeBytes())))
         .toList();
   }
 }

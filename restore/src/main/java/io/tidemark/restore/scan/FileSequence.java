@@ -2,12 +2,13 @@ package io.tidemark.restore.scan;
 
 import com.google.common.collect.Iterators;
 import io.tidemark.api.Key;
+import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.proto.FileReference;
-import io.tidemark.restore.catalog.Backup;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * The records that {@code filter} selects from files with disjoint keys, in key order. One file is
@@ -39,11 +40,11 @@ record FileSequence(List<FileReference> files, RecordFilter filter) {
   }
 
   /** Starts to read the selected records, and holds about {@code bufferBytes} of stored blocks. */
-  Iterator<byte[]> readBlocks(Backup backup, long bufferBytes) {
+  Iterator<byte[]> readBlocks(Function<FileReference, BlockFileReader> openFile, long bufferBytes) {
     long fetchBytes = Math.min(bufferBytes / 2, MAX_FETCH_BYTES);
     Iterator<BlockFetcher> fetchers =
         Iterators.transform(
-            files.iterator(), file -> new BlockFetcher(backup.openFile(file), filter, fetchBytes));
+            files.iterator(), file -> new BlockFetcher(openFile.apply(file), filter, fetchBytes));
     return Iterators.concat(new ReadAheadIterator<>(Iterators.concat(fetchers)));
   }
 

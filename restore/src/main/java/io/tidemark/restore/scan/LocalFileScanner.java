@@ -1,18 +1,23 @@
 package io.tidemark.restore.scan;
 
 import io.tidemark.api.IncarnationId;
+import io.tidemark.api.Key;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.format.RecordSummaries;
 import io.tidemark.archive.format.Records;
+import io.tidemark.archive.proto.BlockSummary;
 import io.tidemark.archive.proto.FileFooter;
+import io.tidemark.archive.proto.RecordSummary;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.restore.proof.FooterSimplifier;
+import io.tidemark.restore.proto.KeySampleMessage;
 import io.tidemark.restore.proto.ScanInput;
 import io.tidemark.restore.proto.ScanRequest;
 import io.tidemark.restore.proto.ScanResponse;
 import io.tidemark.restore.proto.ScannedFile;
+import io.tidemark.restore.sort.KeySample;
 import io.tidemark.runtime.concurrent.ThreadPool;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -86,18 +91,17 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
     ScannedFile.Builder result = ScannedFile.newBuilder().setName(file.getName());
     try {
       BlockFileReader reader = openFile(file, filter);
-      new BlockFetcher(reader, filter, FETCH_BYTES)
-          .forEachRemaining(
-              blocks -> {
-                decodePermits.acquireUninterruptibly(); // No holder waits for storage.
-                try {
-                  deliverBlocks(blocks, result);
-                } finally {
-                  decodePermits.release();
-                }
-              });
+      RecordSummary records = RecordSummaries.summarizeFile(reader.getFooter());
+      if (file.getDeferredSampleCount() > 0) {
+        result
+            .setRecordCount(records.getRecordCount())
+            .setLogicalBytes(records.getLogicalBytes())
+            .addAllSamples(sampleBlocks(reader.getFooter(), file.getDeferredSampleCount()));
+      } else {
+        deliverFile(reader, filter, result);
+      }
       return result
-          .setMaxCommitTs(RecordSummaries.summarizeFile(reader.getFooter()).getMaxCommitTs())
+          .setMaxCommitTs(records.getMaxCommitTs())
           .setFooter(FooterSimplifier.simplifyFooter(reader.getFooter(), filter.untilTs()))
           .build();
     } catch (DamagedObjectException e) {
@@ -107,7 +111,7 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
 
   private BlockFileReader openFile(ScanInput file, RecordFilter filter) {
     var reader =
-        filter.ranges().isEmpty()
+        filter.ranges().isEmpty() || file.getDeferredSampleCount() > 0
             ? BlockFileReader.open(store, file.getName(), file.getSizeBytes(), encryption)
             : BlockFileReader.open(
                 store, file.getName(), file.getSizeBytes(), encryption, FETCH_BYTES);
@@ -122,6 +126,34 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
       throw new DamagedObjectException(file.getName(), "has been replaced by another file");
     }
     return reader;
+  }
+
+  private static List<KeySampleMessage> sampleBlocks(FileFooter footer, int maxCount) {
+    List<KeySample> samples =
+        footer.getBlocksList().stream()
+            .map(BlockSummary::getRecords)
+            .map(
+                records ->
+                    new KeySample(
+                        Key.of(records.getFirstKey()),
+                        records.getLogicalBytes()
+                            + records.getRecordCount() * Records.HEADER_BYTES))
+            .toList();
+    return KeySample.encodeSamples(samples, maxCount);
+  }
+
+  private void deliverFile(
+      BlockFileReader reader, RecordFilter filter, ScannedFile.Builder result) {
+    new BlockFetcher(reader, filter, FETCH_BYTES)
+        .forEachRemaining(
+            blocks -> {
+              decodePermits.acquireUninterruptibly(); // No holder waits for storage.
+              try {
+                deliverBlocks(blocks, result);
+              } finally {
+                decodePermits.release();
+              }
+            });
   }
 
   private void deliverBlocks(Iterator<byte[]> blocks, ScannedFile.Builder result) {

@@ -27,6 +27,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 
 /**
  * Scans a lazy sequence of files concurrently, and delivers the results in order.
@@ -104,6 +105,15 @@ final class ScanPipeline {
       List<FileReference> files,
       RecordFilter filter,
       BiConsumer<FileReference, ScannedFile> consumer) {
+    scanListedFiles(files, filter, _ -> 0, consumer);
+  }
+
+  /** Only samples the files for which {@code deferredSampleCount} is positive. */
+  void scanListedFiles(
+      List<FileReference> files,
+      RecordFilter filter,
+      ToIntFunction<FileReference> deferredSampleCount,
+      BiConsumer<FileReference, ScannedFile> consumer) {
     Map<String, FileReference> filesByName = new LinkedHashMap<>();
     files.forEach(file -> filesByName.put(file.getName(), file));
     Iterator<ScanInput> inputs =
@@ -114,6 +124,7 @@ final class ScanPipeline {
                     .setName(file.getName())
                     .setSizeBytes(file.getSizeBytes())
                     .setFileId(file.getFileId())
+                    .setDeferredSampleCount(deferredSampleCount.applyAsInt(file))
                     .build());
     scanFiles(
         inputs,

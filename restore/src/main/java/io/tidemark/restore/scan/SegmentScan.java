@@ -1,6 +1,7 @@
 package io.tidemark.restore.scan;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterators;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Timestamps;
@@ -12,6 +13,7 @@ import io.tidemark.restore.proof.UnprovenTimeException;
 import io.tidemark.restore.proto.ScanInput;
 import io.tidemark.restore.proto.ScannedFile;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the uncompacted log, in name order, until it proves a time. Not thread-safe. */
 final class SegmentScan {
+  private static final int LISTING_PAGE_SIZE = 1000;
+
   private final Backup backup;
   private final RecordFilter filter;
   private final BackupScan.Strictness strictness;
@@ -89,16 +93,22 @@ final class SegmentScan {
   }
 
   private Iterator<ScanInput> listSegments(String startAfter) {
-    return backup
-        .store()
-        .listObjects(backup.layout().getLogDirectory(), startAfter)
-        .map(
-            object ->
-                ScanInput.newBuilder()
-                    .setName(object.name())
-                    .setSizeBytes(object.sizeBytes())
-                    .build())
-        .iterator();
+    Iterator<ScanInput> segments =
+        backup
+            .store()
+            .listObjects(backup.layout().getLogDirectory(), startAfter)
+            .map(
+                object ->
+                    ScanInput.newBuilder()
+                        .setName(object.name())
+                        .setSizeBytes(object.sizeBytes())
+                        .build())
+            .iterator();
+    // The proof is the only serial stage, so its thread should not wait for the listing.
+    return Iterators.concat(
+        Iterators.transform(
+            new ReadAheadIterator<>(Iterators.partition(segments, LISTING_PAGE_SIZE)),
+            List::iterator));
   }
 
   private void addSegment(ScannedFile segment) {

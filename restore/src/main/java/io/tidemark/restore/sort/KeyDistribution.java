@@ -11,6 +11,9 @@ import java.util.TreeMap;
 
 /** How the bytes of a restore are spread over the key space, from the samples of all workers. */
 public final class KeyDistribution {
+  /** The most samples that are worth collecting from all workers, or from all files. */
+  public static final int MAX_SAMPLE_COUNT = 100_000;
+
   private final NavigableMap<Key, Long> bytesByKey = new TreeMap<>();
   private final long totalBytes;
 

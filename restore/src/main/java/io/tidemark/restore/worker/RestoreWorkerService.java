@@ -65,7 +65,10 @@ public final class RestoreWorkerService extends RestoreWorkerGrpc.RestoreWorkerI
               session.close();
             });
     observer.onNext(
-        OpenSessionResponse.newBuilder().setConcurrency(session.getConcurrency()).build());
+        OpenSessionResponse.newBuilder()
+            .setConcurrency(session.getConcurrency())
+            .setReadsDeferredFiles(true)
+            .build());
   }
 
   private synchronized WorkerSession addSession(OpenSessionRequest request) {

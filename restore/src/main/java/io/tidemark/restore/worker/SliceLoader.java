@@ -1,20 +1,30 @@
 package io.tidemark.restore.worker;
 
 import io.tidemark.api.GroupId;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Route;
 import io.tidemark.api.restore.RestoreSink;
+import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.RecordBuffer;
 import io.tidemark.archive.format.Records;
+import io.tidemark.archive.proto.FileReference;
 import io.tidemark.restore.proto.LoadSliceRequest;
 import io.tidemark.restore.proto.LoadSliceResponse;
 import io.tidemark.restore.proto.ReadPageRequest;
+import io.tidemark.restore.scan.DeferredFiles;
 import io.tidemark.restore.sort.RecordCursor;
 import io.tidemark.restore.sort.VersionPolicy;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
-/** Merges one slice from every worker, and ingests its live keys by group. Not thread-safe. */
+/**
+ * Merges one slice from all workers and storage, and ingests its live keys by group. Not
+ * thread-safe.
+ */
 final class SliceLoader {
   static final int MAX_PAGE_BYTES = 1 << 20;
 
@@ -32,7 +42,9 @@ final class SliceLoader {
   private final Map<GroupId, RecordBuffer> batches = new HashMap<>();
   private long bufferedBytes;
 
-  /** Uses a quarter of {@code memoryBytes} for pages, and half for batches and their growth. */
+  /**
+   * Uses half of {@code memoryBytes} for batches, and a quarter each for pages and stored blocks.
+   */
   SliceLoader(LoadSliceRequest request, RestoreSink sink, long memoryBytes) {
     this.request = request;
     this.sink = sink;
@@ -44,17 +56,23 @@ final class SliceLoader {
     this.initialBatchBytes = (int) Math.min(MAX_BATCH_BYTES, maxBufferedBytes / groupCount);
   }
 
-  LoadSliceResponse loadRecords(List<PageSource> sources) {
+  LoadSliceResponse loadRecords(
+      List<PageSource> sources, Function<FileReference, BlockFileReader> openFile) {
     ReadPageRequest firstPage =
         ReadPageRequest.newBuilder()
             .setSessionId(request.getSessionId())
             .addAllRanges(routes.stream().map(route -> route.range().toMessage()).toList())
             .setMaxBytes(pageBytes)
             .build();
-    var cursor =
-        new RecordCursor(
-            sources.stream().map(source -> source.readBlocks(firstPage)).toList(),
-            VersionPolicy.NEWEST);
+    List<Iterator<byte[]>> inputs = new ArrayList<>();
+    sources.forEach(source -> inputs.add(source.readBlocks(firstPage)));
+    inputs.add(
+        DeferredFiles.readBlocks(
+            request.getDeferredFilesList(),
+            KeyRanges.fromMessages(firstPage.getRangesList()),
+            openFile,
+            maxBufferedBytes));
+    var cursor = new RecordCursor(inputs, VersionPolicy.NEWEST);
     long keyCount = 0;
     long hashSum = 0;
     int routeIndex = 0;

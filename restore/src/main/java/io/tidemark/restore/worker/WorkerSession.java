@@ -1,7 +1,6 @@
 package io.tidemark.restore.worker;
 
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.api.IncarnationId;
@@ -12,6 +11,7 @@ import io.tidemark.api.restore.RestoreSink;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockCompression;
+import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.Records;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
@@ -32,12 +32,12 @@ import io.tidemark.runtime.concurrent.ThreadPool;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** The records that one node has downloaded for one attempt of a restore. Thread-safe. */
 final class WorkerSession implements AutoCloseable {
   private final SortResources resources;
   private final ObjectStore store;
+  private final Encryption encryption;
   private final ExternalSorter sorter;
   private final LocalFileScanner scanner;
   private final ThreadPool loadPool;
@@ -49,6 +49,7 @@ final class WorkerSession implements AutoCloseable {
       Encryption encryption) {
     this.resources = resources;
     this.store = store;
+    this.encryption = encryption;
     this.sorter = new ExternalSorter(resources, VersionPolicy.NEWEST);
     this.scanner =
         new LocalFileScanner(
@@ -91,21 +92,9 @@ final class WorkerSession implements AutoCloseable {
         () -> {
           sorter.finishInput();
           sorter.consolidateRuns();
-          List<KeySample> samples = sorter.listSamples();
-          var response = FinishSortResponse.newBuilder();
-          // A random key of each stratum: fixed quantiles would be nearly the same on every worker.
-          for (List<KeySample> stratum :
-              Lists.partition(samples, samples.size() / Math.max(1, maxSampleCount) + 1)) {
-            response
-                .addSamplesBuilder()
-                .setKey(
-                    stratum
-                        .get(ThreadLocalRandom.current().nextInt(stratum.size()))
-                        .key()
-                        .toByteString())
-                .setSizeBytes(KeySample.sumBytes(stratum));
-          }
-          return response.build();
+          return FinishSortResponse.newBuilder()
+              .addAllSamples(KeySample.encodeSamples(sorter.listSamples(), maxSampleCount))
+              .build();
         });
   }
 
@@ -114,7 +103,7 @@ final class WorkerSession implements AutoCloseable {
     return loadPool.runTask(
         () ->
             new SliceLoader(request, sink, resources.memoryBytes() / getConcurrency())
-                .loadRecords(sources));
+                .loadRecords(sources, file -> BlockFileReader.open(store, file, encryption)));
   }
 
   Iterator<byte[]> readBlocks(ReadPageRequest request) {
