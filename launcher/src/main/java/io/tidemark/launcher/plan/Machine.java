@@ -31,6 +31,13 @@ public record Machine(int coreCount, long memoryMebibytes) {
   private static final List<String> REDUCED_INLINING_OPTIONS =
       List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=70", "-XX:InlineSmallCode=600");
 
+  /**
+   * By default G1 repeatedly shrinks and regrows the heap during a restore, and the kernel zeroes
+   * every page again. See journal/restore-scaling.md.
+   */
+  private static final List<String> STABLE_HEAP_OPTIONS =
+      List.of("-XX:MaxHeapFreeRatio=100", "-XX:GCTimeRatio=4");
+
   public static Machine detectLocalMachine() {
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     return new Machine(system.getAvailableProcessors(), system.getTotalMemorySize() >> 20);
@@ -53,11 +60,11 @@ public record Machine(int coreCount, long memoryMebibytes) {
             memoryMebibytes / shareCount / 3,
             MIN_HEAP_MEBIBYTES,
             lightweight ? MAX_LIGHTWEIGHT_HEAP_MEBIBYTES : MAX_HEAP_MEBIBYTES);
-    // Twice the fair share, because load is skewed.
+    // Twice the fair share, because load is skewed, but no more than the machine has.
     int processorCount =
         lightweight
             ? MIN_PROCESSOR_COUNT
-            : Math.clamp(2 * coreCount / shareCount, MIN_PROCESSOR_COUNT, MAX_PROCESSOR_COUNT);
+            : Math.clamp(2 * coreCount / Math.max(2, shareCount), MIN_PROCESSOR_COUNT, MAX_PROCESSOR_COUNT);
 
     List<String> options = new ArrayList<>();
     options.add("-Xmx" + heapMebibytes + "m");
@@ -70,6 +77,7 @@ public record Machine(int coreCount, long memoryMebibytes) {
       options.add("-XX:ReservedCodeCacheSize=240m");
     } else {
       options.addAll(List.of("-Xms" + MIN_HEAP_MEBIBYTES + "m", "-XX:+UseG1GC"));
+      options.addAll(STABLE_HEAP_OPTIONS);
       if (coreCount < FULL_INLINING_CORE_COUNT * Math.max(shareCount, nodeCount)) {
         options.addAll(REDUCED_INLINING_OPTIONS);
       }
