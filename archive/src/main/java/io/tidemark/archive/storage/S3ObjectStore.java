@@ -198,7 +198,10 @@ final class S3ObjectStore implements ObjectStore {
           private ListObjectsV2Response fetchPage() {
             ListObjectsV2Response page = client.listObjectsV2(request.build());
             hasNextPage = requireField("IsTruncated", page.isTruncated());
-            request.continuationToken(page.nextContinuationToken());
+            if (hasNextPage) {
+              request.continuationToken(
+                  requireField("NextContinuationToken", page.nextContinuationToken()));
+            }
             return page;
           }
         });

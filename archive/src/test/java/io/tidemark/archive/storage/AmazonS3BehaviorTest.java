@@ -119,6 +119,7 @@ class AmazonS3BehaviorTest {
       strings = {
         "<Error><Code>InternalError</Code></Error>",
         "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>prod/",
+        "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
         ""
       })
   void incompleteResponseIsNotEndOfListing(String body) {
