@@ -1,7 +1,6 @@
 package io.tidemark.cli.bench;
 
 import com.google.common.collect.Comparators;
-import io.tidemark.api.KeyRanges;
 import io.tidemark.api.StateChecksum;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
@@ -10,6 +9,7 @@ import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.cli.backup.RecoveryTargetConverter;
 import io.tidemark.cli.command.BaseCommand;
+import io.tidemark.cli.option.RangeOptions;
 import io.tidemark.cli.workload.SeedOption;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.restore.catalog.BackupCatalog;
@@ -117,6 +117,7 @@ final class RestoreBenchmarkCommand extends BaseCommand {
           "Restore into this running, empty cluster of 'cluster up', which may span machines.")
   private @Nullable Path targetDirectory;
 
+  @Mixin private RangeOptions rangeOptions;
   @Mixin private SeedOption seed;
   @Mixin private WorkingDirectoryOption directory;
 
@@ -125,6 +126,9 @@ final class RestoreBenchmarkCommand extends BaseCommand {
 
   @Override
   protected void execute() throws IOException, InterruptedException {
+    if (existingBackup == null && rangeOptions.isSpecified()) {
+      throw createUsageError("--range and --prefix require --storage and --task");
+    }
     keysetFile = keysetFile == null ? null : keysetFile.toAbsolutePath();
     var benchmark =
         new RestoreBenchmark(
@@ -169,7 +173,7 @@ final class RestoreBenchmarkCommand extends BaseCommand {
           new RestoreRequest(
               new BackupLocation(backup.storageUrl, layout, keysetFile),
               backup.target,
-              KeyRanges.ALL);
+              rangeOptions.getRanges());
       return benchmark.runWithBackup(path, store, request, isExpected);
     }
   }
