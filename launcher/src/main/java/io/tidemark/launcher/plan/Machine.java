@@ -36,7 +36,7 @@ public record Machine(int coreCount, long memoryMebibytes) {
    * every page again. See journal/restore-scaling.md.
    */
   private static final List<String> STABLE_HEAP_OPTIONS =
-      List.of("-XX:MaxHeapFreeRatio=100", "-XX:GCTimeRatio=4");
+      List.of("-XX:MinHeapFreeRatio=70", "-XX:MaxHeapFreeRatio=100", "-XX:GCTimeRatio=4");
 
   public static Machine detectLocalMachine() {
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
@@ -64,7 +64,8 @@ public record Machine(int coreCount, long memoryMebibytes) {
     int processorCount =
         lightweight
             ? MIN_PROCESSOR_COUNT
-            : Math.clamp(2 * coreCount / Math.max(2, shareCount), MIN_PROCESSOR_COUNT, MAX_PROCESSOR_COUNT);
+            : Math.clamp(
+                2 * coreCount / Math.max(2, shareCount), MIN_PROCESSOR_COUNT, MAX_PROCESSOR_COUNT);
 
     List<String> options = new ArrayList<>();
     options.add("-Xmx" + heapMebibytes + "m");
@@ -77,7 +78,9 @@ public record Machine(int coreCount, long memoryMebibytes) {
       options.add("-XX:ReservedCodeCacheSize=240m");
     } else {
       options.addAll(List.of("-Xms" + MIN_HEAP_MEBIBYTES + "m", "-XX:+UseG1GC"));
-      options.addAll(STABLE_HEAP_OPTIONS);
+      if (role == ProcessRole.NODE) {
+        options.addAll(STABLE_HEAP_OPTIONS);
+      }
       if (coreCount < FULL_INLINING_CORE_COUNT * Math.max(shareCount, nodeCount)) {
         options.addAll(REDUCED_INLINING_OPTIONS);
       }
