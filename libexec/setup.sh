@@ -62,7 +62,9 @@ prepare_startup_cache() {
     if [[ ! -f $key_file || $(<"$key_file") != "$cache_key" ]]; then
       [[ -w $1 ]] || return 1
       rm -f "$cache_file"
-      "$JAVA_HOME/bin/java" "${common_java_options[@]}" "-XX:AOTCacheOutput=$cache_file" \
+      # The training's S3 client must not pick up the user's proxy or AWS settings.
+      env -i LC_ALL=C.UTF-8 AWS_CONFIG_FILE=/dev/null AWS_SHARED_CREDENTIALS_FILE=/dev/null \
+        "$JAVA_HOME/bin/java" "${common_java_options[@]}" "-XX:AOTCacheOutput=$cache_file" \
         -cp "$1/tidemark-cli.jar" io.tidemark.cli.StartupTraining </dev/null &>"$1/startup.log" ||
         rm -f "$cache_file"
       # Also after a failure, so that later commands do not repeat the attempt.

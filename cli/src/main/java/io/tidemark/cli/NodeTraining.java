@@ -1,24 +1,15 @@
 package io.tidemark.cli;
 
 import static io.tidemark.cli.StartupTraining.runCommand;
-import static java.net.HttpURLConnection.HTTP_OK;
 
 import com.google.common.collect.ObjectArrays;
-import com.sun.net.httpserver.HttpExchange;
 import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.ObjectStores;
-import io.tidemark.archive.storage.S3Settings;
 import io.tidemark.cli.command.ExitCode;
 import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
-import io.tidemark.runtime.HttpEndpoint;
 import io.tidemark.runtime.concurrent.Futures;
-import io.tidemark.runtime.text.Addresses;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -49,7 +40,7 @@ final class NodeTraining {
   }
 
   private static void runWorkloads() {
-    var uploads = startThread(NodeTraining::uploadObjects);
+    var uploads = startThread(() -> StorageTraining.runRequests(NodeTraining::uploadObjects));
     LocalCluster cluster = startCluster();
     String storageOption = "--storage=" + cluster.getStorageUrl();
     runClientCommand(cluster, "task", "start", "training", storageOption, "--flush-interval=100ms");
@@ -88,26 +79,10 @@ final class NodeTraining {
     runCommand(ObjectArrays.concat(arguments, "--cluster=" + cluster.getConfigFile()));
   }
 
-  /** The task writes to a directory, so the S3 client runs against a handler in this process. */
-  private static void uploadObjects() {
-    try (var endpoint =
-        HttpEndpoint.start(Addresses.formatAddress(Addresses.LOOPBACK_HOST, 0), /* tls= */ null)) {
-      endpoint.addHandler("/training", NodeTraining::discardUpload);
-      String address = Addresses.formatAddress(Addresses.LOOPBACK_HOST, endpoint.getPort());
-      var settings = new S3Settings(URI.create("http://" + address), "us-east-1", "id", "secret");
-      try (ObjectStore store = ObjectStores.open("s3://training/backup", settings)) {
-        for (int index = 0; index < UPLOAD_COUNT; index++) {
-          store.putImmutable("object-" + index, new byte[1024]);
-        }
-      }
-    }
-  }
-
-  private static void discardUpload(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
-      exchange.getResponseHeaders().set("ETag", "\"0\"");
-      exchange.sendResponseHeaders(HTTP_OK, /* responseLength= */ -1);
+  /** The task writes to a directory, so the S3 client needs its own training. */
+  private static void uploadObjects(ObjectStore store) {
+    for (int index = 0; index < UPLOAD_COUNT; index++) {
+      store.putImmutable("object-" + index, new byte[1024]);
     }
   }
 }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The training run for the ahead-of-time cache of commands, which {@code bin/tidemark} creates once
  * per build. It calls a loopback server in the same process, and so loads the classes for
- * arguments, configuration, gRPC and TLS that nearly every command needs.
+ * arguments, configuration, gRPC, TLS and S3 that most commands and servers need.
  */
 final class StartupTraining extends TaskQueryGrpc.TaskQueryImplBase {
   private static final String NAME = "training";
@@ -38,6 +38,11 @@ final class StartupTraining extends TaskQueryGrpc.TaskQueryImplBase {
     try {
       runClusterCommands(directory, null);
       runClusterCommands(directory, createCertificates(directory));
+      StorageTraining.runRequests(
+          store -> {
+            var _ = store.getRange(NAME, /* offset= */ 0, /* length= */ 1);
+            var _ = store.listObjects("").count();
+          });
     } finally {
       PathUtils.deleteDirectory(directory);
     }
