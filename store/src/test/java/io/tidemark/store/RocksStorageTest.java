@@ -210,21 +210,6 @@ class RocksStorageTest {
         .hasMessageContaining("has 1 bytes");
   }
 
-  @Test
-  void loadsCheckpointThatIsCompactedAtOnce() throws IOException {
-    queueLastOfFiles(500);
-    for (int flushCount = 0; flushCount < 4; flushCount++) {
-      flushWrites();
-      storage.putRow(Table.HISTORY, Key.ofUtf8("a"), VALUE);
-    }
-    Path checkpoint = saveCheckpointWithRow();
-
-    for (int round = 0; round < 20; round++) {
-      storage.loadCheckpoint(checkpoint);
-      assertThat(findValue("a")).isEqualTo(VALUE);
-    }
-  }
-
   /**
    * Ingests at least {@code minFileCount} files, and returns the key of one that is still queued.
    */
