@@ -31,6 +31,7 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [Taking lock age out of the lag](early-flush.md)
 - [An overloaded group stalled the checkpoint](hot-group-overload.md)
 - [Running at full size](full-scale-runs.md)
+- [Moving leaderships off a slow node](slow-nodes.md)
 
 ## Coordinator
 

@@ -22,8 +22,24 @@ not either, because a new leader can truncate it. With either, a power loss coul
 A second defect was that an erased replica stopped counting as lost when it adopted a term. If the leader's disk was
 then erased, the repeated survey lowered its requirement and it voted. It now counts as lost until it has rejoined.
 
+## Copies under 10 s old
+The record first missed such copies, and a time published after the loss could then hold part of a transaction. The
+backup cannot close that gap cheaply: the other group's rollback of the lock looks like any other, and if no lost entry
+was uploaded, storage holds no evidence at all. So the group itself now detects more.
+
+| Option | Verdict |
+|---|---|
+| **Stop if no member's log reaches one replica's recorded index** | Built. Before, both old disks had to be behind their own records. A recorded entry is committed, so one lost disk cannot cause this. |
+| **The leader records every second while a member is down or behind** | Built. While all three keep up, the third disk lacks at most the entries in flight, so only a degraded group needs fresh records. By calculation, a dead node adds about 3 writes a second, and a dead zone of a 300-node cluster at most 200. |
+| Always record every second | 300 writes a second for the same gain |
+| Hold each watermark until all three logs or ZooKeeper have its index | Not built. It puts ZooKeeper on the flush path, and a lost commit that was not uploaded yet still splits a transaction. |
+
+What remains is about 2 s: up to 1 s until the leader counts a silent member as behind, and 1 s until it records. This
+follows from the intervals and was not measured. The first rule applies only once every member has answered. Otherwise a
+replica with an empty disk would wait for itself, and an override of a dead member would no longer release it.
+
 ## Evidence in storage
-This covers copies under 10 s old, and a rollback that includes ZooKeeper. Only the last option was built.
+This covers copies that are newer than the last record, and a rollback that includes ZooKeeper. Only the last option was built.
 
 | Option | Verdict |
 |---|---|

@@ -92,6 +92,13 @@ groups:
           summary: "A restarted replica on {{ $labels.instance }} has not caught up."
           runbook: "docs/runbook.md#processes"
 
+      - alert: TidemarkSlowNode
+        expr: increase(tidemark_node_slow_handoffs_total[30m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} handed off its groups because it was slow or could not upload."
+          runbook: "docs/runbook.md#slow-node"
+
       - alert: TidemarkCompactionLagging
         expr: max by (task) (tidemark_compactor_uncompacted_seconds) > 3600
         for: 15m

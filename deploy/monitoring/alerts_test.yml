@@ -135,6 +135,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tidemark_node_slow_handoffs_total{instance="a"}', values: 0x190 1x20}
+    alert_rule_test:
+      - {alertname: TidemarkSlowNode, eval_time: 9m}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TidemarkSlowNode"}
+        eval_time: 200m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TidemarkSlowNode",alertstate="firing",severity="warning",instance="a"}'
+            value: 1
+
+  - interval: 1m
+    input_series:
       - {series: 'tidemark_raft_rejoining_replicas{instance="a"}', values: 1x210}
     alert_rule_test:
       - {alertname: TidemarkReplicaNotVoting, eval_time: 9m}

@@ -54,14 +54,15 @@ final class StallDetector {
   private boolean isStalled(Sample previous, Sample current) {
     // After a restart, a new leader replays its log before it serves.
     boolean isReplaying = current.durableIndex() > previous.durableIndex();
-    return (isOverdue(previous) && isOverdue(current))
+    // On a slow replica the oldest age falls whenever an entry completes, so half suffices once.
+    return (isOverdue(previous, entryTimeout.dividedBy(2)) && isOverdue(current, entryTimeout))
         || (isStartingTerm(previous) && isStartingTerm(current) && !isReplaying);
   }
 
   /** A leader whose followers are all behind is waiting for them. A deposed one waits for none. */
-  private boolean isOverdue(Sample sample) {
+  private boolean isOverdue(Sample sample, Duration baseTimeout) {
     Duration timeout =
-        entryTimeout.plusMillis(sample.entries().byteCount() * 1000 / MIN_BYTES_PER_SECOND);
+        baseTimeout.plusMillis(sample.entries().byteCount() * 1000 / MIN_BYTES_PER_SECOND);
     return sample.entries().oldestAge().compareTo(timeout) >= 0
         && (sample.hasSuccessor() || !sample.isServing());
   }

@@ -42,10 +42,11 @@ class StallDetectorTest {
   }
 
   @Test
-  void ignoresIsolatedDelays() {
-    for (int ageSeconds : List.of(2, 0, 2, 0, 2)) {
-      assertThat(isStalled(createLeaderSample(ageSeconds, /* isServing= */ true, 5))).isFalse();
+  void ignoresIsolatedDelaysButNotSustainedOnes() {
+    for (int ageMillis : List.of(1400, 0, 400, 1400, 600)) {
+      assertThat(isStalled(createLeaderSample(ageMillis, /* isServing= */ true, 5))).isFalse();
     }
+    assertThat(isStalled(createLeaderSample(1100, /* isServing= */ true, 5))).isTrue();
   }
 
   @Test
@@ -59,8 +60,8 @@ class StallDetectorTest {
     return detector.findStalledGroups(List.of(sample)).contains(GROUP);
   }
 
-  private static Sample createLeaderSample(int ageSeconds, boolean isServing, long durableIndex) {
-    var entries = new EntriesInFlight(Duration.ofSeconds(ageSeconds), /* byteCount= */ 0);
+  private static Sample createLeaderSample(int ageMillis, boolean isServing, long durableIndex) {
+    var entries = new EntriesInFlight(Duration.ofMillis(ageMillis), /* byteCount= */ 0);
     return new Sample(GROUP, entries, isServing, /* hasSuccessor= */ true, durableIndex);
   }
 }
