@@ -90,6 +90,12 @@ class ClusterPlannerTest {
   }
 
   @Test
+  void onlyNodeOfMachineUsesNoMoreProcessorsThanExist() {
+    assertThat(new Machine(3, 12_288).selectJvmOptions(ProcessRole.NODE, 1, false))
+        .contains("-XX:ActiveProcessorCount=3");
+  }
+
+  @Test
   void reducesInliningOnlyIfNodesHaveFewCores() {
     assertThat(new Machine(8, 32_768).selectJvmOptions(ProcessRole.NODE, 5, false))
         .contains("-XX:MaxInlineLevel=6");
