@@ -137,11 +137,12 @@ public final class FileLogStorage implements LogStorage {
 
   @Override
   public int appendEntries(List<LogEntry> entries) {
-    // The sync runs outside the monitor, so that a slow disk does not delay heartbeats.
+    // The syncs run outside the monitor, so that a slow disk does not delay heartbeats.
     return entries.isEmpty()
             || tryOperation(
                 "append to",
                 () -> {
+                  storeAttachments(entries);
                   writeEntries(entries).syncFile();
                   syncedIndex = entries.getLast().getId().getIndex();
                 })
@@ -203,6 +204,12 @@ public final class FileLogStorage implements LogStorage {
       }
     }
     return null;
+  }
+
+  private void storeAttachments(List<LogEntry> entries) throws IOException {
+    for (LogEntry entry : entries) {
+      var _ = attachments.storeAttachment(entry.getId(), entry.sliceData());
+    }
   }
 
   /** Writes {@code entries} without syncing them, and returns the segment that holds them. */

@@ -35,6 +35,7 @@ class FileLogStorageTest {
   private Path firstSegment;
   private AttachmentFiles attachments;
   private FileLogStorage log;
+  private final List<Boolean> monitorHeldByLocatorCalls = new ArrayList<>();
   private final List<Exception> failures = new ArrayList<>();
 
   @BeforeEach
@@ -194,6 +195,13 @@ class FileLogStorageTest {
         .isIn(failures);
   }
 
+  @Test
+  void writesAnAttachmentWithoutBlockingReaders() {
+    assertThat(log.appendEntry(createLargeEntry(1, 1))).isTrue();
+
+    assertThat(monitorHeldByLocatorCalls).startsWith(false);
+  }
+
   private void assertStored(LogEntry expected) {
     assertThat(log.getEntry(expected.getId().getIndex()))
         .extracting(LogEntry::getId, LogEntry::getType, LogEntry::getData)
@@ -238,7 +246,10 @@ class FileLogStorageTest {
     attachments =
         new AttachmentFiles(
             directory,
-            data -> Optional.of(new AttachmentFiles.Extent(3, data.size() - 5)),
+            data -> {
+              monitorHeldByLocatorCalls.add(Thread.holdsLock(log));
+              return Optional.of(new AttachmentFiles.Extent(3, data.size() - 5));
+            },
             failures::add);
     log = new FileLogStorage(directory, SEGMENT_BYTES, attachments);
     log.recoverSegments();

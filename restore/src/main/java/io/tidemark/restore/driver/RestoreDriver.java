@@ -168,6 +168,8 @@ public final class RestoreDriver implements AutoCloseable {
       if ((cause instanceof DamagedBackupException && !isResumed)
           || registry.readState(restoreId).loadedRanges().isEmpty()) {
         abortRestore(restoreId);
+      } else {
+        logger.warn("The restore keeps its ranges until it is resumed or run with --abort");
       }
     } catch (TidemarkException e) {
       cause.addSuppressed(e);
