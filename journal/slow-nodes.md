@@ -48,6 +48,15 @@ followers, so it won the next two elections as well. Two changes followed:
 1. A former leader sends no pre-vote for three election timeouts. This needs no detection and adds no election.
 2. A node also hands off if the median lateness of three 1 s sleeps reaches 125 ms.
 
+| Three such faults of 14 s, in one run for each build | Maximum lag, s |
+|---|---|
+| Neither change | 8.6, 4.5, 10.4 |
+| The first | 7.4, 8.6, 5.7 |
+| Both | 6.0, 5.4, 7.5 |
+
+Each lowered the worst case, but three samples with this spread do not establish either gain. The second also ends the
+lasting lag of 3.5 to 4.2 s beside a node that is slow and never loses its quorum.
+
 ## Uploads
 A pending upload alone proves nothing: under a shared outage the first node to flush would give its groups to one that
 has not noticed yet. The node probes the follower first and itself second, so the end of an outage is no difference. The
