@@ -9,13 +9,16 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * The slices that remain to be loaded, by the worker that leads their group. A worker that has
- * finished its own steals from the leader with the most remaining, because the slowest machine
- * would otherwise set the duration. Thread-safe.
+ * The slices that remain to be loaded, by the worker that leads their group. A worker that is well
+ * ahead of another, or has finished, steals its slices, because the slowest machine would otherwise
+ * set the duration. Thread-safe.
  */
 final class SliceQueue<W> {
   /** Bounds the files that wait in a leader's heap. */
   private static final int MAX_STOLEN_PER_LEADER = 8;
+
+  /** The lead in slices that is worth the extra transfer of a stolen slice's files. */
+  private static final int MIN_STEALING_LEAD = 4;
 
   private record Assignment<W>(W leader, Slice slice) {}
 
@@ -35,16 +38,20 @@ final class SliceQueue<W> {
   }
 
   private synchronized Optional<Assignment<W>> takeSlice(W worker) {
-    if (slicesByLeader.containsKey(worker)) {
-      return Optional.of(new Assignment<>(worker, slicesByLeader.get(worker).removeFirst()));
-    }
+    int ownCount = slicesByLeader.get(worker).size();
     Optional<W> busiestLeader =
         slicesByLeader.keySet().stream()
             .filter(leader -> stolenCounts.count(leader) < MAX_STOLEN_PER_LEADER)
-            .max(Comparator.comparingInt(slicesByLeader.keys()::count));
+            .max(Comparator.comparingInt(slicesByLeader.keys()::count))
+            .filter(
+                leader ->
+                    ownCount == 0
+                        || slicesByLeader.get(leader).size() >= ownCount + MIN_STEALING_LEAD);
     busiestLeader.ifPresent(stolenCounts::add);
-    return busiestLeader.map(
-        leader -> new Assignment<>(leader, slicesByLeader.get(leader).removeFirst()));
+    W leader = busiestLeader.orElse(worker);
+    return slicesByLeader.containsKey(leader)
+        ? Optional.of(new Assignment<>(leader, slicesByLeader.get(leader).removeFirst()))
+        : Optional.empty();
   }
 
   private synchronized void finishSlice(W worker, W leader) {

@@ -12,6 +12,8 @@ import java.nio.file.Path;
  * @param threadCount the number of concurrent merges
  */
 public record SortResources(Path temporaryDirectory, long memoryBytes, int threadCount) {
+  public static final long PROCESS_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
   private static final long MIN_BYTES_PER_THREAD = 16 << 20;
   private static final long MAX_BYTES_PER_THREAD = 64 << 20;
 
@@ -25,12 +27,15 @@ public record SortResources(Path temporaryDirectory, long memoryBytes, int threa
 
   /** Uses up to a quarter of this process's heap, and as many of its cores as that can supply. */
   public static SortResources forProcess(Path temporaryDirectory) {
-    long memoryBytes = Runtime.getRuntime().maxMemory() / 4;
     int threadCount =
         Math.clamp(
-            memoryBytes / MIN_BYTES_PER_THREAD, 1, Runtime.getRuntime().availableProcessors());
+            PROCESS_BUDGET_BYTES / MIN_BYTES_PER_THREAD,
+            1,
+            Runtime.getRuntime().availableProcessors());
     return new SortResources(
-        temporaryDirectory, Math.min(memoryBytes, threadCount * MAX_BYTES_PER_THREAD), threadCount);
+        temporaryDirectory,
+        Math.min(PROCESS_BUDGET_BYTES, threadCount * MAX_BYTES_PER_THREAD),
+        threadCount);
   }
 
   /** As {@link #forProcess(Path)}, in the system's temporary directory. */

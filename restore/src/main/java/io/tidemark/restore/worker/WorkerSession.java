@@ -35,6 +35,9 @@ import java.util.List;
 
 /** The records that one node has downloaded for one attempt of a restore. Thread-safe. */
 final class WorkerSession implements AutoCloseable {
+  /** Loaders beyond one for each core, because some always wait for pages or for replication. */
+  private static final int WAITING_LOADER_COUNT = 2;
+
   private final SortResources resources;
   private final ObjectStore store;
   private final Encryption encryption;
@@ -80,7 +83,7 @@ final class WorkerSession implements AutoCloseable {
   }
 
   int getConcurrency() {
-    return resources.threadCount();
+    return resources.threadCount() + WAITING_LOADER_COUNT;
   }
 
   ScanResponse scanFiles(ScanRequest request) {
@@ -102,7 +105,7 @@ final class WorkerSession implements AutoCloseable {
       LoadSliceRequest request, List<PageSource> sources, RestoreSink sink) {
     return loadPool.runTask(
         () ->
-            new SliceLoader(request, sink, resources.memoryBytes() / getConcurrency())
+            new SliceLoader(request, sink, SortResources.PROCESS_BUDGET_BYTES / getConcurrency())
                 .loadRecords(sources, file -> BlockFileReader.open(store, file, encryption)));
   }
 

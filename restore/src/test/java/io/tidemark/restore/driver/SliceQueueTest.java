@@ -24,6 +24,14 @@ class SliceQueueTest {
   }
 
   @Test
+  void workerThatIsFarAheadStealsBeforeItsOwnSlices() {
+    createQueue(IntStream.of(100, 101, 102, 103, 104, 105, 200))
+        .drainSlices(2L, slice -> loadedSizes.add(slice.sizeBytes()));
+
+    assertThat(loadedSizes).containsExactly(100L, 101L, 200L, 102L, 103L, 104L, 105L);
+  }
+
+  @Test
   void limitsConcurrentStealingAndLeavesTheRestToTheLeader() {
     SliceQueue<Long> queue = createQueue(IntStream.range(100, 120));
     List<Long> stolenSizes = new ArrayList<>();
