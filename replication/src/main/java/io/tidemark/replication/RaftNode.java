@@ -26,6 +26,7 @@ import io.tidemark.replication.rejoin.RejoinSurvey;
 import io.tidemark.replication.transport.PeerCaller;
 import io.tidemark.replication.transport.TransportNodeOptions;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -134,6 +135,10 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
     return isLeader(/* blocking= */ false)
         ? OptionalLong.of(termStorage.getTerm())
         : OptionalLong.empty();
+  }
+
+  Duration pollAppendLatency() {
+    return log.pollAppendLatency();
   }
 
   long getSyncedIndex() {

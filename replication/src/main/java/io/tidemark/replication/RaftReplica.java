@@ -19,6 +19,7 @@ import io.tidemark.replication.transport.PeerCaller;
 import io.tidemark.replication.transport.RequestHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -143,6 +144,11 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
     return gate.hasRejoined()
         && findLeader().isPresent()
         && node.hasAppliedLog(FollowerTracker.MAX_CAUGHT_UP_LAG_ENTRIES);
+  }
+
+  @Override
+  public Duration pollAppendLatency() {
+    return node.pollAppendLatency();
   }
 
   @Override

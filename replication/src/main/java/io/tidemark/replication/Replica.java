@@ -3,6 +3,7 @@ package io.tidemark.replication;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.UnavailableException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -61,6 +62,12 @@ public interface Replica<R> extends AutoCloseable {
    * On a follower, returns zero. Never blocks.
    */
   long getFollowerLagEntries();
+
+  /**
+   * Returns the longest local log append that is running or has finished since the previous call.
+   * Never blocks.
+   */
+  Duration pollAppendLatency();
 
   /**
    * Returns whether this replica may vote, knows a leader and has applied nearly all of its log.

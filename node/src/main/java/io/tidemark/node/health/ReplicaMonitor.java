@@ -71,6 +71,13 @@ public final class ReplicaMonitor {
               .formatted(group.getId(), entries.oldestAge().toMillis()));
     }
     Replica<?> replica = group.getReplica();
+    // A follower with a slow disk would not even complete its election, which syncs its vote.
+    Duration appendLatency = replica.pollAppendLatency();
+    if (isNearLimit(appendLatency, electionTimeout)) {
+      slowness.recordSymptom(
+          "a log append of group %s took over %d ms"
+              .formatted(group.getId(), appendLatency.toMillis()));
+    }
     return new Sample(
         group.getId(),
         entries,

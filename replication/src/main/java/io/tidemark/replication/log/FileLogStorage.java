@@ -11,10 +11,12 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.util.Utils;
+import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ public final class FileLogStorage implements LogStorage {
   private final Path directory;
   private final long segmentBytes;
   private final AttachmentFiles attachments;
+  private final AppendLatency appendLatency = new AppendLatency(Ticker.systemTicker());
   private final List<LogSegment> segments = new ArrayList<>();
   private final List<ConfigurationEntry> recoveredConfigurations = new ArrayList<>();
 
@@ -95,6 +98,11 @@ public final class FileLogStorage implements LogStorage {
     return lastEntry == null ? new LogId() : lastEntry.getId().copy();
   }
 
+  /** Returns the longest append that is running or has finished since the previous call. */
+  public Duration pollAppendLatency() {
+    return appendLatency.pollMaximum();
+  }
+
   /** Returns the last entry that was recovered, or appended and synced. */
   public long getSyncedIndex() {
     return syncedIndex;
@@ -137,15 +145,7 @@ public final class FileLogStorage implements LogStorage {
 
   @Override
   public int appendEntries(List<LogEntry> entries) {
-    // The syncs run outside the monitor, so that a slow disk does not delay heartbeats.
-    return entries.isEmpty()
-            || tryOperation(
-                "append to",
-                () -> {
-                  storeAttachments(entries);
-                  writeEntries(entries).syncFile();
-                  syncedIndex = entries.getLast().getId().getIndex();
-                })
+    return entries.isEmpty() || tryOperation("append to", () -> storeEntries(entries))
         ? entries.size()
         : 0;
   }
@@ -206,9 +206,17 @@ public final class FileLogStorage implements LogStorage {
     return null;
   }
 
-  private void storeAttachments(List<LogEntry> entries) throws IOException {
-    for (LogEntry entry : entries) {
-      var _ = attachments.storeAttachment(entry.getId(), entry.sliceData());
+  /** The syncs run outside the monitor, so that a slow disk does not delay heartbeats. */
+  private void storeEntries(List<LogEntry> entries) throws IOException {
+    appendLatency.startAppend();
+    try {
+      for (LogEntry entry : entries) {
+        var _ = attachments.storeAttachment(entry.getId(), entry.sliceData());
+      }
+      writeEntries(entries).syncFile();
+      syncedIndex = entries.getLast().getId().getIndex();
+    } finally {
+      appendLatency.finishAppend();
     }
   }
 
