@@ -44,6 +44,8 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [The block file format](block-file-format.md)
 - [Parallel restore](parallel-restore.md)
 - [Restoring real agents' data on 4 and 16 machines](restore-scaling.md)
+- [Why a restore scales at 74%](restore-fixed-cost.md)
+- [Loading a snapshot without sorting it](snapshot-restore.md)
 - [40,000 SST files in one group](restored-file-count.md)
 - [A complete proof in bounded memory](proof-memory.md)
 - [Compaction and retention without locks](compaction-and-retention.md)

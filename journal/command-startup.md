@@ -70,7 +70,8 @@ the JVM with its cache take 0.14 s, opening 142 JAR files 0.1 s, and the first c
 
 - On 2 cores the first version of the preloader made the command slower, from 0.87 s to 1.19 s without TLS. It now runs
   only with at least 4.
-- A larger cache is not free: the JVM loads every class in it at each start. That is why S3 stays out.
+- A larger cache is not free: the JVM loads every class in it at each start. That is why S3 stayed out, until
+  it proved to [save a restore a second](restore-fixed-cost.md).
 - Creating the test certificates in the training process made every later start verify the signature of Bouncy Castle's
   JAR file, for about 0.2 s in a trace. Merely using the class that creates them had the same effect.
 - A wrong guess: that the JDK's TLS would start faster than the native library. It took 1.44 s against 1.38 s.

@@ -89,5 +89,5 @@ hit exactly the slowest disks.
 ## Not done
 
 - Rolling snapshots and compacted logs are already partitioned by key. A loader could read its slice straight from the
-  bucket, which at 40 TB would save most temporary files and pages.
+  bucket, which at 40 TB would save most temporary files and pages. This was [done later](snapshot-restore.md) for snapshots.
 - A leader with slow links could hand its group to another replica.

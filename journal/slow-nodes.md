@@ -84,6 +84,11 @@ further 9 s faults, one led to a handoff (4.8 s) and one to an ordinary election
 | Uploads fail, 14 s | 0 | 16.8 |
 | Restore of 4M records into four nodes on two cores | 0 | |
 
+## A follower with a slow disk
+The audit delayed `fsync` on several nodes at once. A node without entries of its own looked healthy and attracted groups,
+but could not finish their elections, because a vote syncs twice. The groups stayed leaderless until the fault ended,
+where 0.2.0 kept committing slowly. Each replica now times its log appends, and a node refuses groups at 250 ms.
+
 ## Not covered
 - Nothing was run at full size, with 300 processes on one machine, with a slow network link or with a real slow disk.
 - Below the limits a node keeps its groups. Stopped for 100 of every 102 ms, one reached 8.2 s before the CPU rule

@@ -33,7 +33,7 @@ public record Machine(int coreCount, long memoryMebibytes) {
 
   /**
    * By default G1 repeatedly shrinks and regrows the heap during a restore, and the kernel zeroes
-   * every page again. See journal/restore-scaling.md.
+   * every page again. See journal/restore-fixed-cost.md.
    */
   private static final List<String> STABLE_HEAP_OPTIONS =
       List.of("-XX:MinHeapFreeRatio=70", "-XX:MaxHeapFreeRatio=100", "-XX:GCTimeRatio=4");
