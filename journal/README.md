@@ -20,6 +20,7 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [Fault injection and the history checker](fault-runs.md)
 - [Checking a backup against what clients saw](ledger-history.md)
 - [Safety audit](audit.md)
+- [Safety audit of 0.3.0](audit-0.3.0.md)
 - [Using the product at its limits](limits.md)
 - [Why long and bulk transactions did not commit](lock-expiry.md)
 

@@ -1,6 +1,6 @@
 # Safety audit
 
-The audits are in time order. The [latest](#fourth-audit) was clean at 385d609.
+The audits are in time order. The [fourth](#fourth-audit) was clean at 385d609. That of 0.3.0 has its [own entry](audit-0.3.0.md).
 
 A model that wrote none of the audited code read it against each guarantee, and checked three recorded runs with its own
 script. The same model wrote the fixes below, which the [second audit](#second-audit) read. It found no path to a checkpoint that is
