@@ -33,7 +33,7 @@ checkpoint stalled nearly as long.
 The auditor's first report was wrong. It compared a run in which one node led no group with a balanced run of 0.2.0, and
 claimed a regression from 14 s to 37 s for any shared slowness.
 
-Four gaps in the documentation and messages were fixed in a5f02a0: the upgrade order of `restore`, its behavior after damage
+Four gaps in the documentation and messages were fixed by 495277c: the upgrade order of `restore`, its behavior after damage
 during the load, its exposure to retention, and a missing journal entry.
 
 ## Recorded runs
