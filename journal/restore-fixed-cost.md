@@ -36,6 +36,11 @@ hardware and the larger input, not the code. [Performance](../docs/performance.m
 | C2 thresholds times 20 and times 100; 4 local nodes | 29.3 | 29.3, 29.1 | No. Compiling fell from 12.4 to 5.3 and 3.6 CPU-seconds, and slower code took all of it back. |
 | Parallel collector; a 256 MB young generation; 4 local nodes | 20.7 to 24.8 | 25.0; 21.1 | No |
 
+With eight cores for each of four equal nodes on one machine, all changes together gain nothing: 42.4M generated records
+took 18.7, 13.7 and 13.3 s with 0.2.0, and 13.3, 13.1 and 13.9 s afterward. In the same alternating series, `bench lag` at
+6 nodes had a p99 of 2.11 to 2.17 s before and 2.10 to 2.14 s after. Its commit p99 was 85, 81 and 78 ms before, and 88, 85
+and 124 ms after; the cause of the last value is unknown.
+
 G1 had shrunk the heap from 1.5 GB to 256 MB between two stages and grown it again, more than once in a run. The 4 MB
 arrays of Raft entries start a concurrent cycle, and each cycle resizes the heap. The kernel then zeroes the pages again.
 

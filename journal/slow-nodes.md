@@ -88,6 +88,7 @@ further 9 s faults, one led to a handoff (4.8 s) and one to an ordinary election
 The audit delayed `fsync` on several nodes at once. A node without entries of its own looked healthy and attracted groups,
 but could not finish their elections, because a vote syncs twice. The groups stayed leaderless until the fault ended,
 where 0.2.0 kept committing slowly. Each replica now times its log appends, and a node refuses groups at 250 ms.
+With all disks slow, lag fell from 30 s to 13–15 s. With two of three, the healthy follower still [gets no vote](audit-0.3.0.md).
 
 ## Not covered
 - Nothing was run at full size, with 300 processes on one machine, with a slow network link or with a real slow disk.
