@@ -13,6 +13,7 @@ import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.util.Utils;
 import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
+import io.tidemark.replication.log.LogSegment.PreparedEntry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -210,10 +211,13 @@ public final class FileLogStorage implements LogStorage {
   private void storeEntries(List<LogEntry> entries) throws IOException {
     appendLatency.startAppend();
     try {
+      List<PreparedEntry> preparedEntries = new ArrayList<>();
       for (LogEntry entry : entries) {
-        var _ = attachments.storeAttachment(entry.getId(), entry.sliceData());
+        preparedEntries.add(
+            new PreparedEntry(
+                entry, attachments.detachAttachment(entry.getId(), entry.sliceData())));
       }
-      writeEntries(entries).syncFile();
+      writeEntries(preparedEntries).syncFile();
       syncedIndex = entries.getLast().getId().getIndex();
     } finally {
       appendLatency.finishAppend();
@@ -221,8 +225,8 @@ public final class FileLogStorage implements LogStorage {
   }
 
   /** Writes {@code entries} without syncing them, and returns the segment that holds them. */
-  private synchronized LogSegment writeEntries(List<LogEntry> entries) throws IOException {
-    long index = entries.getFirst().getId().getIndex();
+  private synchronized LogSegment writeEntries(List<PreparedEntry> entries) throws IOException {
+    long index = entries.getFirst().entry().getId().getIndex();
     checkArgument(
         segments.isEmpty() || index == segments.getLast().getNextIndex(),
         "entry %s does not follow the last entry %s",
@@ -233,7 +237,7 @@ public final class FileLogStorage implements LogStorage {
       syncDirectory();
     }
     segments.getLast().appendEntries(entries);
-    lastEntry = entries.getLast();
+    lastEntry = entries.getLast().entry();
     return segments.getLast();
   }
 

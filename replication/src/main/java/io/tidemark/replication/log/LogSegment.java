@@ -53,6 +53,9 @@ final class LogSegment implements Closeable {
   /** Includes the attachments of truncated entries, whose files remain. */
   private long attachedBytes;
 
+  /** An entry, with the result of {@link AttachmentFiles#detachAttachment} for it. */
+  record PreparedEntry(LogEntry entry, Optional<ByteBuffer> detachedPayload) {}
+
   private LogSegment(Path path, AttachmentFiles attachments) throws IOException {
     this.attachments = attachments;
     this.path = path;
@@ -104,15 +107,16 @@ final class LogSegment implements Closeable {
     return offsets[entryCount];
   }
 
-  void appendEntries(List<LogEntry> entries) throws IOException {
-    for (LogEntry entry : entries) {
-      addRecord(entry, writeRecord(entry));
+  void appendEntries(List<PreparedEntry> entries) throws IOException {
+    for (PreparedEntry prepared : entries) {
+      addRecord(prepared.entry(), writeRecord(prepared));
     }
     output.flush();
   }
 
-  private int writeRecord(LogEntry entry) throws IOException {
-    Optional<ByteBuffer> payload = attachments.detachAttachment(entry.getId(), entry.sliceData());
+  private int writeRecord(PreparedEntry prepared) throws IOException {
+    LogEntry entry = prepared.entry();
+    Optional<ByteBuffer> payload = prepared.detachedPayload();
     if (payload.isEmpty()) {
       return LogRecords.writeRecord(entry, output);
     }
