@@ -82,8 +82,9 @@ final class RestorePipeline implements AutoCloseable {
     var files =
         DeferredFiles.selectFiles(
             point.backup().readSnapshotManifest(snapshot).getFilesList(), point.ranges());
-    return Slice.hasSmallRoutes(
-            cluster.target().locateRanges(point.ranges()), files.sumLogicalBytes())
+    long deferredBytes = files.sumLogicalBytes();
+    return deferredBytes == 0
+            || Slice.hasSmallRoutes(cluster.target().locateRanges(point.ranges()), deferredBytes)
         ? DeferredFiles.NONE
         : files;
   }
