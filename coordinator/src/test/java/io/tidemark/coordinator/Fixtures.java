@@ -65,12 +65,17 @@ public final class Fixtures {
   /** Returns a report in which one group covers all keys at {@code closedTs}. */
   public static FlushReport createReport(
       long sequence, long closedTs, FinalWatermark... releasedRegions) {
+    return createReport(sequence, closedTs, /* retentionTs= */ 0, releasedRegions);
+  }
+
+  public static FlushReport createReport(
+      long sequence, long closedTs, long retentionTs, FinalWatermark... releasedRegions) {
     var watermark =
         new Watermark(
             new GroupId(1),
             sequence,
             closedTs,
-            0,
+            retentionTs,
             RegionSet.of(KeyRange.ALL),
             List.of(),
             List.of(),

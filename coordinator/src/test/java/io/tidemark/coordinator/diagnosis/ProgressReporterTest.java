@@ -3,15 +3,10 @@ package io.tidemark.coordinator.diagnosis;
 import static io.tidemark.coordinator.Fixtures.INCARNATION;
 import static io.tidemark.coordinator.Fixtures.SPEC;
 import static io.tidemark.coordinator.Fixtures.START_TS;
+import static io.tidemark.coordinator.Fixtures.createReport;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.api.GroupId;
-import io.tidemark.api.KeyRange;
-import io.tidemark.api.RegionSet;
 import io.tidemark.api.Timestamps;
-import io.tidemark.api.feed.FlushReport;
-import io.tidemark.api.feed.StreamFlush;
-import io.tidemark.api.feed.Watermark;
 import io.tidemark.api.proto.TaskBlocker;
 import io.tidemark.api.proto.TaskBlocker.Reason;
 import io.tidemark.archive.checkpoint.Checkpoint;
@@ -33,24 +28,7 @@ class ProgressReporterTest {
 
   @BeforeEach
   void mergeReport() {
-    var watermark =
-        new Watermark(
-            new GroupId(1),
-            /* offset= */ 0,
-            NOW_TS,
-            RETENTION_TS,
-            RegionSet.of(KeyRange.ALL),
-            List.of(),
-            List.of(),
-            List.of());
-    coverage.mergeReports(
-        List.of(
-            new FlushReport(
-                INCARNATION,
-                "node-1",
-                /* runId= */ 1,
-                /* sequence= */ 1,
-                List.of(new StreamFlush(0, watermark)))));
+    coverage.mergeReports(List.of(createReport(/* sequence= */ 1, NOW_TS, RETENTION_TS)));
   }
 
   @Test
