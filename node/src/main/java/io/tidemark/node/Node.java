@@ -34,9 +34,11 @@ import io.tidemark.placement.LedGroup;
 import io.tidemark.replication.RaftReplicaHost;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaHost;
+import io.tidemark.replication.transport.StreamType;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.rpc.ChannelPool;
 import io.tidemark.runtime.rpc.Role;
 import java.io.Closeable;
 import java.io.IOException;
@@ -139,9 +141,17 @@ public final class Node implements Closeable {
   }
 
   private ReplicaHost startReplicaHost(NodeDirectory directory) {
+    var controlChannels = new ChannelPool(config);
+    parts.register(controlChannels::close);
     var replicaHost =
         new RaftReplicaHost(
-            context.getName(), directory.getRaftDirectory(), config.store(), this::findChannel);
+            context.getName(),
+            directory.getRaftDirectory(),
+            config.store(),
+            (node, type) ->
+                type == StreamType.CONTROL
+                    ? findChannel(node, controlChannels)
+                    : findChannel(node));
     parts.register(replicaHost::close);
     context.getRpcServer().addDirectService(replicaHost.getService(), Role.NODE);
     return replicaHost;
@@ -224,9 +234,13 @@ public final class Node implements Closeable {
   }
 
   private Optional<Channel> findChannel(String node) {
+    return findChannel(node, context.getChannelPool());
+  }
+
+  private Optional<Channel> findChannel(String node, ChannelPool channels) {
     return metadata
         .getMembership()
         .findCachedMember(node)
-        .map(member -> context.getChannelPool().getChannel(member.address()));
+        .map(member -> channels.getChannel(member.address()));
   }
 }

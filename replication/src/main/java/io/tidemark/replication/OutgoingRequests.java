@@ -10,6 +10,7 @@ import io.tidemark.replication.rejoin.RejoinGate;
 import io.tidemark.replication.transport.PeerCaller;
 import io.tidemark.replication.transport.PeerResponse;
 import io.tidemark.replication.transport.PeerStreams;
+import io.tidemark.replication.transport.StreamType;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -57,7 +58,9 @@ final class OutgoingRequests implements PeerCaller {
       return CompletableFuture.failedFuture(
           new UnavailableException("this replica has just stepped down"));
     }
-    CompletableFuture<PeerResponse> earlierInstall = lastInstalls.get(node);
+    // Only a request on the same stream is certain to arrive after the installation request.
+    CompletableFuture<PeerResponse> earlierInstall =
+        StreamType.forRequest(request) == StreamType.CONTROL ? lastInstalls.get(node) : null;
     CompletableFuture<PeerResponse> call = streams.sendRequest(node, group, request, timeout);
     if (request instanceof InstallSnapshotRequest) {
       lastInstalls.put(node, call);

@@ -12,6 +12,7 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.replication.transport.PeerStreams;
 import io.tidemark.replication.transport.RaftService;
 import io.tidemark.replication.transport.RequestHandler;
+import io.tidemark.replication.transport.StreamType;
 import io.tidemark.runtime.config.StoreConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,7 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,13 +50,14 @@ public final class RaftReplicaHost implements ReplicaHost {
    * Creates a host without replicas.
    *
    * @param directory holds the logs and snapshots; used by this host alone
-   * @param channelResolver returns a channel to the last known address of a node, without blocking
+   * @param channelResolver returns a channel to the last known address of a node, without blocking.
+   *     The channel for {@link StreamType#CONTROL} must have its own connection.
    */
   public RaftReplicaHost(
       String localNode,
       Path directory,
       StoreConfig config,
-      Function<String, Optional<Channel>> channelResolver) {
+      BiFunction<String, StreamType, Optional<Channel>> channelResolver) {
     Names.checkName("node name", localNode);
     this.directory = directory;
     var streams = new PeerStreams(channelResolver, config.electionTimeout().multipliedBy(3));

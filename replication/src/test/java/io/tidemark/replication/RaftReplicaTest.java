@@ -45,6 +45,17 @@ class RaftReplicaTest extends RaftGroupTestBase {
   }
 
   @Test
+  void heartbeatsOvertakeALargeEntry() {
+    group.blockRequestsLargerThan(1 << 20);
+    CompletableFuture<Integer> proposal = group.proposeValue("a", "x".repeat(4 << 20));
+    awaitCondition().until(() -> group.getBlockedStreamCount() == 2);
+
+    group.getReplica("a").awaitReadBarrier().join();
+
+    assertThat(proposal).isNotDone();
+  }
+
+  @Test
   void transfersLeadershipAndRedirectsToTheNewLeader() {
     group.getReplica("a").awaitReadBarrier().join();
 

@@ -48,6 +48,8 @@ final class TestRaftGroup implements AutoCloseable {
   private final Map<String, Long> recordedIndexes = new ConcurrentHashMap<>();
   private final Set<String> isolatedNodes = ConcurrentHashMap.newKeySet();
   private final Set<RaftMethod> methodsToDrop = ConcurrentHashMap.newKeySet();
+  private final Set<ClientCall<?, ?>> blockedStreams = ConcurrentHashMap.newKeySet();
+  private volatile int maxRequestBytes = Integer.MAX_VALUE;
 
   TestRaftGroup(Path directory) {
     this.directory = directory;
@@ -76,7 +78,8 @@ final class TestRaftGroup implements AutoCloseable {
   void startNode(String name, List<String> members) {
     RpcServer server = RpcServer.start("127.0.0.1:0");
     var host =
-        new RaftReplicaHost(name, getDisk(name), config.store(), peer -> findChannel(name, peer));
+        new RaftReplicaHost(
+            name, getDisk(name), config.store(), (peer, _) -> findChannel(name, peer));
     server.addDirectService(host.getService(), Role.NODE);
     var state = new ListStateMachine();
     Replica<Integer> replica =
@@ -111,6 +114,15 @@ final class TestRaftGroup implements AutoCloseable {
 
   void dropNextRequest(RaftMethod method) {
     methodsToDrop.add(method);
+  }
+
+  /** A stream delivers nothing from its first larger request on, as on a very slow link. */
+  void blockRequestsLargerThan(int byteCount) {
+    maxRequestBytes = byteCount;
+  }
+
+  int getBlockedStreamCount() {
+    return blockedStreams.size();
   }
 
   void healNetwork() {
@@ -220,9 +232,14 @@ final class TestRaftGroup implements AutoCloseable {
             return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
               @Override
               public void sendMessage(Q message) {
-                if (!isolatedNodes.contains(sender)
+                var request = (RaftRequest) message;
+                if (request.getSerializedSize() > maxRequestBytes) {
+                  blockedStreams.add(this);
+                }
+                if (!blockedStreams.contains(this)
+                    && !isolatedNodes.contains(sender)
                     && !isolatedNodes.contains(receiver)
-                    && !methodsToDrop.remove(((RaftRequest) message).getMethod())) {
+                    && !methodsToDrop.remove(request.getMethod())) {
                   super.sendMessage(message);
                 }
               }
