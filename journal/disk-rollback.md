@@ -66,6 +66,49 @@ of a stall: the task would look healthy while no later time is restorable. So an
 30 s first reads the last footer of each run. Doing that always would add hundreds of GETs to every failover, and would
 still miss a late PUT. If the owner misses the fork, it publishes, and a restore refuses the result.
 
+## A publish that mixes both histories
+Take a transaction with its primary in group A and a secondary in B, and let A lose entries without stopping.
+
+| Lost entry | Uploaded | What the store does | 0.3.0 | Now |
+|---|---|---|---|---|
+| A's commit; A reports first | Yes | B rolls back its lock | The task fails | The same |
+| A's commit; B reports first | Yes | The same | The owner combines A's old report with B's new one. **An export had 1 of the 2 keys.** | The task fails |
+| A's commit, in a segment that no living owner had a report of | Yes | The same | The owner publishes; a restore combines the same two footers | The task fails |
+| A's commit after B has committed, or a secondary's prewrite | No | It keeps half of the transaction | The backup equals the store | The same |
+
+`LostDisksIT` reproduces the second row in 20 s. The third follows from the code, and has only a unit test. In the first
+attempt A's new segment landed late under an earlier name, so the checkpoint was wrong but the export exited with status 3.
+
+| Option | Verdict |
+|---|---|
+| Pass A's lineage with each transaction status, and have B report it | Changes Raft commands, snapshots and reports, and the client's own rollback and region moves need it too. |
+| Publish a time only after every group has reported again | Adds a flush interval to all lag. |
+| The same, only after any node has started | Doubles the lag and reads 300 footers for each step of a rolling restart. |
+| The group waits for its first upload before it serves | A storage outage would stop transactions. |
+| **The same wait in the owner, only after a replica has rejoined a group without a confirmed leader** | Built |
+
+A confirmed leader holds every committed entry, so only such a rejoin can lose one. The replica writes a znode before its
+gate opens. The owner takes its proof, confirms its leadership through a quorum, and then reads the znode's version. If
+the proof depends on anything that happened after the loss, that version has changed. The owner then reads the last segment
+of each run, fetches a timestamp, and publishes only above it, which needs a new report of A. The zxid is the version,
+because a retried write of a value could restore one that the owner had already seen.
+
+Each publish costs one more ZooKeeper read. A restart of a whole cluster costs up to one more flush interval, as does a
+change of owner within 30 s of it. A group whose majority restarts now needs ZooKeeper; a starting node already did.
+
+## What cannot be detected
+Compare two runs. In one, a transaction writes `a` in A and its primary `b` in B; the prewrite of `a` reaches two replicas,
+and both return to a copy from just before it. In the other, the same two replicas crash before that prewrite arrives, and
+the transaction's other key was in a third group. A's three disks, its records in ZooKeeper and its segments are the same in
+both runs, and B stores no list of a transaction's keys. The second run is an ordinary crash, which must not fail a task. So
+no rule over the stored data can refuse the first.
+
+Telling them apart needs new evidence before every commit is acknowledged: a third copy of each entry, which ends the
+tolerance of one slow replica, or the lineages of all participants in each commit and footer. Neither was built.
+
+Two narrow gaps are detectable in principle and remain. A PUT of the crashed leader can land after the owner has read the
+last segments. And the owner reads only the last segment of each run, which can lack a group that was transferred just before.
+
 ## Tests
 Run against the first release, `LostDisksIT` shows a publish after a whole-cluster rollback, and an acknowledged resume that
 leaves the task paused. The planted bugs `rejoin-ignores-recorded-index` and `advancer-ignores-fork` remove one mechanism

@@ -12,6 +12,7 @@ import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.metadata.topology.GroupTable;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
+import io.tidemark.metadata.topology.RejoinMarker;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.metadata.zookeeper.DocumentDirectory;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
@@ -118,6 +119,10 @@ public final class MetadataClient implements AutoCloseable {
   /** Returns the election among the processes of {@code role}. */
   public Election getElection(MemberRole role) {
     return new Election(session, "/elections/" + role.name().toLowerCase(Locale.ROOT));
+  }
+
+  public RejoinMarker getRejoinMarker() {
+    return new RejoinMarker(session);
   }
 
   public TimestampBound getTimestampBound() {

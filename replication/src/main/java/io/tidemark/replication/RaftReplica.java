@@ -65,7 +65,7 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
     this.group = group;
     this.members = List.copyOf(members);
     this.closeListener = closeListener;
-    gate = new RejoinGate(host.localNode(), recordedIndex);
+    gate = new RejoinGate(host.localNode(), recordedIndex, listener::prepareLeaderlessRejoin);
     var attachments =
         new AttachmentFiles(
             directory.getLogPath(), stateMachine::locateAttachment, listener::onFailure);

@@ -1,10 +1,16 @@
 package io.tidemark.replication;
 
 /**
- * Receives the role changes of one replica. Calls arrive on the apply thread, ordered with the
- * applied entries, and must not block.
+ * Receives the role changes of one replica. The {@code on...} calls arrive on the apply thread,
+ * ordered with the applied entries, and must not block.
  */
 public interface ReplicaListener {
+  /**
+   * Runs before the replica takes part in an election that would lose committed entries if a
+   * majority of the disks were old copies. It may block. If it throws, the replica tries again.
+   */
+  void prepareLeaderlessRejoin();
+
   /** This replica leads in {@code term} and has applied every entry of earlier terms. */
   void onLeadershipGained(long term);
 

@@ -50,6 +50,9 @@ final class ListStateMachine implements ReplicatedStateMachine<Integer>, Replica
   }
 
   @Override
+  public void prepareLeaderlessRejoin() {}
+
+  @Override
   public void onLeadershipGained(long term) {
     events.add("gained");
   }

@@ -5,17 +5,28 @@ import static io.tidemark.systemtests.fixture.TaskFaultFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.proto.CommitRequest;
+import io.tidemark.api.proto.KvOperation;
+import io.tidemark.api.proto.Mutation;
+import io.tidemark.api.proto.PrewriteRequest;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
+import io.tidemark.archive.storage.ObjectSummary;
+import io.tidemark.client.admin.RegionLocation;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
+import io.tidemark.metadata.topology.ReplicaProgress;
+import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.TaskFaultFixture;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +34,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,6 +46,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Losses of state that replication cannot repair. */
 class LostDisksIT {
   private static final TaskName NAME = new TaskName("orders");
+  private static final String LOST_VALUE = "lost-commit";
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private static Path directory;
@@ -45,7 +59,9 @@ class LostDisksIT {
     fixture =
         new TaskFaultFixture(
             Files.createTempDirectory(directory, "cluster"),
-            new ClusterOptions().setRegionCount(12));
+            new ClusterOptions()
+                .setRegionCount(12)
+                .addConfigOverrides(Map.of("store.lock_push_age", "10s")));
     layout = fixture.startTask(NAME, Duration.ofMillis(200));
     fixture.waitForAdvance(layout);
   }
@@ -81,9 +97,7 @@ class LostDisksIT {
                 process ->
                     process.role() == ProcessRole.METADATA || process.role() == ProcessRole.NODE)
             .toList();
-    servers.forEach(server -> fixture.cluster.pauseProcess(server.name()));
-    Path oldDisks = copyDisks(servers);
-    servers.forEach(server -> fixture.cluster.resumeProcess(server.name()));
+    Path oldDisks = copyPausedDisks(servers);
     fixture.waitForAdvance(layout);
 
     long lossTs = restartWithDisks(servers, oldDisks);
@@ -98,6 +112,55 @@ class LostDisksIT {
     assertThat(fixture.readCheckpoint(layout).getFloorTs()).isLessThan(lossTs);
     assertThat(fixture.readCheckpoint(layout).lifecycle().failureReason().orElseThrow())
         .contains("forked");
+  }
+
+  /**
+   * The primary's group uploads a commit and then loses it. The secondary's group rolls back its
+   * lock, and reports before the primary's group can reveal the fork.
+   */
+  @Test
+  void publishesNoPartOfATransactionWhoseUploadedCommitIsLost() throws Exception {
+    List<RegionLocation> regions = fixture.client.getAdmin().listRegions(KeyRanges.ALL);
+    RegionLocation primary = regions.getLast();
+    RegionLocation secondary =
+        Iterables.find(regions.reversed(), region -> !region.leader().equals(primary.leader()));
+    List<ProcessSpec> nodes = fixture.cluster.listProcesses(ProcessRole.NODE);
+    Path oldDisks = copyPausedDisks(nodes);
+
+    long commitTs = commitPrimaryOnly(primary, secondary);
+    waitForSegmentsAfter(Timestamps.toInstant(commitTs).plusSeconds(1), nodes.size());
+    nodes.forEach(node -> fixture.cluster.killProcess(node.name()));
+    // The forked group reports only after its leader has handed it off.
+    fixture.rejectWrites(primary.leader(), NAME.value());
+    for (ProcessSpec node : nodes) {
+      String group = "raft/group-" + primary.group();
+      replaceDirectory(
+          fixture.cluster.getDataDirectory(node.name()).resolve(group),
+          oldDisks.resolve(node.name(), group));
+      fixture
+          .metadata
+          .getMembership()
+          .writeReplicaProgress(node.name(), new ReplicaProgress(Map.of()));
+    }
+    fixture.cluster.startCluster();
+    var _ = fixture.client.openSnapshot().get(secondary.range().startKey()); // Resolves the lock.
+
+    waitUntil(
+        "the failure", () -> fixture.readCheckpoint(layout).getState() == CheckpointState.FAILED);
+    assertThat(
+            Cli.forCluster(fixture.cluster)
+                .run(
+                    "export",
+                    "--storage=" + fixture.cluster.getStorageUrl(),
+                    "--task=" + NAME,
+                    "--to=latest")
+                .assertSuccess()
+                .stdout()
+                .lines()
+                .filter(line -> line.contains(LOST_VALUE))
+                .count())
+        .as("exported keys of the transaction")
+        .isIn(0L, 2L);
   }
 
   @Test
@@ -133,6 +196,60 @@ class LostDisksIT {
     assertThat(fixture.readCheckpoint(layout).getFloorTs()).isLessThan(lossTs);
   }
 
+  /** Locks the first key of both regions, commits the primary, and returns the commit_ts. */
+  private long commitPrimaryOnly(RegionLocation primary, RegionLocation secondary)
+      throws Exception {
+    ByteString primaryKey = primary.range().startKey().toByteString();
+    long startTs = fixture.client.fetchTimestamp();
+    for (RegionLocation region : List.of(primary, secondary)) {
+      var prewrite =
+          PrewriteRequest.newBuilder()
+              .setStartTs(startTs)
+              .setPrimaryKey(primaryKey)
+              .setExpiryTs(Timestamps.plus(startTs, Duration.ofSeconds(1)))
+              .addMutations(
+                  Mutation.newBuilder()
+                      .setKey(region.range().startKey().toByteString())
+                      .setValue(ByteString.copyFromUtf8(LOST_VALUE)));
+      fixture.executeOperation(region, KvOperation.newBuilder().setPrewrite(prewrite));
+    }
+    long commitTs = fixture.client.fetchTimestamp();
+    var commit =
+        CommitRequest.newBuilder()
+            .setStartTs(startTs)
+            .setPrimaryKey(primaryKey)
+            .setCommitTs(commitTs);
+    fixture.executeOperation(primary, KvOperation.newBuilder().setCommit(commit));
+    return commitTs;
+  }
+
+  private void waitForSegmentsAfter(Instant time, int nodeCount) {
+    waitUntil(
+        "segments of %d nodes after %s".formatted(nodeCount, time),
+        () -> {
+          try (Stream<ObjectSummary> segments =
+              fixture.storage.listObjects(layout.getLogDirectory(), layout.getLogPosition(time))) {
+            return segments
+                    .map(segment -> BackupLayout.findSegmentRun(segment.name()))
+                    .distinct()
+                    .count()
+                >= nodeCount;
+          }
+        });
+  }
+
+  private Path copyPausedDisks(List<ProcessSpec> servers) throws IOException {
+    servers.forEach(server -> fixture.cluster.pauseProcess(server.name()));
+    Path copies = copyDisks(servers);
+    servers.forEach(server -> fixture.cluster.resumeProcess(server.name()));
+    return copies;
+  }
+
+  private static void replaceDirectory(Path target, Path replacement) throws IOException {
+    PathUtils.deleteDirectory(target);
+    Files.move(replacement, target);
+  }
+
   private Path copyDisks(List<ProcessSpec> servers) throws IOException {
     Path copies = Files.createTempDirectory(directory, "old-disks");
     for (ProcessSpec server : servers) {
@@ -148,9 +265,8 @@ class LostDisksIT {
     fixture.cluster.killCluster();
     long downTs = Timestamps.fromInstant(Instant.now());
     for (ProcessSpec server : servers) {
-      Path disk = fixture.cluster.getDataDirectory(server.name());
-      PathUtils.deleteDirectory(disk);
-      Files.move(copies.resolve(server.name()), disk);
+      replaceDirectory(
+          fixture.cluster.getDataDirectory(server.name()), copies.resolve(server.name()));
     }
     fixture.cluster.startCluster();
     return downTs;

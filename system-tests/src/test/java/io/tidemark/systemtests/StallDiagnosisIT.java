@@ -15,9 +15,7 @@ import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.GroupRoute;
-import io.tidemark.api.proto.KvGrpc;
 import io.tidemark.api.proto.KvOperation;
-import io.tidemark.api.proto.KvRequestBatch;
 import io.tidemark.api.proto.Mutation;
 import io.tidemark.api.proto.PrewriteRequest;
 import io.tidemark.api.proto.TaskBlocker;
@@ -33,7 +31,6 @@ import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
 import io.tidemark.metadata.election.Election;
-import io.tidemark.runtime.rpc.ChannelPool;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.TaskFaultFixture;
 import io.tidemark.testkit.storage.StorageFault;
@@ -190,19 +187,7 @@ class StallDiagnosisIT {
             .setPrimaryKey(ByteString.copyFromUtf8("never-written"))
             .setExpiryTs(Timestamps.plus(startTs, Duration.ofSeconds(10)))
             .addMutations(Mutation.newBuilder().setKey(KEY.toByteString()));
-    try (var channels = new ChannelPool(fixture.cluster.loadConfig())) {
-      var call =
-          KvGrpc.newBlockingV2Stub(
-                  channels.getChannel(fixture.cluster.getProcess(region.leader()).getAddress()))
-              .withDeadlineAfter(TIMEOUT)
-              .execute();
-      call.write(
-          KvRequestBatch.newBuilder()
-              .addOperations(
-                  KvOperation.newBuilder().setGroup(region.group().value()).setPrewrite(prewrite))
-              .build());
-      assertThat(call.read().getResults(0).hasError()).isFalse();
-    }
+    fixture.executeOperation(region, KvOperation.newBuilder().setPrewrite(prewrite));
 
     waitForBlocker(Reason.LOCK, blocker -> namesLeader(blocker) && namesKey(blocker));
     assertRecovery();

@@ -21,6 +21,7 @@ import io.tidemark.metadata.election.Term;
 import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.runtime.LatencyHistograms;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,11 +70,17 @@ final class CheckpointWriter {
   }
 
   Checkpoint claimCheckpoint() {
+    confirmLeadership();
     return applyTransition(
         new Transition.Claim(incarnation, owner, context.metadata().getClusterId()));
   }
 
-  Checkpoint publishCheckpoint(Publication publication) {
+  /** Writes nothing unless {@code precondition} holds after the leadership check. */
+  Optional<Checkpoint> publishCheckpoint(Publication publication, BooleanSupplier precondition) {
+    confirmLeadership();
+    if (!precondition.getAsBoolean()) {
+      return Optional.empty();
+    }
     Checkpoint published = applyTransition(new Transition.Publish(incarnation, owner, publication));
     if (untilFirstPublish.isRunning()) {
       logger.info(
@@ -81,18 +88,22 @@ final class CheckpointWriter {
           incarnation,
           untilFirstPublish.stop().elapsed().toMillis());
     }
-    return published;
+    return Optional.of(published);
   }
 
   Checkpoint changeLifecycle(Lifecycle lifecycle) {
+    confirmLeadership();
     return applyTransition(new Transition.ChangeLifecycle(incarnation, owner, lifecycle));
+  }
+
+  private void confirmLeadership() {
+    if (!WRITE_SECONDS.labelValues("confirm").time(term::confirmLeadership)) {
+      throw new UnavailableException("the term with epoch %d has ended".formatted(owner.epoch()));
+    }
   }
 
   /** Returns a version that reflects {@code transition} or is removed, and otherwise throws. */
   private Checkpoint applyTransition(Transition transition) {
-    if (!WRITE_SECONDS.labelValues("confirm").time(term::confirmLeadership)) {
-      throw new UnavailableException("the term with epoch %d has ended".formatted(owner.epoch()));
-    }
     Checkpoint checkpoint =
         switch (WRITE_SECONDS
             .labelValues("put")

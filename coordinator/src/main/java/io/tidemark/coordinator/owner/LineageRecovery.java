@@ -21,12 +21,15 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
  * Gives a new owner the lineages that earlier owners saw, so that it detects a loss of entries that
- * preceded its term. Those of a stalled task are only in the segments after its checkpoint.
+ * preceded its term. Those of a stalled task are only in the segments after its checkpoint, as are
+ * those that a node uploaded and did not report before it crashed. So the recovery is repeated for
+ * each new {@link RejoinBarrier}.
  */
 final class LineageRecovery implements AutoCloseable {
   /** A younger checkpoint is not worth a request per node, which would delay each failover. */
@@ -37,20 +40,28 @@ final class LineageRecovery implements AutoCloseable {
 
   private final TaskStorage storage;
   private final TaskCoverage coverage;
-  private final CompletableFuture<Void> completion = new CompletableFuture<>();
+  private final CompletableFuture<RejoinBarrier> completion = new CompletableFuture<>();
   private final PeriodicTask task;
 
   /** Starts the recovery in the background, and repeats it until it succeeds. */
-  LineageRecovery(TaskStorage storage, Checkpoint claimed, TaskCoverage coverage) {
+  LineageRecovery(
+      TaskStorage storage,
+      Checkpoint checkpoint,
+      TaskCoverage coverage,
+      Supplier<RejoinBarrier> barrierReader) {
     this.storage = storage;
     this.coverage = coverage;
-    task = PeriodicTask.start("recover-lineages", RETRY_INTERVAL, () -> recoverLineages(claimed));
+    task =
+        PeriodicTask.start(
+            "recover-lineages",
+            RETRY_INTERVAL,
+            () -> recoverLineages(checkpoint, barrierReader.get()));
     var _ = completion.thenRun(task::close);
   }
 
   /** Throws {@link io.tidemark.api.UnavailableException} unless the recovery ends shortly. */
-  void awaitCompletion() {
-    Futures.awaitResult(
+  RejoinBarrier awaitBarrier() {
+    return Futures.awaitResult(
         completion.copy(), RETRY_INTERVAL, "the read of the segments after the checkpoint");
   }
 
@@ -59,10 +70,11 @@ final class LineageRecovery implements AutoCloseable {
     task.close();
   }
 
-  private void recoverLineages(Checkpoint claimed) {
-    claimed.publication().map(Publication::lineages).ifPresent(coverage::inheritLineages);
-    Instant floorTime = Timestamps.toInstant(claimed.getFloorTs());
-    if (floorTime.plus(MIN_STALL_DURATION).isBefore(Instant.now())) {
+  private void recoverLineages(Checkpoint checkpoint, RejoinBarrier barrier) {
+    checkpoint.publication().map(Publication::lineages).ifPresent(coverage::inheritLineages);
+    Instant floorTime = Timestamps.toInstant(checkpoint.getFloorTs());
+    if (barrier.barrierTs().isPresent()
+        || floorTime.plus(MIN_STALL_DURATION).isBefore(Instant.now())) {
       Encryption encryption = storage.loadEncryption();
       listLastSegments(floorTime).stream()
           .gather(
@@ -70,7 +82,7 @@ final class LineageRecovery implements AutoCloseable {
                   MAX_CONCURRENT_READS, segment -> readLineages(segment, encryption)))
           .forEach(coverage::inheritLineages);
     }
-    completion.complete(null);
+    completion.complete(barrier);
   }
 
   /** Returns the last segment of each run that has sealed one since {@code startTime}. */

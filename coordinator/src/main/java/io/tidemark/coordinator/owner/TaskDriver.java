@@ -8,7 +8,6 @@ import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.Lifecycle;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.coordinator.context.CoordinatorContext;
-import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coordinator.diagnosis.ProgressReporter;
 import io.tidemark.coordinator.snapshot.BaseSnapshotDriver;
 import io.tidemark.coordinator.subscription.SubscriptionSet;
@@ -153,14 +152,22 @@ final class TaskDriver implements AutoCloseable {
   }
 
   private Checkpoint claimCheckpoint() {
-    TaskStorage storage = context.storages().getStorage(spec);
     Checkpoint checkpoint = writer.claimCheckpoint();
-    lineageRecovery = new LineageRecovery(storage, checkpoint, coverage);
+    startLineageRecovery(checkpoint, /* followsRejoin= */ false);
     return checkpoint;
   }
 
+  private void startLineageRecovery(Checkpoint checkpoint, boolean followsRejoin) {
+    lineageRecovery =
+        new LineageRecovery(
+            context.storages().getStorage(spec),
+            checkpoint,
+            coverage,
+            () -> RejoinBarrier.read(context, checkpoint.getFloorTs(), followsRejoin));
+  }
+
   private void advanceCheckpoint(Checkpoint checkpoint) {
-    requireNonNull(lineageRecovery).awaitCompletion();
+    RejoinBarrier barrier = requireNonNull(lineageRecovery).awaitBarrier();
     Optional<ForkDetector.Fork> fork = coverage.findFork();
     if (fork.isPresent()) {
       context
@@ -180,10 +187,15 @@ final class TaskDriver implements AutoCloseable {
         && pacer.shouldPublish(
             checkpoint.findCheckpointTs(), minimumTs.getAsLong(), System.nanoTime())) {
       TaskCoverage.Proof proof = coverage.findProof().orElseThrow();
-      Checkpoint published =
-          writer.publishCheckpoint(
-              new Publication(proof.minimumTs(), manifest, proof.streams(), proof.lineages()));
-      coverage.raiseFloor(published.getFloorTs());
+      if (barrier.admitsTimestamp(proof.minimumTs())) {
+        writer
+            .publishCheckpoint(
+                new Publication(proof.minimumTs(), manifest, proof.streams(), proof.lineages()),
+                () -> barrier.isCurrent(context))
+            .ifPresentOrElse(
+                published -> coverage.raiseFloor(published.getFloorTs()),
+                () -> startLineageRecovery(checkpoint, /* followsRejoin= */ true));
+      }
     }
   }
 

@@ -20,9 +20,11 @@ import io.tidemark.coordinator.subscription.TaskCoverage;
 import io.tidemark.coverage.ForkDetector;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,39 +32,55 @@ class LineageRecoveryTest {
   private static final GroupId GROUP = new GroupId(1);
   private static final Lineage.Epoch FIRST_EPOCH = new Lineage.Epoch(1, 1);
 
+  @TempDir private Path directory;
+
   @Test
-  void detectsRollbackToTheMiddleOfAStall(@TempDir Path directory) {
+  void detectsRollbackToTheMiddleOfAStall() {
+    assertDetectsFork(START_TS, OptionalLong.empty());
+  }
+
+  @Test
+  void detectsLossOfUnreportedSegmentAfterLeaderlessRejoin() {
+    long nowTs = Timestamps.fromInstant(Instant.now());
+    assertDetectsFork(nowTs, OptionalLong.of(nowTs + 25));
+  }
+
+  private void assertDetectsFork(long floorTs, OptionalLong barrierTs) {
     var storage = new TaskStorage(SPEC, ObjectStores.open("file://" + directory));
-    storeSegment(storage, /* runId= */ 1, /* index= */ 10);
-    storeSegment(storage, /* runId= */ 1, /* index= */ 20);
-    storeSegment(storage, /* runId= */ 2, /* index= */ 5);
+    storeSegment(storage, floorTs, /* runId= */ 1, /* index= */ 10);
+    storeSegment(storage, floorTs, /* runId= */ 1, /* index= */ 20);
+    storeSegment(storage, floorTs, /* runId= */ 2, /* index= */ 5);
     var descriptor =
         new TaskDescriptor(
             SPEC.name(),
             SPEC.incarnation(),
             "cluster",
-            START_TS,
+            floorTs,
             Optional.empty(),
             /* encrypted= */ false);
     var coverage = new TaskCoverage(SPEC);
 
     try (var recovery =
-        new LineageRecovery(storage, Checkpoint.createInitial(descriptor), coverage)) {
+        new LineageRecovery(
+            storage,
+            Checkpoint.createInitial(descriptor),
+            coverage,
+            () -> new RejoinBarrier(Optional.empty(), barrierTs))) {
       await()
           .atMost(Duration.ofMinutes(1))
           .ignoreException(UnavailableException.class)
-          .untilAsserted(recovery::awaitCompletion);
+          .untilAsserted(() -> assertThat(recovery.awaitBarrier()).isNotNull());
     }
     assertThat(coverage.findFork()).isEmpty();
 
     coverage.inheritLineages(
         Map.of(
-            GROUP, new Lineage(30, START_TS + 30, List.of(FIRST_EPOCH, new Lineage.Epoch(2, 15)))));
-    assertThat(coverage.findFork()).hasValue(new ForkDetector.Fork(GROUP, START_TS + 20));
+            GROUP, new Lineage(30, floorTs + 30, List.of(FIRST_EPOCH, new Lineage.Epoch(2, 15)))));
+    assertThat(coverage.findFork()).hasValue(new ForkDetector.Fork(GROUP, floorTs + 20));
   }
 
-  private static void storeSegment(TaskStorage storage, long runId, long index) {
-    var lineage = new Lineage(index, START_TS + index, List.of(FIRST_EPOCH));
+  private static void storeSegment(TaskStorage storage, long floorTs, long runId, long index) {
+    var lineage = new Lineage(index, floorTs + index, List.of(FIRST_EPOCH));
     SegmentFooter footer =
         SegmentFooter.newBuilder().putLineages(GROUP.value(), lineage.toMessage()).build();
     storage

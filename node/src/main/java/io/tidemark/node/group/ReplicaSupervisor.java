@@ -7,6 +7,7 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.topology.GroupAssignment;
 import io.tidemark.metadata.topology.GroupTable;
+import io.tidemark.metadata.topology.RejoinMarker;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.replication.ReplicaHost;
 import io.tidemark.replication.ReplicaListener;
@@ -49,6 +50,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
   private final ReplicaFactory factory;
   private final HostedGroups groups = new HostedGroups();
   private final Set<GroupId> failedGroups = ConcurrentHashMap.newKeySet();
+  private final RejoinMarker rejoinMarker;
   private final ProgressRecorder progress;
   private final PeriodicTask reconcileTask;
   private final PeriodicTask progressTask;
@@ -67,6 +69,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     this.replicaHost = replicaHost;
     this.storeDirectory = storeDirectory;
     factory = new ReplicaFactory(replicaHost, storeDirectory, config);
+    rejoinMarker = metadata.getRejoinMarker();
     progress = new ProgressRecorder(nodeName, metadata.getMembership(), PROGRESS_INTERVAL);
     progressTask =
         PeriodicTask.start(
@@ -186,6 +189,11 @@ public final class ReplicaSupervisor implements AutoCloseable {
 
     Listener(GroupId id) {
       this.id = id;
+    }
+
+    @Override
+    public void prepareLeaderlessRejoin() {
+      rejoinMarker.writeMarker();
     }
 
     @Override

@@ -46,6 +46,7 @@ public final class RejoinGate {
 
   private final String localNode;
   private final long recordedIndex;
+  private final Runnable leaderlessRejoinListener;
   private final Set<String> excludedMembers = ConcurrentHashMap.newKeySet();
   private volatile Phase phase = Phase.SURVEYING;
   private volatile long surveyedTerm;
@@ -53,10 +54,17 @@ public final class RejoinGate {
   private volatile List<String> awaitedMembers = List.of();
   private volatile boolean hasDetectedLoss;
 
-  /** {@code recordedIndex} is a committed entry that this replica is known to have stored. */
-  public RejoinGate(String localNode, long recordedIndex) {
+  /**
+   * Creates a gate that is surveying.
+   *
+   * @param recordedIndex a committed entry that this replica is known to have stored
+   * @param leaderlessRejoinListener runs before the gate relies on logs that no confirmed leader
+   *     shows to be complete. If it throws, the survey has no effect.
+   */
+  public RejoinGate(String localNode, long recordedIndex, Runnable leaderlessRejoinListener) {
     this.localNode = localNode;
     this.recordedIndex = recordedIndex;
+    this.leaderlessRejoinListener = leaderlessRejoinListener;
   }
 
   /**
@@ -83,10 +91,15 @@ public final class RejoinGate {
                         || !(member.equals(localNode) || answers.containsKey(member)))
             .filter(member -> !excludedMembers.contains(member))
             .toList();
+    boolean hasLeader = hasConfirmedLeader(members, answers, highestTerm);
     // A node that is not a member yet has made no promise, and may be replacing a lost member.
-    boolean isComplete =
-        missingMembers.isEmpty()
-            || (!members.contains(localNode) && hasConfirmedLeader(members, answers, highestTerm));
+    boolean isComplete = missingMembers.isEmpty() || (!members.contains(localNode) && hasLeader);
+    boolean lowersRequirement =
+        phase == Phase.SURVEYING
+            || (phase == Phase.CATCHING_UP && getLastLogId(newest).compareTo(requiredLogId) < 0);
+    if (isComplete && lowersRequirement && !hasLeader && newest.getLastLogIndex() > 0) {
+      leaderlessRejoinListener.run();
+    }
     if (isComplete && phase == Phase.SURVEYING) {
       termAdopter.accept(highestTerm);
       surveyedTerm = highestTerm;

@@ -1,18 +1,23 @@
 package io.tidemark.replication.rejoin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.replication.proto.MemberState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class RejoinGateTest {
   private static final MemberState EMPTY = createState(0, 0, "abc");
 
-  private final RejoinGate gate = new RejoinGate("a", /* recordedIndex= */ 0);
+  private final AtomicInteger leaderlessRejoinCount = new AtomicInteger();
+  private RejoinGate gate =
+      new RejoinGate("a", /* recordedIndex= */ 0, leaderlessRejoinCount::incrementAndGet);
   private final List<Long> adoptedTerms = new ArrayList<>();
 
   /** The unheard member may have been elected with the vote that this replica has forgotten. */
@@ -121,6 +126,38 @@ class RejoinGateTest {
 
     recordSurvey(EMPTY, Map.of("b", toLeader(follower), "c", follower));
     assertThat(gate.hasSurveyed()).isTrue();
+  }
+
+  @Test
+  void announcesALeaderlessRejoinOnlyWhenItLowersTheRequiredLog() {
+    MemberState current = createState(5, 20, "abc");
+    MemberState old = createState(5, 10, "abc");
+    recordSurvey(EMPTY, Map.of("b", toLeader(current), "c", old));
+    recordSurvey(EMPTY, Map.of("b", current, "c", old));
+    assertThat(leaderlessRejoinCount).hasValue(0);
+
+    recordSurvey(EMPTY, Map.of("b", old, "c", old));
+    recordSurvey(EMPTY, Map.of("b", old, "c", old));
+    assertThat(leaderlessRejoinCount).hasValue(1);
+  }
+
+  @Test
+  void onlyANewGroupElectsWithoutAnnouncingTheRejoin() {
+    gate =
+        new RejoinGate(
+            "a",
+            /* recordedIndex= */ 0,
+            () -> {
+              throw new UnavailableException("ZooKeeper is down");
+            });
+    MemberState restarted = createState(5, 10, "abc");
+
+    assertThatThrownBy(() -> recordSurvey(restarted, Map.of("b", restarted, "c", restarted)))
+        .isInstanceOf(UnavailableException.class);
+    assertThat(gate.hasSurveyed()).isFalse();
+
+    recordSurvey(EMPTY, Map.of("b", EMPTY, "c", EMPTY));
+    assertThat(gate.hasRejoined()).isTrue();
   }
 
   private void recordSurvey(MemberState localState, Map<String, MemberState> answers) {
