@@ -83,7 +83,12 @@ public final class ChaosCommand extends BaseCommand {
   @Override
   protected void execute() throws IOException, InterruptedException {
     printProgress("Seed: " + seed.getSeed());
-    ChaosResult result = workingDirectory.runInDirectory(this::runFaults);
+    var _ = workingDirectory.runInDirectory(directory -> reportResult(runFaults(directory)));
+    printProgress("No violation.");
+  }
+
+  /** Throws on a violation, so that the logs are kept. */
+  private ChaosResult reportResult(ChaosResult result) {
     printResult(
         result,
         "%s%n%s%nChecks: %s"
@@ -97,7 +102,7 @@ public final class ChaosCommand extends BaseCommand {
               .map(violation -> violation.guarantee() + ": " + violation.description())
               .collect(joining("\n", "guarantees were violated:\n", "")));
     }
-    printProgress("No violation.");
+    return result;
   }
 
   private ChaosResult runFaults(Path directory) throws IOException, InterruptedException {
