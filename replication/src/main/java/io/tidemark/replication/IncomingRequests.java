@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class IncomingRequests implements RequestHandler {
   private final RaftNode node;
   private final RejoinGate gate;
+  private final TrialElection trialElection;
   private final LongSupplier appliedIndex;
   private final Executor executor;
   private final AtomicReference<@Nullable Message> unansweredInstall = new AtomicReference<>();
@@ -32,9 +33,15 @@ final class IncomingRequests implements RequestHandler {
   /** Keeps pipelined appends in order. Other requests can block for long and run beside it. */
   private final Executor appendExecutor;
 
-  IncomingRequests(RaftNode node, RejoinGate gate, LongSupplier appliedIndex, Executor executor) {
+  IncomingRequests(
+      RaftNode node,
+      RejoinGate gate,
+      TrialElection trialElection,
+      LongSupplier appliedIndex,
+      Executor executor) {
     this.node = node;
     this.gate = gate;
+    this.trialElection = trialElection;
     this.appliedIndex = appliedIndex;
     this.executor = executor;
     this.appendExecutor = newSequentialExecutor(executor);
@@ -89,6 +96,7 @@ final class IncomingRequests implements RequestHandler {
       case TimeoutNowRequest timeout -> node.handleTimeoutNowRequest(timeout, closure);
       case InstallSnapshotRequest install -> node.handleInstallSnapshot(install, closure);
       case GetFileRequest file -> FileService.getInstance().handleGetFile(file, closure);
+      case GetMemberStateRequest query when query.getIsTrialVote() -> trialElection.castVote();
       case GetMemberStateRequest _ -> node.getMemberState();
       default -> throw new IllegalArgumentException("unexpected request: " + request.getClass());
     };

@@ -42,6 +42,7 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   private final SnapshotTrigger snapshotTrigger;
   private final RaftNode node;
   private final PeerCaller caller;
+  private final TrialElection trialElection;
   private final Thread surveyThread;
   private final RequestTracker requests;
 
@@ -80,6 +81,7 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
     caller =
         new OutgoingRequests(
             group, host.streams(), gate, followers, host.config().electionTimeout());
+    trialElection = new TrialElection(host, node, caller, directory);
     var survey =
         new RejoinSurvey(group, members, node, gate, caller, host.config().electionTimeout());
     surveyThread = Thread.ofVirtual().name("rejoin-" + group).unstarted(() -> runSurvey(survey));
@@ -90,7 +92,8 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
     node.startNode(members, driver, caller);
     onGroupChanged();
     surveyThread.start();
-    return new IncomingRequests(node, gate, driver::getAppliedIndex, host.executor());
+    return new IncomingRequests(
+        node, gate, trialElection, driver::getAppliedIndex, host.executor());
   }
 
   @Override
@@ -190,6 +193,11 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
     // Until a leader serves, an equal index can mean that it is waiting for its first commit.
     long index = driver.getAppliedIndex() + (isLeader() ? 0 : 1);
     return term.isPresent() ? followers.listFollowersAt(term.getAsLong(), index) : List.of();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> runTrialElection() {
+    return trialElection.collectVotes(members);
   }
 
   @Override

@@ -90,6 +90,12 @@ public interface Replica<R> extends AutoCloseable {
   List<String> listSuccessors();
 
   /**
+   * On a follower, completes within an election timeout with whether it could collect a majority of
+   * votes in time. It changes no Raft state. Never blocks.
+   */
+  CompletableFuture<Boolean> runTrialElection();
+
+  /**
    * Makes {@code successor} start an election, and ends this replica's term once it has. Unlike a
    * transfer, this needs no lock, disk or apply thread of this replica. The successor can lose the
    * election, which leaves the group without a leader for an election timeout. Never blocks.

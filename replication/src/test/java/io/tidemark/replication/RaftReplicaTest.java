@@ -88,6 +88,20 @@ class RaftReplicaTest extends RaftGroupTestBase {
   }
 
   @Test
+  void trialElectionNeedsAMajorityOfVoters() {
+    Replica<Integer> candidate = group.getReplica("b");
+    group.stopNodes("c");
+    awaitCondition().until(() -> candidate.runTrialElection().join());
+
+    group.stopNodes("a");
+    assertThat(candidate.runTrialElection().join()).isFalse();
+
+    // It answers, but may not vote before it has heard from a.
+    group.startNodes("c");
+    assertThat(candidate.runTrialElection().join()).isFalse();
+  }
+
+  @Test
   void followerThatIsBehindItsLeaderIsNoSuccessor() {
     synchronized (group.getState("c")) {
       group.commitValue("value");

@@ -7,6 +7,7 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.DescribeGroupRequest;
 import io.tidemark.api.proto.DescribeGroupResponse;
 import io.tidemark.api.proto.GroupAdminResponse;
+import io.tidemark.api.proto.PingNodeRequest;
 import io.tidemark.api.proto.PingNodeResponse;
 import io.tidemark.api.proto.TransferLeaderRequest;
 import io.tidemark.metadata.topology.GroupAssignment;
@@ -85,10 +86,16 @@ public final class GroupAdministrator {
     return response.build();
   }
 
-  PingNodeResponse describeNode() {
+  PingNodeResponse describeNode(PingNodeRequest request) {
     var response = PingNodeResponse.newBuilder();
     groups.findReplicaFailure().ifPresent(response::setReplicaFailure);
     slowness.findDescription().ifPresent(response::setSlowness);
+    if (request.hasOfferedGroup() && response.getSlowness().isEmpty()) {
+      var group = new GroupId(request.getOfferedGroup());
+      if (!groups.getGroup(group).getReplica().runTrialElection().join()) {
+        response.setSlowness("no majority of group %s can save a vote in time".formatted(group));
+      }
+    }
     return response.build();
   }
 

@@ -92,6 +92,6 @@ public final class NodeAdminService extends NodeAdminGrpc.NodeAdminImplBase {
 
   @Override
   public void pingNode(PingNodeRequest request, StreamObserver<PingNodeResponse> observer) {
-    RpcErrors.respond(observer, groups::describeNode);
+    RpcErrors.respond(observer, () -> groups.describeNode(request));
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.node.group;
 import com.google.common.collect.Maps;
 import io.grpc.Channel;
 import io.grpc.StatusRuntimeException;
+import io.tidemark.api.GroupId;
 import io.tidemark.api.proto.AgentGrpc;
 import io.tidemark.api.proto.NodeAdminGrpc;
 import io.tidemark.api.proto.PingNodeRequest;
@@ -24,17 +25,28 @@ public record PeerProbe(String nodeName, Function<String, Optional<Channel>> cha
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration STORAGE_PROBE_TIMEOUT = Duration.ofSeconds(10);
 
-  /** Returns whether {@code peer} is another node that answers and reports no slowness. */
-  public boolean isResponsivePeer(String peer) {
-    return !peer.equals(nodeName)
-        && callNode(
+  /**
+   * Returns whether {@code peer} is another node that reports no slowness and wins a trial election
+   * in {@code group}.
+   */
+  public boolean canTakeOver(String peer, GroupId group) {
+    if (peer.equals(nodeName)) {
+      return false;
+    }
+    var request = PingNodeRequest.newBuilder().setOfferedGroup(group.value()).build();
+    String slowness =
+        callNode(
                 peer,
                 channel ->
                     NodeAdminGrpc.newBlockingStub(channel)
                         .withDeadlineAfter(PING_TIMEOUT)
-                        .pingNode(PingNodeRequest.getDefaultInstance()))
-            .filter(response -> response.getSlowness().isEmpty())
-            .isPresent();
+                        .pingNode(request)
+                        .getSlowness())
+            .orElse("it did not answer");
+    if (!slowness.isEmpty()) {
+      logger.info("Node {} cannot take over group {}: {}", peer, group, slowness);
+    }
+    return slowness.isEmpty();
   }
 
   /** Returns the storage errors of {@code node} by task name, or empty if it does not answer. */

@@ -92,7 +92,7 @@ public final class ReplicaMonitor {
       Replica<?> replica = group.getReplica();
       boolean isStalled = stalledGroups.contains(group.getId());
       for (String peer : isStalled ? replica.listSuccessors() : replica.listCaughtUpMembers()) {
-        if (probe.isResponsivePeer(peer)) {
+        if (probe.canTakeOver(peer, group.getId())) {
           var _ = isStalled ? replica.forceElection(peer) : replica.transferLeadership(peer);
           slowness.recordHandoff(group.getId(), peer, cause);
           break;

@@ -71,7 +71,7 @@ public final class UploadMonitor {
       for (String peer : group.getReplica().listCaughtUpMembers()) {
         Optional<String> cause =
             Optional.of(peer)
-                .filter(probe::isResponsivePeer)
+                .filter(_ -> probe.canTakeOver(peer, group.getId()))
                 .flatMap(probe::probeStorage)
                 .flatMap(peerErrors -> findLocalFailure(peerErrors.keySet()));
         if (cause.isPresent()) {

@@ -13,6 +13,10 @@ import io.tidemark.node.InProcessCluster;
 import io.tidemark.node.batch.Urgency;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.PeerProbe;
+import java.io.Closeable;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +83,21 @@ class ReplicaMonitorTest {
   }
 
   @Test
+  void stalledLeaderStaysUntilAMajorityCanSaveAVote() throws Exception {
+    GroupId group = listLedGroups("node-1").iterator().next();
+
+    try (var _ = blockTrialVotes("node-2", group)) {
+      try (var _ = blockTrialVotes("node-1", group)) {
+        stallNode("node-1");
+        waitUpToTimeout()
+            .during(OBSERVATION_PERIOD)
+            .until(() -> listLedGroups("node-1").contains(group));
+      }
+      waitUpToTimeout().until(() -> listLedGroups("node-3").contains(group));
+    }
+  }
+
+  @Test
   void nodeThatLacksCpuTimeHandsOffItsGroups() {
     var slowness = new Slowness(Duration.ofMinutes(1));
     var monitor =
@@ -103,6 +122,17 @@ class ReplicaMonitorTest {
       group.getBatcher().getCompletionExecutor().execute(() -> awaitUninterruptibly(stallEnd));
       var _ = group.getBatcher().submitCommands(List.of(), Urgency.IMMEDIATE);
     }
+  }
+
+  /** Replaces the file with a FIFO, which blocks a writer until a reader opens it. */
+  private static Closeable blockTrialVotes(String node, GroupId group) throws Exception {
+    Path fifo = cluster.getDataDirectory(node).resolve("raft/group-" + group, "trial_vote.tmp");
+    assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor()).isZero();
+    return () -> {
+      try (var _ = new RandomAccessFile(fifo.toFile(), "rw")) {
+        Files.delete(fifo);
+      }
+    };
   }
 
   private static Set<GroupId> listLedGroups(String node) {
