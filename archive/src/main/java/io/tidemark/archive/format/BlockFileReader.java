@@ -37,9 +37,7 @@ public final class BlockFileReader {
   /** Reads the footer of a file that a manifest lists. */
   public static BlockFileReader open(ObjectStore store, FileReference file, Encryption encryption) {
     BlockFileReader reader = open(store, file.getName(), file.getSizeBytes(), encryption);
-    if (reader.getMetadata().fileId() != file.getFileId()) {
-      throw new DamagedObjectException(file.getName(), "has been replaced by another file");
-    }
+    reader.checkFileId(file.getFileId());
     return reader;
   }
 
@@ -122,6 +120,13 @@ public final class BlockFileReader {
       throw new DamagedObjectException(name, "has a block index that does not end at its footer");
     }
     return offsets;
+  }
+
+  /** Checks that this is the file to which a manifest refers. */
+  public void checkFileId(long expectedFileId) {
+    if (metadata.fileId() != expectedFileId) {
+      throw new DamagedObjectException(name, "has been replaced by another file");
+    }
   }
 
   public FileMetadata getMetadata() {

@@ -6,7 +6,6 @@ import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Route;
 import io.tidemark.api.StateChecksum;
-import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.restore.catalog.BackupLocation;
 import io.tidemark.restore.driver.RestoreListener.Stage;
 import io.tidemark.restore.proto.LoadSliceRequest;
@@ -51,8 +50,7 @@ final class RestorePipeline implements AutoCloseable {
 
   SortedInput sortRecords(RecoveryPoint point) {
     point.backup().checkTimestamp(point.timestamp());
-    SnapshotEntry snapshot = point.backup().findSnapshot(point.timestamp());
-    long snapshotTs = snapshot.getSnapshotTs();
+    long snapshotTs = point.backup().findSnapshot(point.timestamp()).getSnapshotTs();
     var observer =
         new ScanObserver() {
           @Override
@@ -69,24 +67,20 @@ final class RestorePipeline implements AutoCloseable {
         };
     listener.onProgress(Stage.READING_SNAPSHOT, 0);
     var scan = new BackupScan(point.backup(), point.ranges(), workers, observer);
-    DeferredFiles deferredFiles = selectDeferredFiles(point, snapshot);
-    List<KeySample> samples = new ArrayList<>(scan.scanState(point.timestamp(), deferredFiles));
+    BackupScan.Deferral deferral =
+        scan.scanState(point.timestamp(), files -> shouldDefer(files, point.ranges()));
+    List<KeySample> samples = new ArrayList<>(deferral.samples());
     listener.onProgress(Stage.SORTING, 0);
     samples.addAll(workers.finishSort());
     return new SortedInput(
-        scan.getTotals(), new KeyDistribution(samples), snapshotTs, deferredFiles);
+        scan.getTotals(), new KeyDistribution(samples), snapshotTs, deferral.files());
   }
 
   /** Defers nothing for a target with small regions, each of which would take its own request. */
-  private DeferredFiles selectDeferredFiles(RecoveryPoint point, SnapshotEntry snapshot) {
-    var files =
-        DeferredFiles.selectFiles(
-            point.backup().readSnapshotManifest(snapshot).getFilesList(), point.ranges());
+  private boolean shouldDefer(DeferredFiles files, KeyRanges ranges) {
     long deferredBytes = files.sumLogicalBytes();
-    return deferredBytes == 0
-            || Slice.hasSmallRoutes(cluster.target().locateRanges(point.ranges()), deferredBytes)
-        ? DeferredFiles.NONE
-        : files;
+    return deferredBytes > 0
+        && !Slice.hasSmallRoutes(cluster.target().locateRanges(ranges), deferredBytes);
   }
 
   /**

@@ -1,26 +1,20 @@
 package io.tidemark.restore.driver;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Iterator;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Assigns scan requests to the call slots of workers. The requests of one source go to one worker,
+ * Assigns scan requests to the call slots of workers. A request goes to its preferred worker,
  * except that no slot stays idle while a request waits. Thread-safe.
  */
 final class ScanScheduler<W> {
   private final Multiset<W> idleSlots;
-  private final Iterator<W> nextWorker;
-  private final Map<String, W> workersBySource = new HashMap<>();
 
   /** By preferred worker. Both the map and each of its sets are in arrival order. */
   private final SetMultimap<W, CompletableFuture<W>> waitingRequests = LinkedHashMultimap.create();
@@ -28,12 +22,10 @@ final class ScanScheduler<W> {
   /** {@code slots} holds each worker once for every call that it can run at a time. */
   ScanScheduler(Multiset<W> slots) {
     idleSlots = LinkedHashMultiset.create(slots);
-    nextWorker = Iterables.cycle(List.copyOf(slots.elementSet())).iterator();
   }
 
-  /** Returns the worker for a request of {@code source}, once one has an idle slot. */
-  synchronized CompletableFuture<W> acquireSlot(String source) {
-    W preferred = workersBySource.computeIfAbsent(source, _ -> nextWorker.next());
+  /** Returns the worker for a request, once one has an idle slot. */
+  synchronized CompletableFuture<W> acquireSlot(W preferred) {
     if (idleSlots.isEmpty()) {
       var request = new CompletableFuture<W>();
       waitingRequests.put(preferred, request);

@@ -113,8 +113,13 @@ final class WorkerPool implements FileScanner, AutoCloseable {
   }
 
   @Override
-  public ScanResponse scanFiles(ScanRequest scan, BooleanSupplier isCanceled) {
-    WorkerClient worker = Futures.awaitResult(scheduler.acquireSlot(scan.getSource()));
+  public int getPartitionCount() {
+    return workers.size();
+  }
+
+  @Override
+  public ScanResponse scanFiles(ScanRequest scan, int partition, BooleanSupplier isCanceled) {
+    WorkerClient worker = Futures.awaitResult(scheduler.acquireSlot(workers.get(partition)));
     try {
       if (isCanceled.getAsBoolean()) {
         return ScanResponse.getDefaultInstance();

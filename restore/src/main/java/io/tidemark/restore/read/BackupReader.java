@@ -217,7 +217,7 @@ public final class BackupReader {
             current.store(),
             current.layout().incarnation(),
             current.encryption(),
-            resources.threadCount(),
+            resources,
             consumer)) {
       var scan = new BackupScan(current, current.selectRanges(ranges), scanner, ScanObserver.NONE);
       steps.accept(scan);

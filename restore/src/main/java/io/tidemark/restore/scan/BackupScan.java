@@ -35,6 +35,9 @@ public final class BackupScan {
     ALL_OBJECTS
   }
 
+  /** Snapshot files whose records the scanner has not received, with samples of those records. */
+  public record Deferral(DeferredFiles files, List<KeySample> samples) {}
+
   private final Backup backup;
   private final KeyRanges ranges;
   private final ScanPipeline pipeline;
@@ -50,26 +53,26 @@ public final class BackupScan {
 
   /** Scans versions of which the newest for each key is its state at {@code timestamp}. */
   public void scanState(long timestamp) {
-    var _ = scanState(timestamp, DeferredFiles.NONE);
+    var _ = scanState(timestamp, _ -> false);
   }
 
   /**
-   * As {@link #scanState(long)}, but leaves the records of {@code deferredFiles}, which belong to
-   * the snapshot for {@code timestamp}, for the caller to read. Returns samples of those records.
+   * As {@link #scanState(long)}, but leaves the records of some snapshot files for the caller to
+   * read, if {@code shouldDefer} accepts those files.
    */
-  public List<KeySample> scanState(long timestamp, DeferredFiles deferredFiles) {
+  public Deferral scanState(long timestamp, Predicate<DeferredFiles> shouldDefer) {
     backup.checkTimestamp(timestamp);
     SnapshotEntry snapshot = backup.findSnapshot(timestamp);
-    List<KeySample> samples =
-        new SnapshotScan(backup, snapshot, ranges).scanFiles(pipeline, observer, deferredFiles);
+    Deferral deferral =
+        new SnapshotScan(backup, snapshot, ranges).scanFiles(pipeline, observer, shouldDefer);
     // A segment can hold a put from before the snapshot without the delete that followed it.
     scanLog(snapshot.getSnapshotTs(), timestamp, Strictness.NEEDED_OBJECTS);
-    return samples;
+    return deferral;
   }
 
   /** Scans a snapshot, and checks that the footers of its files cover the ranges. */
   public void scanSnapshot(SnapshotEntry snapshot) {
-    new SnapshotScan(backup, snapshot, ranges).scanFiles(pipeline, observer, DeferredFiles.NONE);
+    new SnapshotScan(backup, snapshot, ranges).scanFiles(pipeline, observer, _ -> false);
   }
 
   /** Scans every version with {@code afterTs < commitTs <= untilTs}. */

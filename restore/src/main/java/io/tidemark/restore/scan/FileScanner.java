@@ -9,10 +9,14 @@ public interface FileScanner {
   /**
    * Scans every file of {@code request}. Damage to a file is reported in the response.
    *
+   * @param partition the part of the scanner that should keep the records
    * @param isCanceled once true, the caller ignores the response, so files may be skipped
    */
-  ScanResponse scanFiles(ScanRequest request, BooleanSupplier isCanceled);
+  ScanResponse scanFiles(ScanRequest request, int partition, BooleanSupplier isCanceled);
 
   /** Returns the number of concurrent calls that keeps this scanner busy. */
   int getConcurrency();
+
+  /** Returns the number of parts that keep records separately. */
+  int getPartitionCount();
 }

@@ -18,6 +18,7 @@ import io.tidemark.restore.proto.ScanRequest;
 import io.tidemark.restore.proto.ScanResponse;
 import io.tidemark.restore.proto.ScannedFile;
 import io.tidemark.restore.sort.KeySample;
+import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.concurrent.ThreadPool;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -28,9 +29,6 @@ import java.util.function.Consumer;
 
 /** Scans files in this process, and passes the selected records to a consumer. */
 public final class LocalFileScanner implements FileScanner, AutoCloseable {
-  /** The size of one request. A typical segment needs one, for both its footer and its blocks. */
-  private static final int FETCH_BYTES = 2 << 20;
-
   private static final int MAX_SEQUENCE_BYTES = 1 << 20;
 
   /** Threads mostly wait for storage, so there are several for each core. */
@@ -43,6 +41,9 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
   private final int threadCount;
   private final ThreadPool pool;
 
+  /** The size of one request. A typical segment needs one, for both its footer and its blocks. */
+  private final int fetchBytes;
+
   /** One for each core. More decoding threads would delay the compiler and Raft's heartbeats. */
   private final Semaphore decodePermits;
 
@@ -53,14 +54,15 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
       ObjectStore store,
       IncarnationId incarnation,
       Encryption encryption,
-      int coreCount,
+      SortResources resources,
       Consumer<List<byte[]>> consumer) {
     this.store = store;
     this.incarnation = incarnation;
     this.encryption = encryption;
     this.consumer = consumer;
-    this.threadCount = THREADS_PER_CORE * coreCount;
-    this.decodePermits = new Semaphore(coreCount);
+    this.threadCount = THREADS_PER_CORE * resources.threadCount();
+    this.fetchBytes = Math.toIntExact(resources.memoryBytes() / 2 / threadCount);
+    this.decodePermits = new Semaphore(resources.threadCount());
     this.pool = new ThreadPool("restore-scan", threadCount);
   }
 
@@ -70,7 +72,12 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
   }
 
   @Override
-  public ScanResponse scanFiles(ScanRequest request, BooleanSupplier isCanceled) {
+  public int getPartitionCount() {
+    return 1;
+  }
+
+  @Override
+  public ScanResponse scanFiles(ScanRequest request, int partition, BooleanSupplier isCanceled) {
     RecordFilter filter = RecordFilter.fromRequest(request);
     return ScanResponse.newBuilder()
         .addAllFiles(
@@ -114,16 +121,16 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
         filter.ranges().isEmpty() || file.getDeferredSampleCount() > 0
             ? BlockFileReader.open(store, file.getName(), file.getSizeBytes(), encryption)
             : BlockFileReader.open(
-                store, file.getName(), file.getSizeBytes(), encryption, FETCH_BYTES);
+                store, file.getName(), file.getSizeBytes(), encryption, fetchBytes);
     FileFooter footer = reader.getFooter();
     if (!footer.getIncarnation().equals(incarnation.value())) {
       throw new DamagedObjectException(
           file.getName(), "belongs to incarnation " + footer.getIncarnation());
     }
-    if (file.hasFileId()
-        ? file.getFileId() != reader.getMetadata().fileId()
-        : !footer.hasSegment()) {
-      throw new DamagedObjectException(file.getName(), "has been replaced by another file");
+    if (file.hasFileId()) {
+      reader.checkFileId(file.getFileId());
+    } else if (!footer.hasSegment()) {
+      throw new DamagedObjectException(file.getName(), "is not a segment");
     }
     return reader;
   }
@@ -144,7 +151,7 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
 
   private void deliverFile(
       BlockFileReader reader, RecordFilter filter, ScannedFile.Builder result) {
-    new BlockFetcher(reader, filter, FETCH_BYTES)
+    new BlockFetcher(reader, filter, fetchBytes)
         .forEachRemaining(
             blocks -> {
               decodePermits.acquireUninterruptibly(); // No holder waits for storage.

@@ -7,7 +7,6 @@ import com.google.common.collect.Iterators;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.restore.proto.ScanInput;
-import io.tidemark.restore.proto.ScanRequest;
 import io.tidemark.restore.proto.ScanResponse;
 import io.tidemark.restore.proto.ScannedFile;
 import io.tidemark.runtime.concurrent.Futures;
@@ -26,14 +25,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
 /**
  * Scans a lazy sequence of files concurrently, and delivers the results in order.
  *
- * <p>It takes the files in rounds, and divides each round into batches of one source node. A
- * scanner can then keep the versions of a key together, and drop the old ones early.
+ * <p>It takes the files in rounds, and divides each round into batches of one partition of the
+ * scanner. The segments of a source node tend to have the same keys, so they share a partition,
+ * which can then drop old versions early.
  */
 final class ScanPipeline {
   private static final int MAX_BATCH_FILES = 16;
@@ -44,6 +43,10 @@ final class ScanPipeline {
 
   /** The result for one file: entry {@code index} of the response to its batch. */
   private record PendingFile(Future<ScanResponse> response, int index) {}
+
+  private interface BatchSubmitter {
+    Future<ScanResponse> submitBatch(int partition, List<ScanInput> batch);
+  }
 
   /** Files up to {@code batchCount} times the limits of one batch. */
   private static final class FileList {
@@ -67,6 +70,7 @@ final class ScanPipeline {
   }
 
   private final FileScanner scanner;
+  private final Map<String, Integer> partitionsBySource = new HashMap<>();
   private ScanTotals totals = ScanTotals.EMPTY;
 
   ScanPipeline(FileScanner scanner) {
@@ -87,9 +91,13 @@ final class ScanPipeline {
       try {
         deliverResults(
             files,
-            batch ->
+            (partition, batch) ->
                 executor.submit(
-                    () -> scanner.scanFiles(createRequest(batch, filter), isCanceled::get)),
+                    () ->
+                        scanner.scanFiles(
+                            filter.toRequest().addAllFiles(batch).build(),
+                            partition,
+                            isCanceled::get)),
             isDone,
             consumer);
         isCanceled.set(true);
@@ -141,13 +149,13 @@ final class ScanPipeline {
 
   private void deliverResults(
       Iterator<ScanInput> files,
-      Function<List<ScanInput>, Future<ScanResponse>> submitBatch,
+      BatchSubmitter submitter,
       BooleanSupplier isDone,
       Consumer<ScannedFile> consumer) {
     Deque<Iterator<PendingFile>> rounds = new ArrayDeque<>();
     while (!isDone.getAsBoolean()) {
       if (rounds.size() < ROUNDS_IN_FLIGHT && files.hasNext()) {
-        rounds.add(submitRound(files, submitBatch));
+        rounds.add(submitRound(files, submitter));
       } else if (rounds.isEmpty()) {
         return;
       } else if (rounds.element().hasNext()) {
@@ -161,15 +169,15 @@ final class ScanPipeline {
     }
   }
 
-  private Iterator<PendingFile> submitRound(
-      Iterator<ScanInput> files, Function<List<ScanInput>, Future<ScanResponse>> submitBatch) {
+  private Iterator<PendingFile> submitRound(Iterator<ScanInput> files, BatchSubmitter submitter) {
     var round = new FileList(scanner.getConcurrency());
     while (!round.isFull() && files.hasNext()) {
       round.addFile(files.next());
     }
     Map<String, PendingFile> pendingByName = new HashMap<>();
-    for (List<ScanInput> batch : splitBySource(round.files)) {
-      Future<ScanResponse> response = submitBatch.apply(batch);
+    for (List<ScanInput> batch : splitByPartition(round.files)) {
+      Future<ScanResponse> response =
+          submitter.submitBatch(assignPartition(batch.getFirst()), batch);
       for (int index = 0; index < batch.size(); index++) {
         pendingByName.put(batch.get(index).getName(), new PendingFile(response, index));
       }
@@ -180,15 +188,15 @@ final class ScanPipeline {
         .iterator();
   }
 
-  private static List<List<ScanInput>> splitBySource(List<ScanInput> files) {
+  private List<List<ScanInput>> splitByPartition(List<ScanInput> files) {
     List<List<ScanInput>> batches = new ArrayList<>();
-    Map<String, FileList> lastBatchBySource = new HashMap<>();
+    Map<Integer, FileList> lastBatchByPartition = new HashMap<>();
     for (ScanInput file : files) {
-      String source = getSource(file);
-      FileList batch = lastBatchBySource.get(source);
+      int partition = assignPartition(file);
+      FileList batch = lastBatchByPartition.get(partition);
       if (batch == null || batch.isFull()) {
         batch = new FileList(1);
-        lastBatchBySource.put(source, batch);
+        lastBatchByPartition.put(partition, batch);
         batches.add(batch.files);
       }
       batch.addFile(file);
@@ -196,12 +204,10 @@ final class ScanPipeline {
     return batches;
   }
 
-  private static ScanRequest createRequest(List<ScanInput> batch, RecordFilter filter) {
-    return filter.toRequest().addAllFiles(batch).setSource(getSource(batch.getFirst())).build();
-  }
-
-  private static String getSource(ScanInput file) {
-    return BackupLayout.findSegmentNode(file.getName()).orElse("");
+  private int assignPartition(ScanInput file) {
+    return partitionsBySource.computeIfAbsent(
+        BackupLayout.findSegmentNode(file.getName()).orElse(""),
+        _ -> partitionsBySource.size() % scanner.getPartitionCount());
   }
 
   ScanTotals getTotals() {

@@ -16,18 +16,21 @@ import io.tidemark.restore.sort.KeySample;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Reads one snapshot, and checks that the footers of its files cover {@code ranges}. */
 record SnapshotScan(Backup backup, SnapshotEntry snapshot, KeyRanges ranges) {
-  /** Of {@code deferredFiles} it reads only the footers, and returns samples of their keys. */
+  /** Of the files that it defers, it reads only the footers. */
   @CanIgnoreReturnValue
-  List<KeySample> scanFiles(
-      ScanPipeline pipeline, ScanObserver observer, DeferredFiles deferredFiles) {
+  BackupScan.Deferral scanFiles(
+      ScanPipeline pipeline, ScanObserver observer, Predicate<DeferredFiles> shouldDefer) {
     Map<Boolean, List<FileReference>> filesByOverlap =
         backup.readSnapshotManifest(snapshot).getFilesList().stream()
             .collect(Collectors.partitioningBy(file -> ranges.overlaps(getKeyRange(file))));
     List<FileReference> files = requireNonNull(filesByOverlap.get(true));
+    var candidates = DeferredFiles.selectFiles(files, ranges);
+    DeferredFiles deferredFiles = shouldDefer.test(candidates) ? candidates : DeferredFiles.NONE;
     long initialCount = pipeline.getTotals().objectCount();
     List<KeyRange> coveredRanges = new ArrayList<>();
     List<KeySample> samples = new ArrayList<>();
@@ -62,7 +65,7 @@ record SnapshotScan(Backup backup, SnapshotEntry snapshot, KeyRanges ranges) {
           uncovered.ranges().getFirst(),
           "no intact file of " + snapshot.getManifestName() + " covers it");
     }
-    return samples;
+    return new BackupScan.Deferral(deferredFiles, samples);
   }
 
   private List<KeyRange> listCoveredRanges(ScannedFile file) {

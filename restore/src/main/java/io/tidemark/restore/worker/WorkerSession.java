@@ -55,8 +55,7 @@ final class WorkerSession implements AutoCloseable {
     this.encryption = encryption;
     this.sorter = new ExternalSorter(resources, VersionPolicy.NEWEST);
     this.scanner =
-        new LocalFileScanner(
-            store, incarnation, encryption, resources.threadCount(), sorter::addSequence);
+        new LocalFileScanner(store, incarnation, encryption, resources, sorter::addSequence);
     this.loadPool = new ThreadPool("restore-load", getConcurrency());
   }
 
@@ -87,7 +86,7 @@ final class WorkerSession implements AutoCloseable {
   }
 
   ScanResponse scanFiles(ScanRequest request) {
-    return scanner.scanFiles(request, /* isCanceled= */ () -> false);
+    return scanner.scanFiles(request, /* partition= */ 0, /* isCanceled= */ () -> false);
   }
 
   FinishSortResponse finishSort(int maxSampleCount) {

@@ -8,23 +8,23 @@ import org.junit.jupiter.api.Test;
 
 class ScanSchedulerTest {
   @Test
-  void keepsASourceOnOneWorkerUntilItsSlotsAreBusy() {
+  void usesThePreferredWorkerUntilItsSlotsAreBusy() {
     var scheduler = new ScanScheduler<>(ImmutableMultiset.of(1, 1, 2, 2));
 
-    assertThat(scheduler.acquireSlot("a")).isCompletedWithValue(1);
-    assertThat(scheduler.acquireSlot("a")).isCompletedWithValue(1);
-    assertThat(scheduler.acquireSlot("b")).isCompletedWithValue(2);
-    assertThat(scheduler.acquireSlot("a")).isCompletedWithValue(2);
-    assertThat(scheduler.acquireSlot("a")).isNotDone();
+    assertThat(scheduler.acquireSlot(1)).isCompletedWithValue(1);
+    assertThat(scheduler.acquireSlot(1)).isCompletedWithValue(1);
+    assertThat(scheduler.acquireSlot(2)).isCompletedWithValue(2);
+    assertThat(scheduler.acquireSlot(1)).isCompletedWithValue(2);
+    assertThat(scheduler.acquireSlot(1)).isNotDone();
   }
 
   @Test
-  void workerServesItsOwnSourcesBeforeTheOldestOtherRequest() {
+  void workerServesItsOwnRequestsBeforeTheOldestOtherRequest() {
     var scheduler = new ScanScheduler<>(ImmutableMultiset.of(1, 2));
-    assertThat(scheduler.acquireSlot("a")).isCompletedWithValue(1);
-    assertThat(scheduler.acquireSlot("b")).isCompletedWithValue(2);
-    CompletableFuture<Integer> olderRequest = scheduler.acquireSlot("a");
-    CompletableFuture<Integer> ownRequest = scheduler.acquireSlot("b");
+    assertThat(scheduler.acquireSlot(1)).isCompletedWithValue(1);
+    assertThat(scheduler.acquireSlot(2)).isCompletedWithValue(2);
+    CompletableFuture<Integer> olderRequest = scheduler.acquireSlot(1);
+    CompletableFuture<Integer> ownRequest = scheduler.acquireSlot(2);
 
     scheduler.releaseSlot(2);
     assertThat(ownRequest).isCompletedWithValue(2);
@@ -34,6 +34,6 @@ class ScanSchedulerTest {
     assertThat(olderRequest).isCompletedWithValue(2);
 
     scheduler.releaseSlot(1);
-    assertThat(scheduler.acquireSlot("b")).isCompletedWithValue(1);
+    assertThat(scheduler.acquireSlot(2)).isCompletedWithValue(1);
   }
 }

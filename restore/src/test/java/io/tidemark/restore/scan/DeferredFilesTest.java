@@ -62,11 +62,6 @@ class DeferredFilesTest {
   void slicesOfDeferredAndSortedRecordsEqualTheState(int start, int end, int deferredKeyCount) {
     KeyRanges ranges = KeyRanges.of(createRange(start, end));
     long timestamp = backup.getCheckpointTs();
-    var files =
-        DeferredFiles.selectFiles(
-            backup.readSnapshotManifest(backup.findSnapshot(timestamp)).getFilesList(), ranges);
-    assertThat(files.sumLogicalBytes()).isEqualTo((long) deferredKeyCount * PAIR_BYTES);
-
     List<Change> state = new ArrayList<>();
     try (var sorter = new ExternalSorter(SortResources.forProcess(), VersionPolicy.NEWEST);
         var scanner =
@@ -74,13 +69,16 @@ class DeferredFilesTest {
                 backup.store(),
                 backup.layout().incarnation(),
                 Encryption.NONE,
-                1,
+                SortResources.forProcess(),
                 sorter::addSequence)) {
-      List<KeySample> samples =
-          new BackupScan(backup, ranges, scanner, ScanObserver.NONE).scanState(timestamp, files);
+      BackupScan.Deferral deferral =
+          new BackupScan(backup, ranges, scanner, ScanObserver.NONE)
+              .scanState(timestamp, _ -> true);
+      DeferredFiles files = deferral.files();
+      assertThat(files.sumLogicalBytes()).isEqualTo((long) deferredKeyCount * PAIR_BYTES);
       sorter.finishInput();
       sorter.consolidateRuns();
-      assertThat(KeySample.sumBytes(samples))
+      assertThat(KeySample.sumBytes(deferral.samples()))
           .isCloseTo(files.sumLogicalBytes(), withinPercentage(1));
       assertThat(KeySample.sumBytes(sorter.listSamples()))
           .isLessThan((end - start - deferredKeyCount + 160L) * PAIR_BYTES);
