@@ -93,9 +93,7 @@ public final class Node implements Closeable {
     var maintenance = new NodeMaintenance(context, metadata, groups, closer, client);
     parts.register(maintenance::close);
     feed = new StoreFeed(groups, closer, maintenance::getProjectedBacklogLimitBytes);
-    restoreSink =
-        new StoreRestoreSink(
-            groups, client.getRestoreTarget(), context.getDataDirectory().resolve("ingest"));
+    restoreSink = new StoreRestoreSink(groups, client.getRestoreTarget());
     context.getRpcServer().addService(new GroupRestoreService(groups, restoreSink), Role.ADMIN);
     startKvService();
     startAdminServices(startHeartbeats(), startMonitors(probe));

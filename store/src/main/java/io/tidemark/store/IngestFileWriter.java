@@ -2,12 +2,15 @@ package io.tidemark.store;
 
 import static io.tidemark.store.storage.RocksCalls.runUnchecked;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.api.Limits;
 import io.tidemark.store.mvcc.Version;
 import io.tidemark.store.proto.IngestFile;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
+import java.nio.file.Files;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionOptions;
@@ -17,14 +20,17 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.SstFileWriter;
 
-/** Writes the SST file of an {@link IngestFile} command. Not thread-safe. */
+/** Builds the SST file of an {@link IngestFile} command. Not thread-safe. */
 public final class IngestFileWriter implements AutoCloseable {
   static {
     RocksDB.loadLibrary();
   }
 
-  /** A restore is bound by bytes: each one crosses the network twice and is written six times. */
+  /** A restore is bound by bytes: each one crosses the network twice and is stored three times. */
   private static final int BLOCK_BYTES = 16 << 10;
+
+  /** On disk, RocksDB would sync the file and evict it from the page cache before it is read. */
+  private final MemoryFile file = new MemoryFile();
 
   private final CompressionOptions compressionOptions = new CompressionOptions().setLevel(1);
   private final BloomFilter bloomFilter = new BloomFilter(StoreResources.BLOOM_BITS_PER_KEY);
@@ -39,9 +45,9 @@ public final class IngestFileWriter implements AutoCloseable {
   private final ByteBuffer keyBuffer = ByteBuffer.allocateDirect(Limits.MAX_KEY_BYTES);
   private ByteBuffer valueBuffer = ByteBuffer.allocateDirect(4096);
 
-  public IngestFileWriter(Path file) {
+  public IngestFileWriter() {
     try {
-      runUnchecked(() -> writer.open(file.toString()));
+      runUnchecked(() -> writer.open(file.getPath().toString()));
     } catch (UncheckedIOException exception) {
       close();
       throw exception;
@@ -67,9 +73,14 @@ public final class IngestFileWriter implements AutoCloseable {
     runUnchecked(() -> writer.put(keyBuffer, valueBuffer));
   }
 
-  /** Completes the file, which must have at least one version. */
-  public void finishFile() {
+  /** Returns the contents of the file, which must have at least one version. */
+  public ByteString finishFile() {
     runUnchecked(writer::finish);
+    try {
+      return UnsafeByteOperations.unsafeWrap(Files.readAllBytes(file.getPath()));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   @Override
@@ -79,5 +90,6 @@ public final class IngestFileWriter implements AutoCloseable {
     environmentOptions.close();
     bloomFilter.close();
     compressionOptions.close();
+    file.close();
   }
 }

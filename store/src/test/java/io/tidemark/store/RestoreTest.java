@@ -10,7 +10,6 @@ import static io.tidemark.store.proto.Rejection.Reason.NOT_EMPTY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.tidemark.api.KeyRange;
 import io.tidemark.store.proto.BeginRestore;
 import io.tidemark.store.proto.Command;
@@ -19,8 +18,6 @@ import io.tidemark.store.proto.IngestFile;
 import io.tidemark.store.proto.Rejection;
 import io.tidemark.store.storage.Table;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -55,7 +52,7 @@ class RestoreTest extends GroupTestBase {
   }
 
   @Test
-  void restoreErasesOlderHistoryAndRefusesReadsOfIt() throws IOException {
+  void restoreErasesOlderHistoryAndRefusesReadsOfIt() {
     group.commitWrite("b=newer", 70);
     group.commitWrite("b", 80);
 
@@ -105,7 +102,7 @@ class RestoreTest extends GroupTestBase {
   }
 
   @Test
-  void invalidFileIsRejected() throws IOException {
+  void invalidFileIsRejected() {
     group.applyCommands(createBegin("id", RESTORED));
     var command =
         IngestFile.newBuilder().setRestoreId("id").setContents(toBytes("not a table".repeat(10)));
@@ -116,7 +113,7 @@ class RestoreTest extends GroupTestBase {
   }
 
   @Test
-  void fileWithAKeyOutsideTheFenceIsRejected() throws IOException {
+  void fileWithAKeyOutsideTheFenceIsRejected() {
     group.commitWrite("g=1", 10);
     group.applyCommands(createBegin("id", RESTORED), createBegin("id", createRange("h", "j")));
 
@@ -135,25 +132,21 @@ class RestoreTest extends GroupTestBase {
         .build();
   }
 
-  private Command createIngest(String restoreId) throws IOException {
+  private static Command createIngest(String restoreId) {
     return createIngest(restoreId, "b");
   }
 
   /** Each character of {@code keys} is a key. */
-  private Command createIngest(String restoreId, String keys) throws IOException {
-    Path file = Files.createTempFile(directory, "ingest", ".sst");
+  private static Command createIngest(String restoreId, String keys) {
     byte[] record = (keys + "restored").getBytes(UTF_8);
-    try (var writer = new IngestFileWriter(file)) {
+    try (var writer = new IngestFileWriter()) {
       for (int index = 0; index < keys.length(); index++) {
         writer.addVersion(record, index, 1, record, keys.length(), 8, 40);
       }
-      writer.finishFile();
+      var command =
+          IngestFile.newBuilder().setRestoreId(restoreId).setContents(writer.finishFile());
+      return Command.newBuilder().setIngestFile(command).build();
     }
-    var command =
-        IngestFile.newBuilder()
-            .setRestoreId(restoreId)
-            .setContents(ByteString.copyFrom(Files.readAllBytes(file)));
-    return Command.newBuilder().setIngestFile(command).build();
   }
 
   private static Command createEnd(EndRestore.Builder command) {

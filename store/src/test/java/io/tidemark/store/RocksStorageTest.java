@@ -251,14 +251,12 @@ class RocksStorageTest {
     storage.flushMemtables();
   }
 
-  private ByteString createIngestFile(String key) throws IOException {
-    Path file = directory.resolve("ingest.sst");
+  private static ByteString createIngestFile(String key) {
     byte[] keyBytes = Key.ofUtf8(key).getBytes();
-    try (var writer = new IngestFileWriter(file)) {
+    try (var writer = new IngestFileWriter()) {
       writer.addVersion(keyBytes, 0, keyBytes.length, VALUE, 0, VALUE.length, 1);
-      writer.finishFile();
+      return writer.finishFile();
     }
-    return ByteString.copyFrom(Files.readAllBytes(file));
   }
 
   private static Path findFile(Path parent, String glob) throws IOException {

@@ -1,11 +1,7 @@
 package io.tidemark.node.restore;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.api.GroupId;
-import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.restore.RestoreSink;
 import io.tidemark.client.ClusterRestoreTarget;
@@ -16,12 +12,7 @@ import io.tidemark.runtime.concurrent.Poller;
 import io.tidemark.store.IngestFileWriter;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.IngestFile;
-import java.io.Closeable;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -40,18 +31,11 @@ public final class StoreRestoreSink implements RestoreSink {
 
   private final HostedGroups groups;
   private final ClusterRestoreTarget cluster;
-  private final Path directory;
   private final Semaphore replicatingBytes = new Semaphore(MAX_REPLICATING_BYTES, /* fair= */ true);
 
-  /**
-   * Takes over {@code directory} for temporary files, and deletes those that a crash left there.
-   */
-  public StoreRestoreSink(HostedGroups groups, ClusterRestoreTarget cluster, Path directory)
-      throws IOException {
+  public StoreRestoreSink(HostedGroups groups, ClusterRestoreTarget cluster) {
     this.groups = groups;
     this.cluster = cluster;
-    this.directory = Files.createDirectories(directory);
-    MoreFiles.deleteDirectoryContents(directory, RecursiveDeleteOption.ALLOW_INSECURE);
   }
 
   @Override
@@ -91,18 +75,13 @@ public final class StoreRestoreSink implements RestoreSink {
                     <= HostedGroup.MAX_OUTSTANDING_BYTES);
   }
 
-  private ByteString buildFile(Consumer<VersionWriter> producer) {
-    Path file = directory.resolve(UUID.randomUUID() + ".sst");
-    try (Closeable _ = () -> Files.deleteIfExists(file);
-        var writer = new IngestFileWriter(file)) {
+  private static ByteString buildFile(Consumer<VersionWriter> producer) {
+    try (var writer = new IngestFileWriter()) {
       producer.accept(
           (data, keyOffset, keyLength, valueLength, commitTs) ->
               writer.addVersion(
                   data, keyOffset, keyLength, data, keyOffset + keyLength, valueLength, commitTs));
-      writer.finishFile();
-      return UnsafeByteOperations.unsafeWrap(Files.readAllBytes(file));
-    } catch (IOException e) {
-      throw new TidemarkException("cannot write %s: %s".formatted(file, e), e);
+      return writer.finishFile();
     }
   }
 }
