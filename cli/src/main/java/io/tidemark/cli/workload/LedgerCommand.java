@@ -31,7 +31,7 @@ import picocli.CommandLine.Option;
       "  tidemark workload ledger --rate 40000 --processes 10 --ramp-up 1m --duration 5m"
     })
 final class LedgerCommand extends BaseCommand {
-  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
+  static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
 
   @Mixin private ClusterOption cluster;
 

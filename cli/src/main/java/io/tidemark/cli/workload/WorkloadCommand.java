@@ -6,5 +6,10 @@ import picocli.CommandLine.Command;
 @Command(
     name = "workload",
     description = "Generate load on a cluster.",
-    subcommands = {LedgerCommand.class, ChurnCommand.class, HistoryChecksumCommand.class})
+    subcommands = {
+      LedgerCommand.class,
+      BulkCommand.class,
+      ChurnCommand.class,
+      HistoryChecksumCommand.class
+    })
 public final class WorkloadCommand {}

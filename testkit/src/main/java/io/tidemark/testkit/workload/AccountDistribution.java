@@ -1,5 +1,6 @@
 package io.tidemark.testkit.workload;
 
+import com.google.common.primitives.UnsignedInts;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -48,6 +49,19 @@ final class AccountDistribution {
     return IntStream.generate(() -> chooseAccount(random)).distinct().limit(2).toArray();
   }
 
+  /** Returns every account that {@link #chooseAccounts} can return, in key order. */
+  int[] listActiveAccounts() {
+    int[] accounts =
+        IntStream.range(0, RANGE_COUNT)
+            .flatMap(
+                rank ->
+                    IntStream.range(0, countAccounts(rank))
+                        .map(index -> getActiveAccount(rank, index)))
+            .toArray();
+    UnsignedInts.sort(accounts);
+    return accounts;
+  }
+
   /** Returns distinct accounts that {@link #chooseAccounts} never returns, spread uniformly. */
   static int[] chooseReservedAccounts(RandomGenerator random, int count) {
     return random
@@ -64,9 +78,15 @@ final class AccountDistribution {
     }
     int index = Arrays.binarySearch(cumulativeWeights, random.nextDouble(totalWeight));
     int rank = index >= 0 ? index : -index - 1;
-    int accountCount =
-        Math.clamp(Math.round(accountsPerWeight * computeWeight(rank)), 1, RESERVED_OFFSET);
-    return computeAccount(rank, random.nextInt(accountCount) * RANGE_SIZE / accountCount);
+    return getActiveAccount(rank, random.nextInt(countAccounts(rank)));
+  }
+
+  private int countAccounts(int rank) {
+    return Math.clamp(Math.round(accountsPerWeight * computeWeight(rank)), 1, RESERVED_OFFSET);
+  }
+
+  private int getActiveAccount(int rank, int index) {
+    return computeAccount(rank, index * RANGE_SIZE / countAccounts(rank));
   }
 
   private static double computeWeight(int rank) {

@@ -2,9 +2,6 @@ package io.tidemark.testkit.workload;
 
 import io.tidemark.client.CommitResult;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.client.Transaction;
-import io.tidemark.runtime.concurrent.Backoff;
-import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.testkit.history.Outcome;
 import io.tidemark.testkit.history.Posting;
@@ -103,13 +100,9 @@ public final class LedgerWorkload {
 
   private void commitPayment(
       TidemarkClient client, Payment payment, Schedule schedule, long arrivalNanos) {
-    var backoff =
-        Backoff.forClientTraffic(Deadlines.createDeadline(config.client().operationTimeout()));
-    CommitResult result = payment.attemptCommit(client, Transaction::commit, history);
-    while (result.isRetryable() && backoff.tryAwaitRetry()) {
-      statistics.recordRetry();
-      result = payment.attemptCommit(client, Transaction::commit, history);
-    }
+    CommitResult result =
+        payment.commitWithRetries(
+            client, config.client().operationTimeout(), history, statistics::recordRetry);
     statistics.recordOutcome(payment, Outcome.of(result), arrivalNanos, schedule.getElapsedNanos());
   }
 }

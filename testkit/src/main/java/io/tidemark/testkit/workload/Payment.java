@@ -6,12 +6,15 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.client.CommitResult;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.Transaction;
+import io.tidemark.runtime.concurrent.Backoff;
+import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.testkit.history.AccountState;
 import io.tidemark.testkit.history.LedgerKeys;
 import io.tidemark.testkit.history.Outcome;
 import io.tidemark.testkit.history.Posting;
 import io.tidemark.testkit.history.TransactionRecord;
 import io.tidemark.testkit.history.Write;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,6 +34,21 @@ record Payment(int[] accounts, long amount) {
 
   int getWriteCount() {
     return accounts.length * Posting.WRITE_COUNT;
+  }
+
+  /** Repeats an aborted attempt until {@code timeout}, and returns the result of the last one. */
+  CommitResult commitWithRetries(
+      TidemarkClient client,
+      Duration timeout,
+      Consumer<TransactionRecord> history,
+      Runnable retryListener) {
+    var backoff = Backoff.forClientTraffic(Deadlines.createDeadline(timeout));
+    CommitResult result = attemptCommit(client, Transaction::commit, history);
+    while (result.isRetryable() && backoff.tryAwaitRetry()) {
+      retryListener.run();
+      result = attemptCommit(client, Transaction::commit, history);
+    }
+    return result;
   }
 
   /**
