@@ -38,6 +38,18 @@ final class NewClusterOptions {
   private @Nullable Integer compactorCount;
 
   @Option(
+      names = "--metadata-servers",
+      paramLabel = "N",
+      description = "The number of metadata servers. Default: 3.")
+  private @Nullable Integer metadataCount;
+
+  @Option(
+      names = "--placement-servers",
+      paramLabel = "N",
+      description = "The number of placement servers. Default: 2.")
+  private @Nullable Integer placementCount;
+
+  @Option(
       names = "--regions",
       paramLabel = "N",
       description = "Divide the keys of the ledger workload evenly into N regions. Default: 1.")
@@ -149,14 +161,17 @@ final class NewClusterOptions {
   }
 
   private void applyProcessCounts(ClusterOptions options) {
-    if (nodeCount != null) {
-      options.setNodeCount(nodeCount);
-    }
-    if (coordinatorCount != null) {
-      options.setProcessCount(ProcessRole.COORDINATOR, coordinatorCount);
-    }
-    if (compactorCount != null) {
-      options.setProcessCount(ProcessRole.COMPACTOR, compactorCount);
+    applyProcessCount(options, ProcessRole.NODE, nodeCount);
+    applyProcessCount(options, ProcessRole.COORDINATOR, coordinatorCount);
+    applyProcessCount(options, ProcessRole.COMPACTOR, compactorCount);
+    applyProcessCount(options, ProcessRole.METADATA, metadataCount);
+    applyProcessCount(options, ProcessRole.PLACEMENT, placementCount);
+  }
+
+  private static void applyProcessCount(
+      ClusterOptions options, ProcessRole role, @Nullable Integer count) {
+    if (count != null) {
+      options.setProcessCount(role, count);
     }
   }
 
