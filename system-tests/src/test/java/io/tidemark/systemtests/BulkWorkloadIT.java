@@ -39,6 +39,7 @@ class BulkWorkloadIT {
               .filter(pair -> LedgerKeys.isBalanceKey(pair.key()))
               .map(pair -> AccountState.decodeValue(pair.value()))
               .toList();
+      assertThat(accounts).doesNotHaveDuplicates();
       assertThat(accounts.stream().mapToLong(AccountState::balance).sum()).isZero();
       assertThat(accounts.stream().mapToLong(AccountState::sequence).sum())
           .isEqualTo(writeCount / 2);

@@ -24,7 +24,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
-/** A transaction in which the first of {@code accounts} pays {@code amount} to each other one. */
+/**
+ * A transaction in which the first of {@code accounts} pays {@code amount} times its index to each
+ * other one. Equal amounts would give them equal values, which compress.
+ */
 record Payment(int[] accounts, long amount) {
   private static final long MAX_AMOUNT = 10_000;
 
@@ -90,7 +93,7 @@ record Payment(int[] accounts, long amount) {
       postings.add(
           new Posting(
               accounts[index],
-              index == 0 ? -amount * (accounts.length - 1) : amount,
+              index == 0 ? -amount * accounts.length * (accounts.length - 1) / 2 : amount * index,
               AccountState.decodeValue(values.get(keys.get(index)))));
     }
     return postings;
