@@ -51,6 +51,6 @@ class BulkWorkloadIT {
     fixture
         .getCli()
         .run("workload", "bulk", "--writes=1", "--prefix=b/")
-        .assertFailure(ExitCode.USAGE_ERROR, "contain no account");
+        .assertFailure(ExitCode.FAILURE, "contain no account");
   }
 }
