@@ -46,6 +46,7 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [Parallel restore](parallel-restore.md)
 - [Restoring real agents' data on 4 and 16 machines](restore-scaling.md)
 - [Why a restore scales at 74%](restore-fixed-cost.md)
+- [Heartbeats waited behind large entries](heartbeat-stream.md)
 - [Loading a snapshot without sorting it](snapshot-restore.md)
 - [40,000 SST files in one group](restored-file-count.md)
 - [A complete proof in bounded memory](proof-memory.md)

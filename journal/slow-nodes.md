@@ -88,10 +88,52 @@ further 9 s faults, one led to a handoff (4.8 s) and one to an ordinary election
 The audit delayed `fsync` on several nodes at once. A node without entries of its own looked healthy and attracted groups,
 but could not finish their elections, because a vote syncs twice. The groups stayed leaderless until the fault ended,
 where 0.2.0 kept committing slowly. Each replica now times its log appends, and a node refuses groups at 250 ms.
-With all disks slow, lag fell from 30 s to 13–15 s. With two of three, the healthy follower still [gets no vote](audit-0.3.0.md).
+With all disks slow, lag fell from 30 s to 13–15 s. With two of three, the healthy follower still [got no vote](audit-0.3.0.md).
+
+## The trial election
+That check covered the successor but not its voters. SOFAJRaft's voter saves the term and then the vote, each with a sync
+of the file and of the directory. At 1.5 s a sync, a vote takes 6 s and the candidate waits 1 s, so every election fails, and
+the former leader cannot resume its term. A slow leader with one follower down had the same defect.
+
+Only the last option was built.
+
+| Option | Defect |
+|---|---|
+| Both followers must be healthy | A blocked apply thread with one follower down would no longer hand off |
+| A majority must report fast log appends | Blind to an idle group, a held Raft lock, a rejoining member and the link between the followers |
+| A candidate waits longer for votes | SOFAJRaft fixes that timer at start, and the handoff would still stop the group for 6 s without making it faster |
+| The leader probes the voters | A node without CPU time would time the answers, and need another round trip |
+| **The successor performs the calls and syncs of an election on a scratch file, within the existing ping** | One sample: a disk can become slow between the trial and the election |
+
+Four nodes at 1,000 writes/s on 8 shared cores, with builds alternating. `strace` delayed each `fsync`, or blocked the apply threads.
+
+| Fault | Build | Groups without a leader at the end | Maximum lag, s | Commits |
+|---|---|---|---|---|
+| 1.5 s syncs on two nodes, 30 s | 0.3.0 | 1, 1, 1 | 32.3, 31.8, 31.5 | 779, 626, 428 |
+| | Trial | 0, 0, 0 | 26.7, 25.7, 25.6 | 583, 1,319, 1,119 |
+| 0.7 s syncs on two nodes, 20 s | 0.3.0 | 1, 1, 1 | 20.7, 21.5, 21.8 | 487, 430, 624 |
+| | Trial | 0, 0, 0 | 10.6, 10.6, 8.5 | 985, 1,162, 1,339 |
+| 0.3 s syncs on two nodes, 15 s; neither hands off | 0.3.0 | 0, 0, 0 | 4.9, 5.5, 4.9 | |
+| | Trial | 0, 0, 0 | 5.8, 5.3, 4.9 | |
+| 1.5 s syncs on one node and another killed, 20 s | 0.3.0 | 1, 1, 1 | 20.8, 20.9, 20.8 | |
+| | Trial | 0, 0, 0 | 18.5, 19.3, 19.3 | |
+
+Commits are those in the backup from 4 s after the fault began until 2 s before it ended. An earlier series with the first fault gave the
+same leaders, and lags of 30.8–32.1 s against 24.1–26.5 s. Its commit counts favored 0.3.0, but came from periodic progress lines
+that were not aligned with the fault. With 1.5 s syncs a leader is worth little: the lag is that of 0.2.0.
+
+| Seconds from the fault to the handoff | 0.3.0 | Trial |
+|---|---|---|
+| Apply threads blocked | 2.0, 2.4, 2.3 | 2.5, 1.9, 1.6 |
+| The same, with one follower killed | 1.6, 1.8, 2.3 | 1.9, 2.5, 2.2 |
+| Stopped 400 of 420 ms | 2.1, 4.1, 7.9 | 1.9, 3.9, 3.6 |
+
+In single runs with a backup in a local directory, neither build handed off when all nodes had 0.7 s syncs or were stopped for 300 of 330 ms.
+The latter caused one ordinary election in 0.3.0 and two with the trial.
 
 ## Not covered
 - Nothing was run at full size, with 300 processes on one machine, with a slow network link or with a real slow disk.
+- `group transfer-leader`, a membership change and a shutdown run no trial.
 - Below the limits a node keeps its groups. Stopped for 100 of every 102 ms, one reached 8.2 s before the CPU rule
   existed, and pauses that short may not trigger it.
 - A node on which the test upload succeeds and segments do not, and a flush that blocks in a changelog read while the
