@@ -61,6 +61,14 @@ groups:
           summary: "A backlog is over half of its limit, or will reach it within an hour."
           runbook: "docs/runbook.md#backlog"
 
+      - alert: TidemarkOwnerHeapNearLimit
+        expr: max(tidemark_coordinator_task_heap_ratio) > 0.55
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Tasks need {{ $value | humanizePercentage }} of a coordinator's heap; at 65% some are suspended."
+          runbook: "docs/runbook.md#owner_heap"
+
       - alert: TidemarkReportsRejected
         expr: sum(increase(tidemark_coordinator_rejected_reports_total[10m])) > 0
         labels: {severity: warning}

@@ -99,6 +99,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tidemark_coordinator_task_heap_ratio{instance="a"}', values: 0.5x9 0.6x200}
+    alert_rule_test:
+      - {alertname: TidemarkOwnerHeapNearLimit, eval_time: 9m}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TidemarkOwnerHeapNearLimit"}
+        eval_time: 200m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TidemarkOwnerHeapNearLimit",alertstate="firing",severity="warning"}'
+            value: 1
+
+  - interval: 1m
+    input_series:
       - {series: 'tidemark_coordinator_rejected_reports_total', values: 0x9 1+1x200}
     alert_rule_test:
       - {alertname: TidemarkReportsRejected, eval_time: 9m}

@@ -11,6 +11,7 @@ import io.tidemark.coordinator.context.StorageCache;
 import io.tidemark.coordinator.failover.LeaderProbeService;
 import io.tidemark.coordinator.failover.StandbyWarmUp;
 import io.tidemark.coordinator.failover.StorageProbeService;
+import io.tidemark.coordinator.heap.HeapMonitor;
 import io.tidemark.coordinator.owner.OwnerService;
 import io.tidemark.coordinator.status.StatusMonitor;
 import io.tidemark.coordinator.status.StatusPage;
@@ -39,6 +40,7 @@ public final class Coordinator implements AutoCloseable {
   private final CoordinatorContext context;
   private final Membership.Registration registration;
   private final Candidate candidate;
+  private final HeapMonitor heapMonitor;
   private final StatusMonitor statusMonitor;
   private final TaskMetrics taskMetrics;
   private final PeriodicTask warmUpTask;
@@ -47,7 +49,8 @@ public final class Coordinator implements AutoCloseable {
   private Coordinator(ServerContext server, CoordinatorContext context) {
     this.context = context;
     MetadataClient metadata = context.metadata();
-    var ownerService = new OwnerService(context);
+    heapMonitor = new HeapMonitor(context);
+    var ownerService = new OwnerService(context, heapMonitor);
     var statusReader =
         new StatusReader(metadata, context.channels(), context.storages(), STATUS_READ_TIMEOUT);
     statusMonitor = new StatusMonitor(statusReader);
@@ -74,7 +77,8 @@ public final class Coordinator implements AutoCloseable {
                     MemberRole.COORDINATOR,
                     server.getAdvertisedAddress(),
                     Map.of()));
-    warmUpTask = PeriodicTask.start("warm-up", WARM_UP_INTERVAL, new StandbyWarmUp(context));
+    warmUpTask =
+        PeriodicTask.start("warm-up", WARM_UP_INTERVAL, new StandbyWarmUp(context));
     candidate =
         metadata.getElection(MemberRole.COORDINATOR).joinElection(server.getName(), ownerService);
   }
@@ -103,6 +107,7 @@ public final class Coordinator implements AutoCloseable {
   @Override
   public void close() {
     candidate.close();
+    heapMonitor.close();
     warmUpTask.close();
     PrometheusRegistry.defaultRegistry.unregister(taskMetrics);
     statusMonitor.close();

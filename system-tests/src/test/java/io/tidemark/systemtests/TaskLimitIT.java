@@ -8,6 +8,7 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.proto.GroupRoute;
+import io.tidemark.api.proto.TaskBlocker;
 import io.tidemark.api.proto.TaskStatus;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.ProcessRole;
@@ -21,11 +22,15 @@ import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Long region bounds make each task over all keys need 35 MiB of a coordinator's 256 MiB heap. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class TaskLimitIT {
   private static final int REGION_COUNT = 2000;
 
@@ -36,15 +41,11 @@ class TaskLimitIT {
 
   @BeforeAll
   static void startCluster() {
-    List<Key> splitKeys =
-        IntStream.range(1, REGION_COUNT)
-            .mapToObj(index -> Key.ofUtf8("%04d".formatted(index) + "x".repeat(4000)))
-            .toList();
     fixture =
         new TaskFaultFixture(
             directory,
             new ClusterOptions()
-                .setSplitKeys(splitKeys)
+                .setSplitKeys(createSplitKeys(REGION_COUNT - 1, "x"))
                 .addJvmOption(ProcessRole.COORDINATOR, "-Xmx256m"));
     TaskFaultFixture.waitUntil(
         "placement to know every region",
@@ -56,6 +57,7 @@ class TaskLimitIT {
   }
 
   @Test
+  @Order(1)
   void admitsOnlyTheConcurrentTasksThatFitInTheHeap() {
     List<TaskName> names =
         IntStream.range(0, 8).mapToObj(index -> new TaskName("task-" + index)).toList();
@@ -72,6 +74,32 @@ class TaskLimitIT {
     for (TaskStatus task : tasks) {
       fixture.tasks.waitForCheckpoint(new TaskName(task.getName()), OptionalLong.empty(), TIMEOUT);
     }
+  }
+
+  @Test
+  @Order(2)
+  void suspendsOneTaskWhileSplitRegionsExceedTheHeap() {
+    List<TaskName> names =
+        fixture.tasks.listTasks().stream().map(task -> new TaskName(task.getName())).toList();
+    var _ =
+        ConcurrentCalls.mapAll(
+            createSplitKeys(REGION_COUNT * 3 / 4, "y"), 16, fixture.client.getAdmin()::splitRegion);
+
+    TaskFaultFixture.waitUntil(
+        "the suspension of " + names.getLast(),
+        () ->
+            fixture.tasks.getTaskStatus(names.getLast()).getBlockersList().stream()
+                .anyMatch(blocker -> blocker.getReason() == TaskBlocker.Reason.OWNER_HEAP));
+    fixture.tasks.waitForCheckpoint(names.getFirst(), OptionalLong.empty(), TIMEOUT);
+
+    fixture.tasks.removeTask(names.getFirst(), TIMEOUT);
+    fixture.tasks.waitForCheckpoint(names.getLast(), OptionalLong.empty(), TIMEOUT);
+  }
+
+  private static List<Key> createSplitKeys(int keyCount, String padding) {
+    return IntStream.rangeClosed(1, keyCount)
+        .mapToObj(index -> Key.ofUtf8("%04d".formatted(index) + padding.repeat(4000)))
+        .toList();
   }
 
   private static Optional<Throwable> tryStartTask(TaskName name) {

@@ -17,6 +17,7 @@ import io.tidemark.archive.checkpoint.Transition;
 import io.tidemark.archive.storage.ConditionalWriteProbe;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.TaskStorage;
+import io.tidemark.coordinator.heap.HeapBudget;
 import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskSpec;
@@ -37,11 +38,7 @@ record TaskStarter(CoordinatorContext context) {
       return registered.get();
     }
     TaskSpec spec = createSpec(request, chooseStartTs(request));
-    var heapBudget =
-        new HeapBudget(
-            Runtime.getRuntime().maxMemory(),
-            context.getNodes().size(),
-            context.sourceStore().sampleRegions());
+    HeapBudget heapBudget = HeapBudget.create(context, context.sourceStore().sampleRegions());
     // A dry run, so that a refused request leaves nothing in storage.
     heapBudget.checkTasks(registry.registerTask(spec));
     TaskStorage storage = context.storages().getStorage(spec);

@@ -1,13 +1,15 @@
 package io.tidemark.coordinator.failover;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import com.google.common.collect.Sets;
-import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.subscription.SubscriptionSet;
 import io.tidemark.metadata.election.Term;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,16 +25,16 @@ public final class OwnerWatchdog {
   private static final Duration RECONNECT_DELAY = Duration.ofSeconds(1);
 
   /**
-   * An owner that a rebuild overloads looks cut off, and so would each successor. Within this
-   * interval the first owner is elected again, and completes its rebuild.
+   * An overloaded owner looks cut off, and so would each successor. Within this interval the first
+   * owner is elected again, which ends the rotation.
    */
   private static final Duration MIN_RESIGNATION_INTERVAL = Duration.ofSeconds(30);
 
   private final CoordinatorContext context;
-  private final RateLimiter resignationLimiter =
-      RateLimiter.create(1.0 / MIN_RESIGNATION_INTERVAL.toSeconds());
+  private final Stopwatch timeSinceResignation;
 
-  public OwnerWatchdog(CoordinatorContext context) {
+  public OwnerWatchdog(CoordinatorContext context, Ticker ticker) {
+    timeSinceResignation = Stopwatch.createUnstarted(ticker);
     this.context = context;
   }
 
@@ -40,7 +42,11 @@ public final class OwnerWatchdog {
    * Resigns if a standby can write every checkpoint that the owner can, and at least one more. A
    * shared outage therefore causes no failover, nor does a standby that would stall another task.
    */
-  public void resignIfCutOffFromStorage(Term term) throws InterruptedException {
+  public void resignIfCutOffFromStorage(Term term, List<SubscriptionSet> subscriptions)
+      throws InterruptedException {
+    if (isRebuilding(subscriptions)) {
+      return;
+    }
     for (Standby standby : Standby.listStandbys(context)) {
       if (canWriteMoreTasks(standby)) {
         resignUnlessThrottled(
@@ -55,10 +61,16 @@ public final class OwnerWatchdog {
    * leader and checkpoint that the owner reaches. A dead node therefore causes no failover, nor
    * does a node without groups or a standby that would stall elsewhere.
    */
-  public void resignIfCutOffFromLeader(Term term, SubscriptionSet subscriptions)
+  public void resignIfCutOffFromLeader(Term term, List<SubscriptionSet> subscriptions)
       throws InterruptedException {
+    // One task suffices, because all tasks share the connection to a node.
+    Optional<SubscriptionSet> stalled =
+        subscriptions.stream().filter(task -> !task.listSilentNodes().isEmpty()).findFirst();
+    if (stalled.isEmpty() || isRebuilding(subscriptions)) {
+      return;
+    }
     for (Standby standby : Standby.listStandbys(context)) {
-      Set<String> leaders = listGainedLeaders(standby, subscriptions);
+      Set<String> leaders = listGainedLeaders(standby, stalled.get());
       if (!leaders.isEmpty()) {
         resignUnlessThrottled(
             term,
@@ -68,8 +80,15 @@ public final class OwnerWatchdog {
     }
   }
 
-  private void resignUnlessThrottled(Term term, String reason) {
-    if (resignationLimiter.tryAcquire()) {
+  /** A rebuild delays the owner's updates and probes, and a successor would have to repeat it. */
+  private static boolean isRebuilding(List<SubscriptionSet> subscriptions) {
+    return subscriptions.stream().anyMatch(SubscriptionSet::isRebuilding);
+  }
+
+  private synchronized void resignUnlessThrottled(Term term, String reason) {
+    if (!timeSinceResignation.isRunning()
+        || timeSinceResignation.elapsed().compareTo(MIN_RESIGNATION_INTERVAL) >= 0) {
+      timeSinceResignation.reset().start();
       logger.warn("Resigning: {}", reason);
       term.resignLeadership();
     }

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.owner;
 
+import com.google.common.base.Ticker;
 import io.grpc.stub.StreamObserver;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
@@ -11,6 +12,7 @@ import io.tidemark.api.proto.TaskProgress;
 import io.tidemark.api.proto.TaskReference;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.failover.OwnerWatchdog;
+import io.tidemark.coordinator.heap.HeapMonitor;
 import io.tidemark.metadata.election.ElectionListener;
 import io.tidemark.metadata.election.Term;
 import io.tidemark.runtime.rpc.RpcErrors;
@@ -34,19 +36,21 @@ public final class OwnerService extends TaskOwnerGrpc.TaskOwnerImplBase
           .register();
 
   private final CoordinatorContext context;
+  private final HeapMonitor heapMonitor;
   private final OwnerWatchdog watchdog;
   private volatile @Nullable OwnerTerm currentTerm;
 
-  public OwnerService(CoordinatorContext context) {
+  public OwnerService(CoordinatorContext context, HeapMonitor heapMonitor) {
     this.context = context;
-    watchdog = new OwnerWatchdog(context);
+    this.heapMonitor = heapMonitor;
+    watchdog = new OwnerWatchdog(context, Ticker.systemTicker());
   }
 
   @Override
   public void startTerm(Term term) {
     TERMS.inc();
     IS_OWNER.inc();
-    currentTerm = new OwnerTerm(context, term, watchdog);
+    currentTerm = new OwnerTerm(context, term, watchdog, heapMonitor);
   }
 
   @Override

@@ -1,13 +1,13 @@
 package io.tidemark.coordinator.owner;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Timestamps;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.failover.OwnerWatchdog;
+import io.tidemark.coordinator.heap.HeapMonitor;
 import io.tidemark.coordinator.subscription.SubscriptionSet;
 import io.tidemark.metadata.election.Term;
 import io.tidemark.metadata.task.RegistryState;
@@ -43,6 +43,7 @@ final class OwnerTerm implements AutoCloseable {
   private final CoordinatorContext context;
   private final Term term;
   private final OwnerWatchdog watchdog;
+  private final HeapMonitor heapMonitor;
   private final Map<IncarnationId, TaskDriver> drivers = new ConcurrentHashMap<>();
   private final PeriodicTask taskReconciler;
   private final PeriodicTask nodeReconciler;
@@ -52,10 +53,12 @@ final class OwnerTerm implements AutoCloseable {
   private final Runnable changeListener;
   private volatile Set<Member> listedNodes = Set.of();
 
-  OwnerTerm(CoordinatorContext context, Term term, OwnerWatchdog watchdog) {
+  OwnerTerm(
+      CoordinatorContext context, Term term, OwnerWatchdog watchdog, HeapMonitor heapMonitor) {
     this.context = context;
     this.term = term;
     this.watchdog = watchdog;
+    this.heapMonitor = heapMonitor;
 
     taskReconciler =
         PeriodicTask.start("reconcile-tasks", TASK_RECONCILE_INTERVAL, this::reconcileTasks);
@@ -94,15 +97,26 @@ final class OwnerTerm implements AutoCloseable {
   private void reconcileTasks() {
     RegistryState registry = context.getRegistry().readState();
     Set<Member> nodes = Sets.union(Set.copyOf(context.getNodes()), listedNodes).immutableCopy();
+    Set<IncarnationId> suspendedTasks =
+        heapMonitor
+            .awaitBudget()
+            .selectSuspendedTasks(
+                registry, Maps.filterValues(drivers, TaskDriver::isSuspended).keySet());
+    drivers.forEach(
+        (incarnation, driver) -> {
+          if (registry.findTask(incarnation).isEmpty()
+              || driver.isSuspended() != suspendedTasks.contains(incarnation)) {
+            drivers.remove(incarnation);
+            driver.close();
+          }
+        });
     for (TaskRecord task : registry.tasks()) {
       drivers
-          .computeIfAbsent(task.getIncarnation(), _ -> new TaskDriver(context, term, task))
+          .computeIfAbsent(
+              task.getIncarnation(),
+              incarnation ->
+                  new TaskDriver(context, term, task, suspendedTasks.contains(incarnation)))
           .updateTask(task, nodes);
-    }
-    for (IncarnationId incarnation : List.copyOf(drivers.keySet())) {
-      if (registry.findTask(incarnation).isEmpty()) {
-        requireNonNull(drivers.remove(incarnation)).close();
-      }
     }
   }
 
@@ -112,19 +126,18 @@ final class OwnerTerm implements AutoCloseable {
 
   private void checkWriters() throws InterruptedException {
     if (drivers.values().stream().anyMatch(TaskDriver::isWriterStalled)) {
-      watchdog.resignIfCutOffFromStorage(term);
+      watchdog.resignIfCutOffFromStorage(term, listRunningSubscriptions());
     }
   }
 
-  /** Checks one task, because all tasks share the connection to a node. */
   private void checkSubscriptions() throws InterruptedException {
-    Optional<SubscriptionSet> stalled =
-        drivers.values().stream()
-            .flatMap(driver -> driver.findStalledSubscriptions().stream())
-            .findFirst();
-    if (stalled.isPresent()) {
-      watchdog.resignIfCutOffFromLeader(term, stalled.get());
-    }
+    watchdog.resignIfCutOffFromLeader(term, listRunningSubscriptions());
+  }
+
+  private List<SubscriptionSet> listRunningSubscriptions() {
+    return drivers.values().stream()
+        .flatMap(driver -> driver.findRunningSubscriptions().stream())
+        .toList();
   }
 
   /** Uses the store's time, because a fast local clock must not discard history that is in use. */

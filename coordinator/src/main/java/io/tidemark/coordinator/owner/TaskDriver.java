@@ -3,12 +3,14 @@ package io.tidemark.coordinator.owner;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.api.proto.KeySpaceSummary;
+import io.tidemark.api.proto.TaskBlocker.Reason;
 import io.tidemark.api.proto.TaskProgress;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.Lifecycle;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.diagnosis.ProgressReporter;
+import io.tidemark.coordinator.diagnosis.TaskBlockers;
 import io.tidemark.coordinator.snapshot.BaseSnapshotDriver;
 import io.tidemark.coordinator.subscription.SubscriptionSet;
 import io.tidemark.coordinator.subscription.TaskCoverage;
@@ -38,10 +40,13 @@ import org.slf4j.LoggerFactory;
  */
 final class TaskDriver implements AutoCloseable {
   private static final Duration WRITER_STALL_TIMEOUT = Duration.ofMillis(1500);
+  private static final String SUSPENSION_DETAIL =
+      "the regions of all tasks do not fit in the owner's heap; remove a task or raise -Xmx on every coordinator";
   private static final Logger logger = LoggerFactory.getLogger(TaskDriver.class);
 
   private final CoordinatorContext context;
   private final TaskSpec spec;
+  private final boolean isSuspended;
   private final TaskCoverage coverage;
   private final SubscriptionSet subscriptions;
   private final CheckpointWriter writer;
@@ -55,10 +60,15 @@ final class TaskDriver implements AutoCloseable {
   private volatile @Nullable String writeError;
   private volatile long lastSuccessNanos = System.nanoTime();
 
-  TaskDriver(CoordinatorContext context, Term term, TaskRecord task) {
+  /** A suspended driver follows task commands, but receives no reports and publishes nothing. */
+  TaskDriver(CoordinatorContext context, Term term, TaskRecord task, boolean isSuspended) {
     this.context = context;
     this.task = task;
+    this.isSuspended = isSuspended;
     spec = task.spec();
+    if (isSuspended) {
+      logger.warn("Suspending task {}: {}", spec.name(), SUSPENSION_DETAIL);
+    }
     coverage = new TaskCoverage(spec);
     subscriptions =
         new SubscriptionSet(
@@ -78,7 +88,7 @@ final class TaskDriver implements AutoCloseable {
   void updateTask(TaskRecord newTask, Set<Member> nodes) {
     task = newTask;
     writerTask.requestRun();
-    subscriptions.setNodes(newTask.isLive() ? nodes : Set.of());
+    subscriptions.setNodes(newTask.isLive() && !isSuspended ? nodes : Set.of());
   }
 
   /** Returns the highest checkpoint that this term has seen in storage. */
@@ -94,14 +104,21 @@ final class TaskDriver implements AutoCloseable {
     return System.nanoTime() - lastSuccessNanos > WRITER_STALL_TIMEOUT.toNanos();
   }
 
-  /** Returns the subscriptions if the task is running and one of its nodes is silent. */
-  Optional<SubscriptionSet> findStalledSubscriptions() {
-    return task.intent() == TaskIntent.RUN && !subscriptions.listSilentNodes().isEmpty()
-        ? Optional.of(subscriptions)
-        : Optional.empty();
+  /** Returns the subscriptions unless the task is paused or being removed. */
+  Optional<SubscriptionSet> findRunningSubscriptions() {
+    return task.intent() == TaskIntent.RUN ? Optional.of(subscriptions) : Optional.empty();
+  }
+
+  boolean isSuspended() {
+    return isSuspended;
   }
 
   TaskProgress reportProgress() {
+    if (isSuspended) {
+      return TaskProgress.newBuilder()
+          .addBlockers(TaskBlockers.createTaskBlocker(spec, Reason.OWNER_HEAP, SUSPENSION_DETAIL))
+          .build();
+    }
     return progressReporter.reportProgress(
         new ProgressReporter.Observation(
             Instant.now(),
@@ -167,6 +184,9 @@ final class TaskDriver implements AutoCloseable {
   }
 
   private void advanceCheckpoint(Checkpoint checkpoint) {
+    if (isSuspended) {
+      return;
+    }
     RejoinBarrier barrier = requireNonNull(lineageRecovery).awaitBarrier();
     Optional<ForkDetector.Fork> fork = coverage.findFork();
     if (fork.isPresent()) {

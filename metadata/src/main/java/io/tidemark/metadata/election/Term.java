@@ -62,7 +62,7 @@ public final class Term {
     return path;
   }
 
-  boolean hasResigned() {
+  public boolean hasResigned() {
     return resigned;
   }
 }
