@@ -77,8 +77,7 @@ public final class Coordinator implements AutoCloseable {
                     MemberRole.COORDINATOR,
                     server.getAdvertisedAddress(),
                     Map.of()));
-    warmUpTask =
-        PeriodicTask.start("warm-up", WARM_UP_INTERVAL, new StandbyWarmUp(context));
+    warmUpTask = PeriodicTask.start("warm-up", WARM_UP_INTERVAL, new StandbyWarmUp(context));
     candidate =
         metadata.getElection(MemberRole.COORDINATOR).joinElection(server.getName(), ownerService);
   }

@@ -66,7 +66,7 @@ final class TaskDriver implements AutoCloseable {
     this.task = task;
     this.isSuspended = isSuspended;
     spec = task.spec();
-    if (isSuspended) {
+    if (isSuspended && task.isLive()) {
       logger.warn("Suspending task {}: {}", spec.name(), SUSPENSION_DETAIL);
     }
     coverage = new TaskCoverage(spec);
