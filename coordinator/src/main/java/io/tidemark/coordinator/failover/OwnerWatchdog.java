@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.failover;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Sets;
 import io.tidemark.api.IncarnationId;
@@ -9,7 +8,6 @@ import io.tidemark.coordinator.subscription.SubscriptionSet;
 import io.tidemark.metadata.election.Term;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,22 +29,25 @@ public final class OwnerWatchdog {
   private static final Duration MIN_RESIGNATION_INTERVAL = Duration.ofSeconds(30);
 
   private final CoordinatorContext context;
-  private final Stopwatch timeSinceResignation;
+  private final Ticker ticker;
+  private long earliestResignationNanos;
 
   public OwnerWatchdog(CoordinatorContext context, Ticker ticker) {
-    timeSinceResignation = Stopwatch.createUnstarted(ticker);
     this.context = context;
+    this.ticker = ticker;
+    earliestResignationNanos = ticker.read();
+  }
+
+  /** Prevents resignations for at least {@code delay}. */
+  public synchronized void postponeResignations(Duration delay) {
+    earliestResignationNanos = Math.max(earliestResignationNanos, ticker.read() + delay.toNanos());
   }
 
   /**
    * Resigns if a standby can write every checkpoint that the owner can, and at least one more. A
    * shared outage therefore causes no failover, nor does a standby that would stall another task.
    */
-  public void resignIfCutOffFromStorage(Term term, List<SubscriptionSet> subscriptions)
-      throws InterruptedException {
-    if (isRebuilding(subscriptions)) {
-      return;
-    }
+  public void resignIfCutOffFromStorage(Term term) throws InterruptedException {
     for (Standby standby : Standby.listStandbys(context)) {
       if (canWriteMoreTasks(standby)) {
         resignUnlessThrottled(
@@ -61,16 +62,10 @@ public final class OwnerWatchdog {
    * leader and checkpoint that the owner reaches. A dead node therefore causes no failover, nor
    * does a node without groups or a standby that would stall elsewhere.
    */
-  public void resignIfCutOffFromLeader(Term term, List<SubscriptionSet> subscriptions)
+  public void resignIfCutOffFromLeader(Term term, SubscriptionSet subscriptions)
       throws InterruptedException {
-    // One task suffices, because all tasks share the connection to a node.
-    Optional<SubscriptionSet> stalled =
-        subscriptions.stream().filter(task -> !task.listSilentNodes().isEmpty()).findFirst();
-    if (stalled.isEmpty() || isRebuilding(subscriptions)) {
-      return;
-    }
     for (Standby standby : Standby.listStandbys(context)) {
-      Set<String> leaders = listGainedLeaders(standby, stalled.get());
+      Set<String> leaders = listGainedLeaders(standby, subscriptions);
       if (!leaders.isEmpty()) {
         resignUnlessThrottled(
             term,
@@ -80,15 +75,9 @@ public final class OwnerWatchdog {
     }
   }
 
-  /** A rebuild delays the owner's updates and probes, and a successor would have to repeat it. */
-  private static boolean isRebuilding(List<SubscriptionSet> subscriptions) {
-    return subscriptions.stream().anyMatch(SubscriptionSet::isRebuilding);
-  }
-
   private synchronized void resignUnlessThrottled(Term term, String reason) {
-    if (!timeSinceResignation.isRunning()
-        || timeSinceResignation.elapsed().compareTo(MIN_RESIGNATION_INTERVAL) >= 0) {
-      timeSinceResignation.reset().start();
+    if (ticker.read() >= earliestResignationNanos) {
+      postponeResignations(MIN_RESIGNATION_INTERVAL);
       logger.warn("Resigning: {}", reason);
       term.resignLeadership();
     }

@@ -7,6 +7,7 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Timestamps;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.failover.OwnerWatchdog;
+import io.tidemark.coordinator.heap.HeapBudget;
 import io.tidemark.coordinator.heap.HeapMonitor;
 import io.tidemark.coordinator.subscription.SubscriptionSet;
 import io.tidemark.metadata.election.Term;
@@ -17,7 +18,6 @@ import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -97,11 +97,14 @@ final class OwnerTerm implements AutoCloseable {
   private void reconcileTasks() {
     RegistryState registry = context.getRegistry().readState();
     Set<Member> nodes = Sets.union(Set.copyOf(context.getNodes()), listedNodes).immutableCopy();
+    HeapBudget budget = heapMonitor.awaitBudget();
+    if (drivers.isEmpty()) {
+      // A rebuild can make the owner look cut off, and a successor would have to repeat it.
+      watchdog.postponeResignations(budget.estimateMaxRebuildTime(registry));
+    }
     Set<IncarnationId> suspendedTasks =
-        heapMonitor
-            .awaitBudget()
-            .selectSuspendedTasks(
-                registry, Maps.filterValues(drivers, TaskDriver::isSuspended).keySet());
+        budget.selectSuspendedTasks(
+            registry, Maps.filterValues(drivers, TaskDriver::isSuspended).keySet());
     drivers.forEach(
         (incarnation, driver) -> {
           if (registry.findTask(incarnation).isEmpty()
@@ -126,18 +129,19 @@ final class OwnerTerm implements AutoCloseable {
 
   private void checkWriters() throws InterruptedException {
     if (drivers.values().stream().anyMatch(TaskDriver::isWriterStalled)) {
-      watchdog.resignIfCutOffFromStorage(term, listRunningSubscriptions());
+      watchdog.resignIfCutOffFromStorage(term);
     }
   }
 
+  /** Checks one task, because all tasks share the connection to a node. */
   private void checkSubscriptions() throws InterruptedException {
-    watchdog.resignIfCutOffFromLeader(term, listRunningSubscriptions());
-  }
-
-  private List<SubscriptionSet> listRunningSubscriptions() {
-    return drivers.values().stream()
-        .flatMap(driver -> driver.findRunningSubscriptions().stream())
-        .toList();
+    Optional<SubscriptionSet> stalled =
+        drivers.values().stream()
+            .flatMap(driver -> driver.findStalledSubscriptions().stream())
+            .findFirst();
+    if (stalled.isPresent()) {
+      watchdog.resignIfCutOffFromLeader(term, stalled.get());
+    }
   }
 
   /** Uses the store's time, because a fast local clock must not discard history that is in use. */

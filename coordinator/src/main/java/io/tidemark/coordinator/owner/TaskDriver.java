@@ -104,9 +104,11 @@ final class TaskDriver implements AutoCloseable {
     return System.nanoTime() - lastSuccessNanos > WRITER_STALL_TIMEOUT.toNanos();
   }
 
-  /** Returns the subscriptions unless the task is paused or being removed. */
-  Optional<SubscriptionSet> findRunningSubscriptions() {
-    return task.intent() == TaskIntent.RUN ? Optional.of(subscriptions) : Optional.empty();
+  /** Returns the subscriptions if the task is running and one of its nodes is silent. */
+  Optional<SubscriptionSet> findStalledSubscriptions() {
+    return task.intent() == TaskIntent.RUN && !subscriptions.listSilentNodes().isEmpty()
+        ? Optional.of(subscriptions)
+        : Optional.empty();
   }
 
   boolean isSuspended() {

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.subscription;
 
-import com.google.common.collect.Collections2;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.UnavailableException;
@@ -8,11 +7,9 @@ import io.tidemark.api.feed.FlushReport;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -24,9 +21,6 @@ import java.util.function.Consumer;
 final class ReportMerger implements AutoCloseable {
   /** Every report requests a run, so no run depends on this interval. */
   private static final Duration IDLE_INTERVAL = Duration.ofMinutes(1);
-
-  /** A rebuild has ended when no further node has reported for this long. */
-  private static final Duration REBUILD_IDLE_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Histogram MERGE_SECONDS =
       Histogram.builder()
@@ -40,11 +34,6 @@ final class ReportMerger implements AutoCloseable {
   private final Consumer<List<FlushReport>> batchConsumer;
   private final PeriodicTask mergeTask;
   private Map<NodeSubscription, FlushReport> pendingReports = new LinkedHashMap<>();
-
-  /** Only the merging thread uses this set. */
-  private final Set<String> reportedNodes = new HashSet<>();
-
-  private volatile long lastNewNodeNanos = System.nanoTime();
 
   ReportMerger(ReportValidator validator, Consumer<List<FlushReport>> batchConsumer) {
     this.validator = validator;
@@ -60,10 +49,6 @@ final class ReportMerger implements AutoCloseable {
     mergeTask.requestRun();
   }
 
-  boolean isRebuilding() {
-    return System.nanoTime() - lastNewNodeNanos < REBUILD_IDLE_TIMEOUT.toNanos();
-  }
-
   @Override
   public void close() {
     mergeTask.close();
@@ -73,9 +58,6 @@ final class ReportMerger implements AutoCloseable {
     Map<NodeSubscription, FlushReport> batch = takePendingReports();
     if (!batch.isEmpty()) {
       MERGE_SECONDS.time(() -> batchConsumer.accept(listValidReports(batch)));
-      if (reportedNodes.addAll(Collections2.transform(batch.values(), FlushReport::node))) {
-        lastNewNodeNanos = System.nanoTime();
-      }
     }
   }
 

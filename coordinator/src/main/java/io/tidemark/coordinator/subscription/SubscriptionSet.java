@@ -84,11 +84,6 @@ public final class SubscriptionSet implements AutoCloseable {
     return incarnation;
   }
 
-  /** Returns whether the first reports of the nodes are still arriving. */
-  public boolean isRebuilding() {
-    return merger.isRebuilding();
-  }
-
   /** Returns the nodes that have sent no recent update from any of their addresses. */
   public synchronized Set<String> listSilentNodes() {
     Map<String, Boolean> isSilentByName = HashMap.newHashMap(subscriptions.size());

@@ -6,10 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import io.tidemark.api.proto.AgentUpdate;
-import io.tidemark.api.proto.FlushReportMessage;
 import io.tidemark.api.proto.LeaderProbeGrpc;
 import io.tidemark.api.proto.ListReachableLeadersRequest;
 import io.tidemark.api.proto.ListReachableLeadersResponse;
@@ -20,7 +17,6 @@ import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.SourceStore;
 import io.tidemark.coordinator.context.StorageCache;
 import io.tidemark.coordinator.subscription.SubscriptionSet;
-import io.tidemark.coverage.ReportCodec;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.election.ElectionListener;
 import io.tidemark.metadata.election.Term;
@@ -39,11 +35,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.Consumer;
 import org.apache.curator.test.InstanceSpec;
 import org.apache.curator.test.TestingServer;
 import org.junit.jupiter.api.AfterEach;
@@ -145,7 +139,7 @@ class OwnerWatchdogTest {
 
   @Test
   void resignsAtMostOnceInThirtySecondsAcrossTerms() throws InterruptedException {
-    List<SubscriptionSet> subscriptions = List.of(subscribeToNode("silent", _ -> {}));
+    SubscriptionSet subscriptions = subscribeToSilentNode();
     waitForResignation(waitForTerm(), subscriptions);
 
     for (int round = 0; round < 2; round++) {
@@ -160,35 +154,21 @@ class OwnerWatchdogTest {
   }
 
   @Test
-  void keepsTheTermUntilFullStatesStopArriving() throws InterruptedException {
-    BlockingQueue<ServerCallStreamObserver<AgentUpdate>> streams = new LinkedBlockingQueue<>();
-    SubscriptionSet rebuilding = subscribeToNode("rebuilding", streams::add);
-    List<SubscriptionSet> subscriptions = List.of(subscribeToNode("silent", _ -> {}), rebuilding);
+  void keepsTheTermDuringARebuild() throws InterruptedException {
+    SubscriptionSet subscriptions = subscribeToSilentNode();
     Term term = waitForTerm();
-    await().atMost(TIMEOUT).until(() -> !subscriptions.getFirst().listSilentNodes().isEmpty());
-    FlushReportMessage report =
-        ReportCodec.encodeReport(Fixtures.createReport(1, Fixtures.START_TS), null);
-    await()
-        .atMost(TIMEOUT)
-        .until(
-            () -> {
-              Optional.ofNullable(streams.poll())
-                  .filter(stream -> !stream.isCancelled())
-                  .ifPresent(
-                      stream -> stream.onNext(AgentUpdate.newBuilder().setReport(report).build()));
-              return rebuilding.isRebuilding();
-            });
+    await().atMost(TIMEOUT).until(() -> !subscriptions.listSilentNodes().isEmpty());
+    watchdog.postponeResignations(Duration.ofSeconds(24));
 
     watchdog.resignIfCutOffFromLeader(term, subscriptions);
-
     assertThat(term.hasResigned()).isFalse();
+
+    currentTime = currentTime.plusSeconds(24);
     waitForResignation(term, subscriptions);
   }
 
-  private SubscriptionSet subscribeToNode(
-      String directoryName, Consumer<ServerCallStreamObserver<AgentUpdate>> streamConsumer) {
-    ServerContext node =
-        addResource(Fixtures.startAgent(directory.resolve(directoryName), streamConsumer));
+  private SubscriptionSet subscribeToSilentNode() {
+    ServerContext node = addResource(Fixtures.startAgent(directory.resolve("node"), _ -> {}));
     var subscriptions = new SubscriptionSet(channels, INCARNATION, () -> Long.MAX_VALUE, _ -> {});
     subscriptions.setNodes(
         Set.of(new Member(node.getName(), MemberRole.NODE, node.getAdvertisedAddress(), Map.of())));
@@ -199,7 +179,7 @@ class OwnerWatchdogTest {
     return await().atMost(TIMEOUT).until(startedTerms::poll, Objects::nonNull);
   }
 
-  private void waitForResignation(Term term, List<SubscriptionSet> subscriptions) {
+  private void waitForResignation(Term term, SubscriptionSet subscriptions) {
     await()
         .atMost(TIMEOUT)
         .until(
