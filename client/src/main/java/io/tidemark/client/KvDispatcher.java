@@ -10,15 +10,18 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.KvError;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
+import io.tidemark.api.proto.LockInfo;
 import io.tidemark.api.proto.NodeAddress;
 import io.tidemark.client.routing.RouteCache;
 import io.tidemark.runtime.concurrent.Backoff;
+import io.tidemark.runtime.concurrent.ConcurrentCalls;
 import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.config.ClientConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -134,9 +137,10 @@ final class KvDispatcher implements AutoCloseable {
     awaitRouteChanges(calls, results, deadline);
     for (int index = 0; index < results.size(); index++) {
       if (results.get(index).hasError()) {
-        handleError(calls.get(index), results.get(index).getError(), lockHandler, deadline);
+        handleError(calls.get(index), results.get(index).getError());
       }
     }
+    handleLocks(calls, results, lockHandler, deadline);
     return results;
   }
 
@@ -228,15 +232,35 @@ final class KvDispatcher implements AutoCloseable {
     }
   }
 
-  private void handleError(Call call, KvError error, LockHandler lockHandler, Deadline deadline) {
+  /** Handles each blocking transaction once for each group, however many operations it blocked. */
+  private static void handleLocks(
+      List<Call> calls, List<KvResult> results, LockHandler lockHandler, Deadline deadline) {
+    Map<GroupId, Map<Long, LockInfo>> locksByGroup = new HashMap<>();
+    for (int index = 0; index < results.size(); index++) {
+      for (LockInfo lock : results.get(index).getError().getLocksList()) {
+        locksByGroup
+            .computeIfAbsent(calls.get(index).group(), _ -> new HashMap<>())
+            .put(lock.getStartTs(), lock);
+      }
+    }
+    if (!locksByGroup.isEmpty()) {
+      ConcurrentCalls.runAll(
+          locksByGroup.entrySet(),
+          locksByGroup.size(),
+          entry ->
+              lockHandler.handleLocks(
+                  entry.getKey(), List.copyOf(entry.getValue().values()), deadline));
+    }
+  }
+
+  private void handleError(Call call, KvError error) {
     switch (error.getCode()) {
       case UNAVAILABLE, NOT_LEADER ->
           routes.reportLeaderFailure(
               call.group(),
               call.node(),
               error.hasLeaderNode() ? Optional.of(error.getLeaderNode()) : Optional.empty());
-      case LOCKED -> lockHandler.handleLocks(call.group(), error.getLocksList(), deadline);
-      case OVERLOADED, WRONG_GROUP -> {}
+      case LOCKED, OVERLOADED, WRONG_GROUP -> {}
       case WRITE_CONFLICT -> throw new TransactionConflictException(error.getMessage());
       case INVALID_ARGUMENT -> throw new InvalidInputException(error.getMessage());
       case TIMESTAMP_TOO_OLD, RESTORING, UNRECOGNIZED ->

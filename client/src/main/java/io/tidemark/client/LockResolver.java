@@ -65,7 +65,8 @@ public final class LockResolver {
   LockHandler createReadHandler(long readTs) {
     return (group, locks, deadline) -> {
       List<LockInfo> remainingLocks = resolveLocks(group, locks, readTs, Mode.PUSH, deadline);
-      if (!remainingLocks.isEmpty()) {
+      // After the deadline, the error must name the lock instead of placement.
+      if (!remainingLocks.isEmpty() && !deadline.isExpired()) {
         removeFinishedLocks(group, remainingLocks, deadline);
       }
     };
