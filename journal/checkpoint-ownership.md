@@ -89,8 +89,8 @@ The table has four nodes, three coordinators and 1,000 writes/s on 12 shared cor
 ## An overloaded owner looks cut off
 With [too many tasks](task-memory.md) for their heaps, all three coordinators resigned under the storage rule, although no storage
 fault was injected. A slow owner misses its own probe's timeout, and an idle standby does not. A coordinator now resigns at most
-once in 30 s, for either cause, so the rotation stops when it returns to the first. That bound was not measured: the limit on tasks
-now prevents the run that showed the problem.
+once in 30 s, for either cause, so the rotation stops when it returns to the first. `OwnerWatchdogTest` checks that bound. A new owner with little CPU time
+resigned within the limit on tasks too, so it now [waits for its rebuild](task-memory.md#a-failover-at-the-limit).
 
 ## Future timestamps
 Comparing a report with a fresh timestamp would be exact, but would make merging depend on the placement leader, and so

@@ -50,8 +50,46 @@ run one coordinator resigned although nothing was cut off.
 Reading found that a base snapshot also kept every pending region as objects, twice, for the duration of a scan. It now keeps
 none. That change was not measured by itself.
 
+## A failover at the limit
+
+The same cluster and 15 tasks, without load. The owner is killed 0.1 s before a flush. With 8 shared cores, 0.3.0 had a maximum lag
+of 6.3, 7.6 and 7.8 s: 2.0 s of ordinary lag, 3.1 s for the session to expire, and 1.3-2.7 s for the rebuild. Claims are concurrent.
+The rebuild is CPU-bound. On two cores it took 8-9 CPU-seconds of the owner: 3.3 in virtual threads (merging and S3 requests),
+1.6 in decoding, 1.7 in garbage collection and 1.2 in compilation. The nodes used 4 more.
+
+The table has the maximum lag in seconds, with all three coordinators on one or two cores that other builds also used. Each new
+build alternated with 0.3.0. A star marks a run in which two successors in turn resigned, although nothing was cut off.
+
+| Build | Two cores | One core | Verdict |
+|---|---|---|---|
+| 0.3.0 | 10.6, 10.3, 11.1 | 36.4\*, 37.0\*, 17.8; 26.4, 40.2\*, 33.3\* | |
+| No resignation within 2 s of a node's first report | 9.2, 10.7, 11.2 | 37.2\*, 19.1, 38.0\* | Removed: a starved owner still resigns |
+| The same, and a standby warms up by region count | 11.2, 9.7, 8.8 | | Removed: within the noise |
+| The same, and merging on platform threads | 11.0, 9.3, 10.2 | | Removed: only the first tasks publish sooner |
+| **No resignation for 1 s per 10 MiB of the estimate** | | 20.3, 20.7, 25.4 | Kept |
+
+Two early runs with the warm-up and platform threads (9.5 and 8.8 s) looked like a gain. The nodes' CPU time for the same work
+varies from 2.6 to 4.6 s between runs, and the owner's varies with it.
+
+**The rebuild itself is no faster.** It costs about 2.7 us for each region of each task, so 10 s leaves room for 1.8 million per core,
+by calculation. A larger heap admits more than that. Only a standby that keeps its own coverage would remove the cost, and a new
+owner must start empty.
+
+## Growth after the start
+
+A task over one empty prefix and eight over another, which is then split 2,400 times at 4 KB keys. The coordinators have `-Xmx128m`.
+
+| Build | Result of one run |
+|---|---|
+| 0.3.0 | The owner ran out of memory before 2,000 regions. Under its successors all eight large tasks stalled with `no_report`, which blamed a healthy node. The small task continued. |
+| The owner suspends what exceeds 65% | No process exited. The small task and one large one continued; the others showed `owner_heap`. Removing a task resumed another. |
+
+Failing a task would be final, and pausing it would overwrite the operator's intent. A suspension stores nothing, so a larger heap
+ends it. The price is the error of the estimate. Neighboring regions of one group share a span, and with four large tasks 0.3.0 kept
+publishing at an estimate of 135% of the heap; three of them would now be suspended.
+
 ## What remains
 
-- Splits after the start are not checked. The other half of the heap is their only margin.
 - The estimate uses the heap of the coordinator that receives the command.
-- For a moment after a placement failover, the sample lacks the groups that have not reported yet.
+- For a moment after a placement failover, the sample lacks the groups that have not reported yet. A suspended task can then
+  resume until the next sample.
