@@ -88,6 +88,9 @@ Failing a task would be final, and pausing it would overwrite the operator's int
 ends it. The price is the error of the estimate. Neighboring regions of one group share a span, and with four large tasks 0.3.0 kept
 publishing at an estimate of 135% of the heap; three of them would now be suspended.
 
+The first version also suspended a single task at 65%, which helped no other task and stopped one that might have fitted. It also
+ranked a paused task like a running one. Now one live task is always kept, and paused tasks are suspended before running ones.
+
 ## What remains
 
 - The estimate uses the heap of the coordinator that receives the command.

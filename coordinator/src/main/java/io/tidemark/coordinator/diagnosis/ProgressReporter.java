@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 
 import com.google.common.collect.Comparators;
 import io.tidemark.api.proto.KeySpaceSummary;
+import io.tidemark.api.proto.TaskBlocker;
 import io.tidemark.api.proto.TaskBlocker.Reason;
 import io.tidemark.api.proto.TaskProgress;
 import io.tidemark.archive.checkpoint.Checkpoint;
@@ -18,6 +19,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 
 /** Builds the owner's contribution to the status of one task. Thread-safe. */
 public final class ProgressReporter {
@@ -32,6 +35,7 @@ public final class ProgressReporter {
    *
    * @param checkpoint the last version known to be in storage; empty before the claim
    * @param writeError why the last attempt to write the checkpoint failed, if it did
+   * @param isHeldByRejoin whether a leaderless rejoin forbids the publish of a timestamp
    * @param snapshot present while the base snapshot is being written
    * @param conditions by node name
    */
@@ -39,6 +43,7 @@ public final class ProgressReporter {
       Instant time,
       Optional<Checkpoint> checkpoint,
       Optional<String> writeError,
+      LongPredicate isHeldByRejoin,
       Optional<SnapshotProgress> snapshot,
       Map<String, NodeCondition> conditions) {}
 
@@ -62,11 +67,7 @@ public final class ProgressReporter {
             .addAllSlowestNodes(listSlowestNodes(explainer, observation.time()));
     observation.checkpoint().ifPresent(checkpoint -> addCheckpoint(progress, checkpoint));
     if (stalled) {
-      findPublishProblem(observation, stallTs)
-          .ifPresent(
-              problem ->
-                  progress.addBlockers(
-                      TaskBlockers.createTaskBlocker(spec, Reason.PUBLISH_FAILING, problem)));
+      findPublishBlocker(observation, stallTs).ifPresent(progress::addBlockers);
       coverage.findBlockers(MAX_BLOCKER_COUNT, stallTs).stream()
           .map(explainer::explainBlocker)
           .forEach(progress::addBlockers);
@@ -88,17 +89,26 @@ public final class ProgressReporter {
     return summary.build();
   }
 
-  private Optional<String> findPublishProblem(Observation observation, long stallTs) {
-    boolean isPublishable =
-        observation.snapshot().isEmpty()
-            && coverage.findMinimumTs().stream().anyMatch(minimumTs -> minimumTs >= stallTs);
-    return observation
-        .writeError()
-        .or(
-            () ->
-                isPublishable
-                    ? Optional.of("the write of the checkpoint has not completed")
-                    : Optional.empty());
+  private Optional<TaskBlocker> findPublishBlocker(Observation observation, long stallTs) {
+    if (observation.writeError().isPresent()) {
+      return observation
+          .writeError()
+          .map(error -> TaskBlockers.createTaskBlocker(spec, Reason.PUBLISH_FAILING, error));
+    }
+    OptionalLong minimumTs = coverage.findMinimumTs();
+    if (observation.snapshot().isPresent()
+        || minimumTs.isEmpty()
+        || minimumTs.getAsLong() < stallTs) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        observation.isHeldByRejoin().test(minimumTs.getAsLong())
+            ? TaskBlockers.createTaskBlocker(
+                spec,
+                Reason.NO_REPORT,
+                "a group has restarted without a leader, so the owner waits for the next flush of every group")
+            : TaskBlockers.createTaskBlocker(
+                spec, Reason.PUBLISH_FAILING, "the write of the checkpoint has not completed"));
   }
 
   private static void addCheckpoint(TaskProgress.Builder progress, Checkpoint checkpoint) {

@@ -11,6 +11,7 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.proto.RegionSample;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.metadata.task.RegistryState;
+import io.tidemark.metadata.task.TaskIntent;
 import io.tidemark.metadata.task.TaskRecord;
 import java.time.Duration;
 import java.util.Comparator;
@@ -78,14 +79,17 @@ public record HeapBudget(
   }
 
   /**
-   * Returns the tasks whose coverage the owner must not keep. It prefers to keep live tasks, then
-   * those outside {@code suspendedTasks}, then small ones, then old ones.
+   * Returns the tasks whose coverage the owner must not keep. It prefers to keep running tasks to
+   * paused ones and those to failed ones, then those outside {@code suspendedTasks}, then small
+   * ones, then old ones. It keeps one live task of any size, because the estimate can be twice the
+   * real use, and no running task would gain from that suspension.
    */
   public Set<IncarnationId> selectSuspendedTasks(
       RegistryState registry, Set<IncarnationId> suspendedTasks) {
     Map<TaskRecord, Long> bytesByTask = Maps.toMap(registry.tasks(), this::estimateTaskBytes);
     Comparator<TaskRecord> preference =
         Comparator.comparing((TaskRecord task) -> !task.isLive())
+            .thenComparing(task -> task.intent() != TaskIntent.RUN)
             .thenComparing(task -> suspendedTasks.contains(task.getIncarnation()))
             .thenComparing(Functions.forMap(bytesByTask));
     Set<IncarnationId> selectedTasks = new HashSet<>();
@@ -94,7 +98,8 @@ public record HeapBudget(
       long requiredBytes = usedBytes + requireNonNull(bytesByTask.get(task));
       double maxRatio =
           suspendedTasks.contains(task.getIncarnation()) ? RESUMPTION_RATIO : SUSPENSION_RATIO;
-      if (requiredBytes <= maxRatio * maxHeapBytes) {
+      boolean isFirstLiveTask = usedBytes == 0 && task.isLive();
+      if (isFirstLiveTask || requiredBytes <= maxRatio * maxHeapBytes) {
         usedBytes = requiredBytes;
       } else {
         selectedTasks.add(task.getIncarnation());

@@ -65,6 +65,11 @@ final class LineageRecovery implements AutoCloseable {
         completion.copy(), RETRY_INTERVAL, "the read of the segments after the checkpoint");
   }
 
+  /** Returns whether the recovery has ended with a barrier that refuses {@code minimumTs}. */
+  boolean refusesTimestamp(long minimumTs) {
+    return completion.isDone() && !completion.resultNow().admitsTimestamp(minimumTs);
+  }
+
   @Override
   public void close() {
     task.close();

@@ -126,6 +126,7 @@ final class TaskDriver implements AutoCloseable {
             Instant.now(),
             writer.findStoredCheckpoint(),
             Optional.ofNullable(writeError),
+            minimumTs -> lineageRecovery != null && lineageRecovery.refusesTimestamp(minimumTs),
             Optional.ofNullable(snapshotDriver).flatMap(BaseSnapshotDriver::findProgress),
             subscriptions.getConditions()));
   }

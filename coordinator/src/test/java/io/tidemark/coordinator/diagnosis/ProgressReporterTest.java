@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -50,7 +51,26 @@ class ProgressReporterTest {
     assertThat(listReasons()).containsExactly(Reason.HISTORY_UNAVAILABLE);
   }
 
+  @Test
+  void reportsAPendingWriteOnlyIfNoRejoinHoldsThePublish() {
+    coverage.raiseFloor(RETENTION_TS);
+    coverage.mergeReports(List.of(createReport(/* sequence= */ 2, NOW_TS, RETENTION_TS)));
+
+    assertThat(listReasons()).containsExactly(Reason.PUBLISH_FAILING);
+    assertThat(listBlockers(minimumTs -> minimumTs <= NOW_TS))
+        .singleElement()
+        .satisfies(
+            blocker -> {
+              assertThat(blocker.getReason()).isEqualTo(Reason.NO_REPORT);
+              assertThat(blocker.getDetail()).contains("restarted without a leader");
+            });
+  }
+
   private List<Reason> listReasons() {
+    return listBlockers(_ -> false).stream().map(TaskBlocker::getReason).toList();
+  }
+
+  private List<TaskBlocker> listBlockers(LongPredicate isHeldByRejoin) {
     var task =
         new TaskDescriptor(
             SPEC.name(),
@@ -64,11 +84,11 @@ class ProgressReporterTest {
             Timestamps.toInstant(NOW_TS),
             Optional.of(Checkpoint.createInitial(task)),
             Optional.empty(),
+            isHeldByRejoin,
             Optional.empty(),
             Map.of());
     return new ProgressReporter(SPEC, coverage, /* backlogLimitBytes= */ 1 << 30)
-        .reportProgress(observation).getBlockersList().stream()
-            .map(TaskBlocker::getReason)
-            .toList();
+        .reportProgress(observation)
+        .getBlockersList();
   }
 }

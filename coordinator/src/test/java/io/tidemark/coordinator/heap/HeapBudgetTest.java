@@ -12,6 +12,7 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
 import io.tidemark.metadata.task.RegistryState;
+import io.tidemark.metadata.task.TaskIntent;
 import io.tidemark.metadata.task.TaskSpec;
 import java.util.List;
 import java.util.Set;
@@ -65,6 +66,31 @@ class HeapBudgetTest {
 
     assertThat(createBudget(3, 18_000_000, 10).selectSuspendedTasks(registry, Set.of()))
         .containsExactly(firstTask);
+  }
+
+  @Test
+  void suspendsAnOlderPausedTaskInsteadOfARunningOne() {
+    var pausedTask = new IncarnationId("task-0");
+    RegistryState registry =
+        createRegistry(nCopies(2, KeyRanges.ALL)).setIntent(pausedTask, TaskIntent.PAUSE);
+    HeapBudget budget = createBudget(3, 18_000_000, 10);
+
+    assertThat(budget.selectSuspendedTasks(registry, Set.of())).containsExactly(pausedTask);
+    assertThat(budget.selectSuspendedTasks(registry, Set.of(new IncarnationId("task-1"))))
+        .containsExactly(pausedTask);
+  }
+
+  @Test
+  void neverSuspendsTheLastRunningTask() {
+    // Each task needs 71% of the heap.
+    HeapBudget budget = createBudget(3, 36_000_000, 10);
+    RegistryState singleTask = createRegistry(List.of(KeyRanges.ALL));
+
+    assertThat(budget.selectSuspendedTasks(singleTask, Set.of())).isEmpty();
+    assertThat(budget.selectSuspendedTasks(singleTask, singleTask.listLiveIncarnations()))
+        .isEmpty();
+    assertThat(budget.selectSuspendedTasks(createRegistry(nCopies(2, KeyRanges.ALL)), Set.of()))
+        .containsExactly(new IncarnationId("task-1"));
   }
 
   @Test

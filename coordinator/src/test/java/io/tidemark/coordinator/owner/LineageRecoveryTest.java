@@ -70,6 +70,8 @@ class LineageRecoveryTest {
           .atMost(Duration.ofMinutes(1))
           .ignoreException(UnavailableException.class)
           .untilAsserted(() -> assertThat(recovery.awaitBarrier()).isNotNull());
+      assertThat(recovery.refusesTimestamp(barrierTs.orElse(floorTs)))
+          .isEqualTo(barrierTs.isPresent());
     }
     assertThat(coverage.findFork()).isEmpty();
 
