@@ -1,0 +1,82 @@
+package io.tidemark.restore.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.TaskName;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.restore.proto.ScanInput;
+import io.tidemark.restore.proto.ScanRequest;
+import io.tidemark.restore.proto.ScanResponse;
+import io.tidemark.restore.proto.ScannedFile;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ScanPipelineTest {
+  private static final int NODE_COUNT = 100;
+
+  @Test
+  void fillsBatchesAndKeepsEachSourceNodeInOnePartition() {
+    var layout =
+        new BackupLayout(new TaskName("task"), new IncarnationId(new UUID(1, 2).toString()));
+    List<String> names =
+        IntStream.range(0, 640)
+            .mapToObj(
+                index ->
+                    layout.getSegmentName(
+                        Instant.EPOCH, "node-" + index * 7 % NODE_COUNT, /* runId= */ 1, index))
+            .toList();
+    var scanner = new RecordingScanner();
+    List<String> deliveredNames = new ArrayList<>();
+
+    new ScanPipeline(scanner)
+        .scanFiles(
+            names.stream().map(name -> ScanInput.newBuilder().setName(name).build()).iterator(),
+            RecordFilter.NO_RECORDS,
+            () -> false,
+            file -> deliveredNames.add(file.getName()));
+
+    assertThat(deliveredNames).isEqualTo(names);
+    assertThat(scanner.requestCount).hasValue(names.size() / 16);
+    assertThat(scanner.nodePartitions)
+        .hasSize(NODE_COUNT)
+        .map(Map.Entry::getValue)
+        .containsOnly(0, 1, 2, 3);
+  }
+
+  private static final class RecordingScanner implements FileScanner {
+    final Set<Map.Entry<String, Integer>> nodePartitions = ConcurrentHashMap.newKeySet();
+    final AtomicInteger requestCount = new AtomicInteger();
+
+    @Override
+    public ScanResponse scanFiles(ScanRequest request, int partition, BooleanSupplier isCanceled) {
+      requestCount.incrementAndGet();
+      var response = ScanResponse.newBuilder();
+      for (String name : Lists.transform(request.getFilesList(), ScanInput::getName)) {
+        nodePartitions.add(Map.entry(BackupLayout.findSegmentNode(name).orElseThrow(), partition));
+        response.addFiles(ScannedFile.newBuilder().setName(name));
+      }
+      return response.build();
+    }
+
+    @Override
+    public int getConcurrency() {
+      return 4;
+    }
+
+    @Override
+    public int getPartitionCount() {
+      return 4;
+    }
+  }
+}
