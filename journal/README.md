@@ -47,6 +47,8 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [Parallel restore](parallel-restore.md)
 - [Restoring real agents' data on 4 and 16 machines](restore-scaling.md)
 - [Why a restore scales at 74%](restore-fixed-cost.md)
+- [What a node's fixed cost in a restore is made of](restore-warm-up.md)
+- [Timeouts of the bulk workload](bulk-timeouts.md)
 - [Heartbeats waited behind large entries](heartbeat-stream.md)
 - [Loading a snapshot without sorting it](snapshot-restore.md)
 - [40,000 SST files in one group](restored-file-count.md)

@@ -90,3 +90,5 @@ not separated.
 - An input of 400M records or more, which these VMs' disks do not hold beside the target's data.
 - Assigning each range to the node that has read most of it. That would remove most pages, at the price of a target
   with as many regions as the source.
+
+[A later entry](restore-warm-up.md) separates warm-up from the node count.
