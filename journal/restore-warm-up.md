@@ -53,7 +53,8 @@ gain, 17%. But the prototype had no retries, proxies, credential refresh, cross-
 all of which would have to be written a second time. In a recovery of 40 TB a node reads only about 600 segments, because the
 rest is compacted, so it would save a few seconds of 15 minutes.
 
-The three kept changes together shorten a restore on one machine by 9%, and leave its CPU time the same.
+The three kept changes together shorten a restore of 30M to 37M records on one machine by 9%, and leave its CPU time the
+same. With 100M records, the difference in time was within the noise.
 [Performance](../docs/performance.md#restore) has those runs.
 
 ## A third series on separate machines
