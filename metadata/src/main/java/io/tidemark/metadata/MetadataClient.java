@@ -4,6 +4,7 @@ import dev.failsafe.Failsafe;
 import dev.failsafe.RetryPolicy;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Names;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.metadata.election.Election;
 import io.tidemark.metadata.election.TimestampBound;
@@ -19,7 +20,6 @@ import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import io.tidemark.runtime.config.ClusterConfig;
 import java.time.Duration;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The entry point to a cluster's metadata; a process needs one. Thread-safe.
@@ -37,23 +37,22 @@ public final class MetadataClient implements AutoCloseable {
 
   private static final Duration CLIENT_CONNECT_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration SERVER_CONNECT_TIMEOUT = Duration.ofMinutes(10);
-  private static final int FORMAT_VERSION = 1;
-
-  /** The first client to connect sets {@code clusterId}. */
-  private record ClusterIdentity(int formatVersion, @Nullable String clusterId) {}
 
   private final ZooKeeperSession session;
   private final String clusterId;
   private final Membership membership;
   private final Document<GroupTable> groupTable;
   private final TaskRegistry taskRegistry;
+  private final ClusterVersion clusterVersion;
 
-  private MetadataClient(ZooKeeperSession session, String clusterId) {
+  private MetadataClient(
+      ZooKeeperSession session, String clusterId, Document<ClusterIdentity> identity) {
     this.session = session;
     this.clusterId = clusterId;
     membership = new Membership(session);
     groupTable = new Document<>(session, "/groups", GroupTable.class, GroupTable.EMPTY);
     taskRegistry = new TaskRegistry(session);
+    clusterVersion = new ClusterVersion(identity, membership, getElection(MemberRole.COMPACTOR));
   }
 
   /** Connects a short-lived client, such as a command, which fails quickly if ZooKeeper is down. */
@@ -69,13 +68,19 @@ public final class MetadataClient implements AutoCloseable {
   /**
    * Connects to the ZooKeeper servers of {@code config}.
    *
-   * @throws InvalidInputException if they belong to another cluster
+   * @throws InvalidInputException if they belong to another cluster, or to a newer release
    * @throws UnavailableException if they do not answer within about {@code connectTimeout}
    */
   public static MetadataClient connect(
       ClusterConfig config, Duration sessionTimeout, Duration connectTimeout) {
     String clusterId = config.clusterId();
     var session = new ZooKeeperSession(config.metadataAddresses(), config.tls(), sessionTimeout);
+    var identity =
+        new Document<>(
+            session,
+            "/cluster",
+            ClusterIdentity.class,
+            new ClusterIdentity(ProtocolVersion.LATEST.getNumber(), null));
     try {
       Failsafe.with(
               RetryPolicy.builder()
@@ -84,8 +89,8 @@ public final class MetadataClient implements AutoCloseable {
                   .withMaxAttempts(-1)
                   .withMaxDuration(connectTimeout)
                   .build())
-          .run(() -> checkIdentity(session, clusterId));
-      return new MetadataClient(session, clusterId);
+          .run(() -> checkIdentity(identity, clusterId));
+      return new MetadataClient(session, clusterId, identity);
     } catch (RuntimeException e) {
       session.close();
       throw e;
@@ -94,6 +99,10 @@ public final class MetadataClient implements AutoCloseable {
 
   public String getClusterId() {
     return clusterId;
+  }
+
+  public ClusterVersion getClusterVersion() {
+    return clusterVersion;
   }
 
   public Membership getMembership() {
@@ -143,19 +152,18 @@ public final class MetadataClient implements AutoCloseable {
     session.close();
   }
 
-  private static void checkIdentity(ZooKeeperSession session, String clusterId) {
-    var expected = new ClusterIdentity(FORMAT_VERSION, clusterId);
+  private static void checkIdentity(Document<ClusterIdentity> identity, String clusterId) {
     ClusterIdentity actual =
-        new Document<>(
-                session,
-                "/cluster",
-                ClusterIdentity.class,
-                new ClusterIdentity(FORMAT_VERSION, null))
-            .updateValue(identity -> identity.clusterId() == null ? expected : identity);
-    if (!actual.equals(expected)) {
+        identity.updateValue(
+            current ->
+                current.clusterId() == null
+                    ? new ClusterIdentity(current.formatVersion(), clusterId)
+                    : current);
+    if (!clusterId.equals(actual.clusterId())) {
       throw new InvalidInputException(
-          "the metadata servers hold cluster '%s' in format version %d; expected cluster '%s' in format version %d"
-              .formatted(actual.clusterId(), actual.formatVersion(), clusterId, FORMAT_VERSION));
+          "the metadata servers hold cluster '%s'; expected cluster '%s'"
+              .formatted(actual.clusterId(), clusterId));
     }
+    var _ = ProtocolVersion.fromNumber(actual.formatVersion());
   }
 }

@@ -9,6 +9,7 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.metadata.election.Election;
@@ -23,6 +24,8 @@ import io.tidemark.metadata.topology.GroupTable;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
+import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.metadata.zookeeper.DocumentDirectory;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import io.tidemark.runtime.config.ClusterConfig;
 import java.io.IOException;
@@ -103,6 +106,52 @@ class MetadataClientTest {
   }
 
   @Test
+  void newClusterUsesTheLatestProtocolVersion() {
+    assertThat(first.getClusterVersion().getActiveVersion()).isEqualTo(ProtocolVersion.LATEST);
+  }
+
+  @Test
+  void refusesClusterOfNewerRelease() {
+    try (ZooKeeperSession session = openSession()) {
+      writeProtocolNumber(session, 99);
+    }
+    assertThatThrownBy(() -> connectClient("test"))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContainingAll("protocol version 99", "upgrade the program");
+  }
+
+  @Test
+  void activatesVersionOnlyWhenEveryProcessSupportsIt() {
+    var node = new Member("node-1", MemberRole.NODE, "host:1", Map.of());
+    var compactor = new Member("compactor-1", MemberRole.COMPACTOR, "host:2", Map.of());
+    try (ZooKeeperSession session = openSession()) {
+      writeProtocolNumber(session, 1);
+      new DocumentDirectory<>(session, "/members", Member.class).putValue(node.name(), node);
+    }
+    var listener = new RecordingListener();
+    try (MetadataClient upgraded = connectClient("test");
+        MetadataClient observer = connectClient("test");
+        var _ = first.getElection(MemberRole.COMPACTOR).joinElection(compactor.name(), listener)) {
+      listener.awaitTerm(0);
+      ClusterVersion version = upgraded.getClusterVersion();
+      assertThatThrownBy(() -> version.requireVersion(ProtocolVersion.V2, "a restore"))
+          .hasMessage(
+              "a restore needs protocol version 2, and the cluster uses version 1; first upgrade compactor-1, node-1");
+
+      upgraded.getMembership().registerMember(node).close();
+      assertThat(version.activateLatestVersion()).containsExactly("compactor-1");
+      assertThat(observer.getClusterVersion().getActiveVersion()).isEqualTo(ProtocolVersion.V1);
+
+      upgraded.getMembership().registerMember(compactor).close();
+      assertThat(version.activateLatestVersion()).isEmpty();
+      assertThat(version.getActiveVersion()).isEqualTo(ProtocolVersion.V2);
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> observer.getClusterVersion().getActiveVersion() == ProtocolVersion.V2);
+    }
+  }
+
+  @Test
   void registrySurvivesSerializationAndReachesWatchers() {
     var notificationCount = new AtomicInteger();
     second.getTaskRegistry().addListener(notificationCount::incrementAndGet);
@@ -176,7 +225,8 @@ class MetadataClientTest {
   void restartedMemberReplacesItsAddressAndStaysLiveWhenTheOldSessionEnds() {
     first.getMembership().registerMember(new Member("node-1", MemberRole.NODE, "host:1", Map.of()));
     var restarted =
-        new Member("node-1", MemberRole.NODE, "host:2", Map.of(Member.ZONE_LABEL, "east"));
+        new Member("node-1", MemberRole.NODE, "host:2", Map.of(Member.ZONE_LABEL, "east"))
+            .withLatestProtocol();
     Membership membership = second.getMembership();
     try (var _ = membership.registerMember(restarted)) {
       first.close();
@@ -276,6 +326,16 @@ class MetadataClientTest {
     GroupTable expected = table;
     first.getGroupTable().updateValue(_ -> expected);
     assertThat(second.getGroupTable().readValue()).isEqualTo(expected);
+  }
+
+  private ZooKeeperSession openSession() {
+    return new ZooKeeperSession(List.of(server.getConnectString()), null, TIMEOUT);
+  }
+
+  private static void writeProtocolNumber(ZooKeeperSession session, int number) {
+    var identity = new ClusterIdentity(number, "test");
+    new Document<>(session, "/cluster", ClusterIdentity.class, new ClusterIdentity(0, null))
+        .updateValue(_ -> identity);
   }
 
   private MetadataClient connectClient(String clusterId) {

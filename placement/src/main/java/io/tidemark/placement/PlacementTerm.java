@@ -17,6 +17,7 @@ import java.time.InstantSource;
 /** The state and background work of one term as the placement leader. It is never reused. */
 final class PlacementTerm implements AutoCloseable {
   private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(300);
+  private static final Duration UPGRADE_CHECK_INTERVAL = Duration.ofSeconds(2);
 
   /** ZooKeeper's leader may have last seen the session one renewal before the latest one. */
   private static final Duration LEASE_DURATION =
@@ -26,6 +27,7 @@ final class PlacementTerm implements AutoCloseable {
   private final RoutingTable routingTable;
   private final FleetController fleet;
   private final PeriodicTask leaseRenewal;
+  private final PeriodicTask upgradeCheck;
 
   PlacementTerm(Term term, MetadataClient metadata, ClusterAdmin admin, ServerContext context) {
     TimestampBound bound = metadata.getTimestampBound();
@@ -44,6 +46,11 @@ final class PlacementTerm implements AutoCloseable {
             "timestamp-lease",
             RENEWAL_INTERVAL,
             () -> oracle.renewLease(boundTs -> bound.raiseBound(term, boundTs)));
+    upgradeCheck =
+        PeriodicTask.start(
+            "activate-protocol-version",
+            UPGRADE_CHECK_INTERVAL,
+            metadata.getClusterVersion()::activateLatestVersion);
   }
 
   TimestampOracle getOracle() {
@@ -61,6 +68,7 @@ final class PlacementTerm implements AutoCloseable {
   @Override
   public void close() {
     leaseRenewal.close();
+    upgradeCheck.close();
     fleet.close();
   }
 }

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
       StartProcessCommand.class,
       StopProcessCommand.class,
       ClusterDownCommand.class,
-      ClusterInitializeCommand.class
+      ClusterInitializeCommand.class,
+      ClusterVersionCommand.class
     })
 public final class ClusterCommand {}

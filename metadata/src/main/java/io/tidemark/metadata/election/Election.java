@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.curator.utils.ZKPaths;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.data.Stat;
@@ -31,11 +33,19 @@ public final class Election {
 
   /** Reads the current leader, which may not have started its term yet. */
   public Optional<Leader> readLeader() {
+    return readCandidates().findFirst();
+  }
+
+  /** Reads the names of all candidates, the leader's first. */
+  public List<String> readCandidateNames() {
+    return readCandidates().map(Leader::name).toList();
+  }
+
+  private Stream<Leader> readCandidates() {
     return session.listChildren(path).stream()
         .sorted(Comparator.comparing(ZKPaths::extractSequentialSuffix))
         .map(child -> readCandidate(ZKPaths.makePath(path, child)))
-        .flatMap(Optional::stream)
-        .findFirst();
+        .flatMap(Optional::stream);
   }
 
   private Optional<Leader> readCandidate(String candidatePath) {

@@ -44,7 +44,7 @@ public final class Membership {
    * Replaces the record with the member's name, and keeps the member live across session expiry.
    */
   public Registration registerMember(Member member) {
-    members.putValue(member.name(), member);
+    members.putValue(member.name(), member.withLatestProtocol());
     // A znode per run, so that the expiry of the previous run's session does not affect this one.
     String livePath = LIVE_PATH + "/" + member.name() + RUN_SEPARATOR + UUID.randomUUID();
     var liveZnode =
@@ -76,9 +76,14 @@ public final class Membership {
     return members.readValue(name);
   }
 
+  /** Reads all members, live or not, in name order. */
+  public List<Member> readMembers() {
+    return members.readValues();
+  }
+
   /** Reads the members of {@code role}, live or not, in name order. */
   public List<Member> readMembers(MemberRole role) {
-    return filterByRole(members.readValues(), role);
+    return filterByRole(readMembers(), role);
   }
 
   /** Reads, in one request, the names of the members that have a session. */

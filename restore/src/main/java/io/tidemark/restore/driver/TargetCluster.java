@@ -5,6 +5,7 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.Route;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
@@ -35,6 +36,7 @@ record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool 
   private static final Duration MAX_CLOCK_WAIT = Duration.ofSeconds(30);
 
   WorkerPool openWorkers(BackupLocation location) {
+    metadata.getClusterVersion().requireVersion(ProtocolVersion.V2, "a restore");
     Set<String> liveNames = metadata.getMembership().readLiveNames();
     List<NodeAddress> nodes =
         metadata.getMembership().readMembers(MemberRole.NODE).stream()

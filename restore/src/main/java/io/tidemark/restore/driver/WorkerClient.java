@@ -42,9 +42,6 @@ final class WorkerClient implements AutoCloseable {
                 .openSession(request, new FirstResponseObserver<>(response)));
     try {
       this.concurrency = response.join().getConcurrency();
-      if (!response.join().getReadsDeferredFiles()) {
-        throw new TidemarkException("runs an older release than this command; upgrade it");
-      }
     } catch (RuntimeException e) {
       sessionContext.close();
       throw translateFailure(node, e);

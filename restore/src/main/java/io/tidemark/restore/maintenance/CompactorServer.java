@@ -13,7 +13,9 @@ import io.tidemark.metadata.task.TaskIntent;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.metadata.topology.Membership;
 import io.tidemark.metadata.zookeeper.DocumentDirectory;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.sort.SortResources;
@@ -24,6 +26,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -72,6 +75,15 @@ public final class CompactorServer implements ElectionListener {
             metadata,
             context.getConfig().maintenance(),
             SortResources.forProcess(context.getDataDirectory()));
+    Membership.Registration registration =
+        metadata
+            .getMembership()
+            .registerMember(
+                new Member(
+                    context.getName(),
+                    MemberRole.COMPACTOR,
+                    context.getAdvertisedAddress(),
+                    Map.of()));
     Candidate candidate =
         metadata.getElection(MemberRole.COMPACTOR).joinElection(context.getName(), server);
     PeriodicTask snapshotTask =
@@ -82,6 +94,7 @@ public final class CompactorServer implements ElectionListener {
     return () -> {
       snapshotTask.close();
       candidate.close();
+      registration.close();
       metadata.close();
     };
   }

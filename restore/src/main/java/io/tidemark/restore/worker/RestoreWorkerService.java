@@ -65,10 +65,7 @@ public final class RestoreWorkerService extends RestoreWorkerGrpc.RestoreWorkerI
               session.close();
             });
     observer.onNext(
-        OpenSessionResponse.newBuilder()
-            .setConcurrency(session.getConcurrency())
-            .setReadsDeferredFiles(true)
-            .build());
+        OpenSessionResponse.newBuilder().setConcurrency(session.getConcurrency()).build());
   }
 
   private synchronized WorkerSession addSession(OpenSessionRequest request) {
