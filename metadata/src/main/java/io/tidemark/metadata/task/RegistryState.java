@@ -175,6 +175,12 @@ public record RegistryState(
    *     an entry keeps its hold, so an incomplete or stale map is safe.
    */
   public RegistryState raiseRetention(long limitTs, Map<IncarnationId, Long> publishedCheckpoints) {
+    return raiseRetention(limitTs, limitTs, publishedCheckpoints);
+  }
+
+  /** As {@link #raiseRetention(long, Map)}, with a separate limit for each timestamp. */
+  public RegistryState raiseRetention(
+      long retentionLimitTs, long gcLimitTs, Map<IncarnationId, Long> publishedCheckpoints) {
     List<TaskRecord> newTasks =
         tasks.stream()
             .map(
@@ -182,12 +188,11 @@ public record RegistryState(
                     task.withHoldAtLeast(
                         publishedCheckpoints.getOrDefault(task.getIncarnation(), task.holdTs())))
             .toList();
-    long retentionLimit = limitTs;
-    long gcLimit = limitTs;
+    long retentionLimit = retentionLimitTs;
+    long gcLimit = gcLimitTs;
     for (TaskRecord task : Iterables.filter(newTasks, TaskRecord::isLive)) {
       retentionLimit = Math.min(retentionLimit, task.holdTs());
-      // A checkpoint above the start time proves that the base snapshot is complete.
-      if (task.holdTs() == task.spec().startTs()) {
+      if (task.holdsOldVersions()) {
         gcLimit = Math.min(gcLimit, task.holdTs());
       }
     }
@@ -195,12 +200,14 @@ public record RegistryState(
       return this;
     }
     long newRetentionTs = Math.max(retentionTs, retentionLimit);
+    long newGcTs = Math.max(gcTs, gcLimit);
+    long earliestStartTs = Math.max(newRetentionTs, newGcTs);
     return new RegistryState(
         version + 1,
         newRetentionTs,
-        Math.max(gcTs, gcLimit),
+        newGcTs,
         newTasks,
-        restores.stream().filter(restore -> restore.endsAfter(newRetentionTs)).toList());
+        restores.stream().filter(restore -> restore.endsAfter(earliestStartTs)).toList());
   }
 
   /** Adds {@code reservation}, unless one with its ID exists. */
@@ -228,7 +235,7 @@ public record RegistryState(
             .map(
                 restore ->
                     restore.id().equals(id) && restore.isActive()
-                        ? restore.withEndTs(endTs)
+                        ? restore.finishAt(endTs)
                         : restore)
             .toList());
   }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * ranges} while the restore is active, nor start before {@code endTs} afterward.
  *
  * @param id unique to one restore, and kept when that restore resumes
+ * @param ranges the restored ranges while active, and their span afterward
  * @param source the incarnation that is being restored
  * @param restoredTs the time that is being restored, pinned for a resumed restore
  * @param endTs a timestamp of this cluster after the last ingestion, or null while active
@@ -29,7 +30,8 @@ public record RestoreReservation(
     return endTs == null || endTs > timestamp;
   }
 
-  RestoreReservation withEndTs(long newEndTs) {
-    return new RestoreReservation(id, ranges, source, restoredTs, newEndTs);
+  /** Keeps only the span of the ranges, so that a task on the same ranges fits in the registry. */
+  RestoreReservation finishAt(long newEndTs) {
+    return new RestoreReservation(id, KeyRanges.of(ranges.getSpan()), source, restoredTs, newEndTs);
   }
 }

@@ -38,6 +38,11 @@ public record TaskRecord(
     return intent != TaskIntent.REMOVE && !hasFailed();
   }
 
+  /** A checkpoint above the start time proves that the base snapshot needs no more versions. */
+  public boolean holdsOldVersions() {
+    return holdTs == spec.startTs();
+  }
+
   TaskRecord withLifecycle(TaskIntent newIntent, @Nullable String newFailureReason, long version) {
     return new TaskRecord(spec, registryVersion, newIntent, version, newFailureReason, holdTs);
   }

@@ -109,6 +109,12 @@ public final class TaskRegistry {
   }
 
   @CanIgnoreReturnValue
+  public RegistryState raiseRetention(long retentionLimitTs, long gcLimitTs) {
+    return document.updateValue(
+        state -> state.raiseRetention(retentionLimitTs, gcLimitTs, Map.of()));
+  }
+
+  @CanIgnoreReturnValue
   public RegistryState reserveRestore(RestoreReservation reservation) {
     return document.updateValue(state -> state.reserveRestore(reservation));
   }

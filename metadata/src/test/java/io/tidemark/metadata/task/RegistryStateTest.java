@@ -110,6 +110,33 @@ class RegistryStateTest {
   }
 
   @Test
+  void taskStartsOnTheRangesOfAFinishedRestoreThatUsedMostOfTheSizeLimit() {
+    var ranges =
+        new KeyRanges(
+            IntStream.range(1000, 5000)
+                .mapToObj(index -> KeyRange.ofPrefix(Key.ofUtf8("tenant/" + index + "/")))
+                .toList());
+    RegistryState restored =
+        RegistryState.EMPTY
+            .reserveRestore(new RestoreReservation("r", ranges, incarnation, 7))
+            .finishRestore("r", 300);
+
+    assertThat(restored.registerTask(createSpec("ledger", 300, ranges)).tasks()).hasSize(1);
+    assertThatThrownBy(() -> restored.registerTask(createSpec("ledger", 299, ranges)))
+        .hasMessageContaining("before the end of a restore");
+  }
+
+  @Test
+  void pausedTaskDoesNotKeepFinishedRestores() {
+    RegistryState restored =
+        registered
+            .reserveRestore(new RestoreReservation("r", HIGH_RANGES, incarnation, 7))
+            .finishRestore("r", 300);
+
+    assertThat(restored.raiseRetention(300, Map.of(incarnation, 200L)).restores()).isEmpty();
+  }
+
+  @Test
   void refusesRangesPastTheSizeLimit() {
     var ranges =
         new KeyRanges(
