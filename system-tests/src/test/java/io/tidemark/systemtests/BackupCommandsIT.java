@@ -143,8 +143,8 @@ class BackupCommandsIT {
   }
 
   @Test
-  void damagedBackupExitsWithStatus3AndLeavesTheTargetUsable() {
-    String url = "file://" + directory.resolve("damaged");
+  void damagedBackupExitsWithStatus3AndLeavesTheTargetUsable(@TempDir Path storageDirectory) {
+    String url = "file://" + storageDirectory;
     ObjectStore store = ObjectStores.open(url);
     var load = new LoadProfile(100, Duration.ZERO, Duration.ofSeconds(10), 1);
     BackupLayout layout =

@@ -191,8 +191,9 @@ class FleetOperationsIT {
 
   @Test
   @Order(6)
-  void movesToNewStorageByOverlappingTwoTasks() throws InterruptedException {
-    String newStorage = "--storage=" + directory.resolve("new-storage").toUri();
+  void movesToNewStorageByOverlappingTwoTasks(@TempDir Path newDirectory)
+      throws InterruptedException {
+    String newStorage = "--storage=" + newDirectory.toUri();
     measureLag(
         "second task",
         () -> {

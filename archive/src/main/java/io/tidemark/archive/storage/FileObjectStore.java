@@ -1,26 +1,31 @@
 package io.tidemark.archive.storage;
 
-import static java.util.Objects.requireNonNull;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.annotations.VisibleForTesting;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.InvalidInputException;
-import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.runtime.file.LocalFiles;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.ClosedDirectoryStreamException;
 import java.nio.file.DirectoryNotEmptyException;
-import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,23 +34,45 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Objects as files under a directory, which several processes may share.
  *
  * <p>Content is synced to a temporary file first. A create then hard-links that file, which fails
- * if the name exists; a replace renames it while holding a file lock. The ETag is a hash of the
- * content. Temporary and lock files start with a dot and are not objects.
+ * if the name exists. A replace deletes the temporary files of all other replaces of the object,
+ * compares the ETag, and renames its own. Of two concurrent replaces, one therefore either sees the
+ * other's result or has lost the file that it would rename, however long either was paused.
+ *
+ * <p>The ETag is a hash of the content. Temporary and lock files start with a dot and are not
+ * objects.
  */
 final class FileObjectStore implements ObjectStore {
+  private static final Logger logger = LoggerFactory.getLogger(FileObjectStore.class);
+
+  /** The prefix of every temporary file of release 0.4.0. */
+  private static final String OLD_TEMPORARY_PREFIX = ".upload-";
+
   /** A file lock belongs to the whole process, so its threads must also exclude each other. */
-  private static final Object REPLACE_LOCK = new Object();
+  private static final Interner<String> REPLACE_MONITORS = Interners.newWeakInterner();
 
-  private final Path root;
+  private final Path rootPath;
+  private final Runnable beforeRename;
 
-  FileObjectStore(Path root) {
-    this.root = root;
+  /** Completed by the first call that finds the directory. */
+  private final CompletableFuture<RootDirectory> openedRoot = new CompletableFuture<>();
+
+  FileObjectStore(Path rootPath) {
+    this(rootPath, () -> {});
+  }
+
+  @VisibleForTesting
+  FileObjectStore(Path rootPath, Runnable beforeRename) {
+    this.rootPath = rootPath;
+    this.beforeRename = beforeRename;
   }
 
   @Override
@@ -56,16 +83,25 @@ final class FileObjectStore implements ObjectStore {
 
   @Override
   public Optional<byte[]> getRange(String name, long offset, int length) {
-    Path path = resolvePath(name);
-    try (FileChannel channel = FileChannel.open(path)) {
+    return runOperation("read", name, (root, file) -> readRange(root, file, offset, length));
+  }
+
+  private static Optional<byte[]> readRange(RootDirectory root, Path file, long offset, int length)
+      throws IOException {
+    try (FileChannel channel = root.openFile(file, READ)) {
       byte[] content = new byte[Math.clamp(channel.size() - offset, 0, length)];
       LocalFiles.readFully(channel, offset, content, content.length);
       return Optional.of(content);
     } catch (NoSuchFileException e) {
       return Optional.empty();
-    } catch (IOException e) {
-      throw translateFailure("read", path, e);
     }
+  }
+
+  @Override
+  public boolean containsObject(String name) {
+    return runOperation("read", name, RootDirectory::findAttributes)
+        .filter(BasicFileAttributes::isRegularFile)
+        .isPresent();
   }
 
   @Override
@@ -73,12 +109,14 @@ final class FileObjectStore implements ObjectStore {
     return writeObject(
         name,
         content,
-        (temporary, path) -> {
+        (root, file) -> {
+          root.createDirectories(getDirectory(file));
+          Path temporary = file.resolveSibling(".create-" + UUID.randomUUID());
           try {
-            Files.createLink(path, temporary);
-            return true;
-          } catch (FileAlreadyExistsException e) {
-            return false;
+            writeDurably(root, temporary, content);
+            return root.createLink(temporary, file);
+          } finally {
+            root.deleteFileIfExists(temporary);
           }
         });
   }
@@ -88,57 +126,81 @@ final class FileObjectStore implements ObjectStore {
     return writeObject(
         name,
         content,
-        (temporary, path) -> {
-          Path lockPath = path.resolveSibling("." + path.getFileName() + ".lock");
-          synchronized (REPLACE_LOCK) {
-            try (FileChannel channel =
-                    FileChannel.open(
-                        lockPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-                FileLock lock = channel.tryLock()) {
-              if (lock == null) {
-                throw new IOException("another process holds " + lockPath);
-              }
-              if (getObject(name).filter(stored -> stored.etag().equals(expectedEtag)).isEmpty()) {
-                return false;
-              }
-              Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
-              return true;
-            }
+        (root, file) -> {
+          root.createDirectories(getDirectory(file));
+          Object directoryKey =
+              root.findAttributes(getDirectory(file)).map(BasicFileAttributes::fileKey);
+          synchronized (REPLACE_MONITORS.intern(directoryKey + "/" + file.getFileName())) {
+            // A writer with an outdated ETag must not abort the current writer's replace.
+            return hasEtag(root, file, expectedEtag)
+                && replaceFile(root, file, content, expectedEtag);
           }
         });
   }
 
-  private interface Installer {
-    /** Gives {@code temporary} the name {@code path}, or returns false if the condition fails. */
-    boolean installFile(Path temporary, Path path) throws IOException;
+  /**
+   * Writers of release 0.4.0 delete no temporary files, and rely on an exclusive lock. The shared
+   * lock excludes them, but a paused holder of it delays no other writer.
+   */
+  private boolean replaceFile(RootDirectory root, Path file, byte[] content, String expectedEtag)
+      throws IOException {
+    String temporaryPrefix = "." + file.getFileName() + ".replace-";
+    Path temporary = file.resolveSibling(temporaryPrefix + UUID.randomUUID());
+    Path lockFile = file.resolveSibling("." + file.getFileName() + ".lock");
+    try (FileChannel channel = root.openFile(lockFile, CREATE, READ, WRITE);
+        FileLock lock = channel.tryLock(0, Long.MAX_VALUE, /* shared= */ true)) {
+      if (lock == null) {
+        throw new IOException("another process holds " + lockFile);
+      }
+      writeDurably(root, temporary, content);
+      for (String sibling : root.listNames(getDirectory(file))) {
+        if ((sibling.startsWith(temporaryPrefix) || sibling.startsWith(OLD_TEMPORARY_PREFIX))
+            && !temporary.endsWith(sibling)) {
+          root.deleteFileIfExists(file.resolveSibling(sibling));
+        }
+      }
+      if (!hasEtag(root, file, expectedEtag)) {
+        return false;
+      }
+      beforeRename.run();
+      root.renameFile(temporary, file);
+      return true;
+    } finally {
+      root.deleteFileIfExists(temporary);
+    }
   }
 
-  private WriteResult writeObject(String name, byte[] content, Installer installer) {
-    Path path = resolvePath(name);
-    Path directory = requireNonNull(path.getParent());
-    Path temporary = directory.resolve(".upload-" + UUID.randomUUID());
+  private static boolean hasEtag(RootDirectory root, Path file, String etag) throws IOException {
+    return readRange(root, file, 0, Integer.MAX_VALUE)
+        .filter(content -> computeEtag(content).equals(etag))
+        .isPresent();
+  }
+
+  private static void writeDurably(RootDirectory root, Path file, byte[] content)
+      throws IOException {
+    try (FileChannel channel = root.openFile(file, CREATE_NEW, WRITE)) {
+      new ByteArrayInputStream(content).transferTo(Channels.newOutputStream(channel));
+      channel.force(true);
+    }
+  }
+
+  /** Runs {@code installer}, which returns false if the condition of the write fails. */
+  private WriteResult writeObject(String name, byte[] content, Operation<Boolean> installer) {
     try {
-      Files.createDirectories(directory);
-      try {
-        Files.write(temporary, content, StandardOpenOption.CREATE_NEW);
-        LocalFiles.syncPath(temporary);
-        boolean isInstalled = installer.installFile(temporary, path);
-        // Also after a rejection: the caller may rely on a concurrent write that is not synced yet.
-        for (Path parent = directory;
-            parent != null && parent.startsWith(root);
-            parent = parent.getParent()) {
-          LocalFiles.syncPath(parent);
-        }
-        return isInstalled
-            ? new WriteResult.Accepted(computeEtag(content))
-            : new WriteResult.Rejected();
-      } finally {
-        Files.deleteIfExists(temporary);
-      }
-    } catch (AccessDeniedException e) {
-      throw translateFailure("write", path, e);
-    } catch (IOException e) {
-      return new WriteResult.Unknown(translateFailure("write", path, e));
+      return runOperation(
+          "write",
+          name,
+          (root, file) -> {
+            root.checkAtPath();
+            boolean isInstalled = installer.apply(root, file);
+            // Also after a rejection: the caller may rely on a concurrent, unsynced write.
+            root.syncAncestors(file);
+            return isInstalled
+                ? new WriteResult.Accepted(computeEtag(content))
+                : new WriteResult.Rejected();
+          });
+    } catch (UnavailableException e) {
+      return new WriteResult.Unknown(e);
     }
   }
 
@@ -172,31 +234,28 @@ final class FileObjectStore implements ObjectStore {
 
   /** Returns files and subdirectories in name order. A subdirectory's name ends with a slash. */
   private List<ObjectSummary> listChildren(String directory) {
-    Path path = resolvePath(directory);
-    List<ObjectSummary> children = new ArrayList<>();
-    try (var entries = Files.newDirectoryStream(path, "[!.]*")) {
-      for (Path entry : entries) {
-        summarizeEntry(directory, entry).ifPresent(children::add);
-      }
-    } catch (NoSuchFileException | NotDirectoryException e) {
-      return List.of();
-    } catch (IOException e) {
-      throw translateFailure("list", path, e);
-    }
-    children.sort(Comparator.comparing(ObjectSummary::name));
-    return List.copyOf(children);
+    return runOperation(
+        "list",
+        directory,
+        (root, path) -> {
+          List<ObjectSummary> children = new ArrayList<>();
+          for (String child : root.listNames(path)) {
+            if (!child.startsWith(".")) {
+              // Absent if it was deleted during the listing.
+              root.findAttributes(path.resolve(child))
+                  .ifPresent(found -> children.add(summarizeEntry(directory + child, found)));
+            }
+          }
+          children.sort(Comparator.comparing(ObjectSummary::name));
+          return children;
+        });
   }
 
-  private static Optional<ObjectSummary> summarizeEntry(String directory, Path entry)
-      throws IOException {
-    try {
-      var attributes = Files.readAttributes(entry, BasicFileAttributes.class);
-      String name = directory + entry.getFileName() + (attributes.isDirectory() ? "/" : "");
-      return Optional.of(
-          new ObjectSummary(name, attributes.size(), attributes.lastModifiedTime().toInstant()));
-    } catch (NoSuchFileException e) {
-      return Optional.empty(); // Deleted during the listing.
-    }
+  private static ObjectSummary summarizeEntry(String name, BasicFileAttributes attributes) {
+    return new ObjectSummary(
+        name + (attributes.isDirectory() ? "/" : ""),
+        attributes.size(),
+        attributes.lastModifiedTime().toInstant());
   }
 
   private static boolean isDirectory(ObjectSummary child) {
@@ -206,51 +265,95 @@ final class FileObjectStore implements ObjectStore {
   @Override
   public void deleteObjects(Collection<String> names) {
     for (String name : names) {
-      Path path = resolvePath(name);
-      try {
-        Files.deleteIfExists(path);
-        deleteEmptyParents(path);
-      } catch (IOException e) {
-        throw translateFailure("delete", path, e);
-      }
+      runOperation(
+          "delete",
+          name,
+          (root, file) -> {
+            root.checkAtPath();
+            root.deleteFileIfExists(file);
+            deleteEmptyParents(root, file);
+            return file;
+          });
     }
   }
 
   /** A concurrent write into a deleted directory fails with an unknown outcome, and is retried. */
-  private void deleteEmptyParents(Path path) throws IOException {
+  private static void deleteEmptyParents(RootDirectory root, Path file) throws IOException {
     try {
-      for (Path parent = path.getParent();
-          parent != null
-              && parent.getNameCount() > root.getNameCount()
-              && !Files.isSymbolicLink(parent);
-          parent = parent.getParent()) {
-        Files.deleteIfExists(parent);
+      Path parent = file.getParent();
+      while (parent != null && root.deleteDirectoryIfExists(parent)) {
+        parent = parent.getParent();
       }
     } catch (DirectoryNotEmptyException _) {
       // Its ancestors are not empty either.
     }
   }
 
-  private Path resolvePath(String name) {
-    Path path = root.resolve(name).normalize();
-    if (!path.startsWith(root)) {
-      throw new InvalidInputException("object name '%s' is outside %s".formatted(name, root));
+  private interface Operation<T> {
+    T apply(RootDirectory root, Path relativePath) throws IOException;
+  }
+
+  /** The result counts only if the storage URL still leads to the directory that produced it. */
+  @CanIgnoreReturnValue
+  private <T> T runOperation(String verb, String name, Operation<T> operation) {
+    Path path = rootPath.resolve(name).normalize();
+    if (!path.startsWith(rootPath)) {
+      throw new InvalidInputException("object name '%s' is outside %s".formatted(name, rootPath));
     }
-    return path;
+    try {
+      RootDirectory root = openRoot();
+      T result =
+          operation.apply(
+              root, path.equals(rootPath) ? RootDirectory.SELF : rootPath.relativize(path));
+      root.checkAtPath();
+      return result;
+    } catch (IOException | ClosedDirectoryStreamException e) {
+      String message = "cannot %s %s: %s".formatted(verb, path, e);
+      throw e instanceof AccessDeniedException
+          ? new StorageAccessException(message, e)
+          : new UnavailableException(message, e);
+    }
+  }
+
+  private RootDirectory openRoot() throws IOException {
+    if (!openedRoot.isDone()) {
+      var root = new RootDirectory(rootPath);
+      if (!openedRoot.complete(root)) {
+        root.close();
+      }
+    }
+    if (openedRoot.isCancelled()) {
+      throw new ClosedDirectoryStreamException();
+    }
+    return openedRoot.resultNow();
+  }
+
+  @Override
+  public boolean isStale() {
+    return openedRoot.isDone() && !openedRoot.isCancelled() && !openedRoot.resultNow().isAtPath();
+  }
+
+  private static Path getDirectory(Path file) {
+    return requireNonNullElse(file.getParent(), RootDirectory.SELF);
   }
 
   private static String computeEtag(byte[] content) {
     return Hashing.murmur3_128().hashBytes(content).toString();
   }
 
-  private static TidemarkException translateFailure(
-      String operation, Path path, IOException cause) {
-    String message = "cannot %s %s: %s".formatted(operation, path, cause);
-    return cause instanceof AccessDeniedException
-        ? new StorageAccessException(message, cause)
-        : new UnavailableException(message, cause);
+  /** Returns at once: closing the directory waits for calls, which a hung mount can block. */
+  @Override
+  public void close() {
+    if (!openedRoot.cancel(false)) {
+      Thread.ofPlatform().daemon().name("storage-close").start(this::closeRoot);
+    }
   }
 
-  @Override
-  public void close() {}
+  private void closeRoot() {
+    try {
+      openedRoot.resultNow().close();
+    } catch (IOException e) {
+      logger.warn("Cannot close storage directory {}", rootPath, e);
+    }
+  }
 }

@@ -15,6 +15,10 @@ import java.util.stream.Stream;
  * listings see every accepted write. They retry, for a minute if they are throttled, and then throw
  * {@link UnavailableException}. A write is sent once and is never retried. Any call throws {@link
  * StorageAccessException} if storage refuses it for a reason that needs an operator.
+ *
+ * <p>An instance is one fixed handle: an open directory, or a client with one endpoint. All its
+ * calls address the same location, which it never creates. If the URL comes to lead elsewhere, its
+ * calls fail and it {@linkplain #isStale is stale}.
  */
 public interface ObjectStore extends AutoCloseable {
   /** Returns a whole object and its ETag, or empty if it does not exist. */
@@ -25,6 +29,19 @@ public interface ObjectStore extends AutoCloseable {
    * the object does not exist. {@code length} must be positive.
    */
   Optional<byte[]> getRange(String name, long offset, int length);
+
+  /** Returns whether an object exists, without transferring its content. */
+  default boolean containsObject(String name) {
+    return getRange(name, 0, 1).isPresent();
+  }
+
+  /**
+   * Returns whether the URL no longer leads to this instance's location. The caller then opens
+   * another instance, for which nothing holds that it has learned through this one.
+   */
+  default boolean isStale() {
+    return false;
+  }
 
   /** Writes an object durably if it does not exist. */
   WriteResult createObject(String name, byte[] content);

@@ -1,5 +1,6 @@
 package io.tidemark.archive.storage;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.tidemark.api.InvalidInputException;
 import java.nio.file.Path;
@@ -13,6 +14,23 @@ public sealed interface StorageUrl {
 
   /** An absolute directory, which must be the same file system for every process that uses it. */
   record Directory(Path path) implements StorageUrl {}
+
+  /**
+   * Checks the URL of a new task. Existing backups stay readable at a URL that this refuses.
+   *
+   * @throws InvalidInputException if it is malformed, or has white space that is easily overlooked
+   */
+  static void checkNewUrl(String url) {
+    var _ = parse(url);
+    CharMatcher invisible = CharMatcher.whitespace().or(CharMatcher.javaIsoControl());
+    if (Splitter.on('/')
+        .splitToStream(url)
+        .anyMatch(part -> !invisible.trimFrom(part).equals(part))) {
+      throw new InvalidInputException(
+          "storage URL '%s' has white space at the start or end of a path component"
+              .formatted(url));
+    }
+  }
 
   /** Parses {@code url}, taking its path literally: percent escapes are not decoded. */
   static StorageUrl parse(String url) {

@@ -1,25 +1,170 @@
 package io.tidemark.archive.storage;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.UnavailableException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FileObjectStoreTest extends ObjectStoreContract {
+  private static final String NAME = "task/checkpoint.json";
+
   @TempDir private Path directory;
+
+  /** Replaces {@link #NAME} under the directory in its argument, and prints the outcome's type. */
+  static final class ReplacerProgram {
+    private ReplacerProgram() {}
+
+    public static void main(String[] arguments) {
+      try (ObjectStore store = new FileObjectStore(Path.of(arguments[0]))) {
+        String etag = store.getObject(NAME).orElseThrow().etag();
+        IO.println(store.replaceObject(NAME, new byte[] {3}, etag).getClass().getSimpleName());
+      }
+    }
+  }
 
   @Override
   ObjectStore openStore() {
-    return ObjectStores.open("file://" + directory.resolve("backup root"));
+    return ObjectStores.open("file://" + directory);
   }
 
   @Test
-  void refusesNameOutsideTheRoot() {
-    assertThatThrownBy(() -> openStore().createObject("../outside", new byte[1]))
+  void refusesNameOutsideTheRoot() throws IOException {
+    ObjectStore store = new FileObjectStore(Files.createDirectory(directory.resolve("root")));
+    assertThatThrownBy(() -> store.createObject("../outside", new byte[1]))
         .isInstanceOf(InvalidInputException.class);
+    assertThat(directory.resolve("outside")).doesNotExist();
+  }
+
+  @Test
+  void refusesMissingRootUntilItExists() throws IOException {
+    Path root = directory.resolve("backup root");
+    ObjectStore store = new FileObjectStore(root);
+    assertThatThrownBy(() -> store.createObject(NAME, new byte[1]))
+        .isInstanceOf(StorageAccessException.class)
+        .hasMessageContaining(root + " does not exist");
+    assertThatThrownBy(() -> store.getObject(NAME)).isInstanceOf(StorageAccessException.class);
     assertThat(directory).isEmptyDirectory();
+
+    Files.createDirectory(root);
+    assertThat(store.containsObject(NAME)).isFalse();
+    store.putImmutable(NAME, new byte[1]);
+    assertThat(store.containsObject(NAME)).isTrue();
+    assertThat(store.containsObject("task")).isFalse();
+  }
+
+  @Test
+  void failsWhileAnotherDirectoryIsAtItsPath() throws IOException {
+    Path root = Files.createDirectory(directory.resolve("root"));
+    ObjectStore store = new FileObjectStore(root);
+    String etag = createCheckpoint(store);
+    Path moved = Files.move(root, directory.resolve("moved"));
+    Files.createDirectories(root.resolve("task"));
+    Files.copy(moved.resolve(NAME), root.resolve(NAME));
+
+    assertThat(store.isStale()).isTrue();
+    assertThat(store.createObject("a", new byte[1])).isInstanceOf(WriteResult.Unknown.class);
+    assertThat(store.replaceObject(NAME, new byte[2], etag))
+        .isInstanceOf(WriteResult.Unknown.class);
+    for (Runnable call :
+        List.<Runnable>of(
+            () -> store.getObject(NAME),
+            () -> store.containsObject(NAME),
+            () -> store.listObjects(""),
+            () -> store.deleteObjects(List.of(NAME)))) {
+      assertThatThrownBy(call::run)
+          .isInstanceOf(UnavailableException.class)
+          .hasMessageContaining("replaced or remounted");
+    }
+    assertThat(root.resolve("a")).doesNotExist();
+    assertThat(root.resolve(NAME)).hasBinaryContent(new byte[] {1});
+    assertThat(moved.resolve(NAME)).hasBinaryContent(new byte[] {1});
+
+    Files.move(root, directory.resolve("copy"));
+    Files.move(moved, root);
+    assertThat(store.isStale()).isFalse();
+    assertThat(store.containsObject(NAME)).isTrue();
+  }
+
+  @Test
+  void pausedWriterNeitherBlocksNorOverwritesItsSuccessor() {
+    ObjectStore store =
+        new FileObjectStore(
+            directory, () -> assertThat(replaceInAnotherProcess()).isEqualTo("Accepted"));
+
+    assertThat(store.replaceObject(NAME, new byte[] {2}, createCheckpoint(store)))
+        .isNotInstanceOf(WriteResult.Accepted.class);
+    assertThat(directory.resolve(NAME)).hasBinaryContent(new byte[] {3});
+  }
+
+  @Test
+  void excludesWriterOfPreviousReleaseAndFencesItOnceItsLockExpires() throws IOException {
+    var _ = createCheckpoint(openStore());
+    Path oldTemporary = Files.createFile(directory.resolve("task/.upload-1"));
+    try (var channel =
+            FileChannel.open(directory.resolve("task/.checkpoint.json.lock"), CREATE, WRITE);
+        var _ = channel.lock()) {
+      assertThat(replaceInAnotherProcess()).isEqualTo("Unknown");
+    }
+    assertThat(directory.resolve(NAME)).hasBinaryContent(new byte[] {1});
+
+    assertThat(replaceInAnotherProcess()).isEqualTo("Accepted");
+    assertThat(oldTemporary).doesNotExist();
+  }
+
+  @Test
+  void syncsContentAndThenEveryAncestorDirectory() throws IOException {
+    ObjectStore store = openStore();
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withThreshold(Duration.ZERO);
+      recording.start();
+      var _ = store.replaceObject(NAME, new byte[] {2}, createCheckpoint(store));
+      recording.stop();
+      Path recordingFile = directory.resolve("recording.jfr");
+      recording.dump(recordingFile);
+
+      assertThat(
+              RecordingFile.readAllEvents(recordingFile).stream()
+                  .filter(e -> e.getThread().getJavaThreadId() == Thread.currentThread().threadId())
+                  .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+                  .map(event -> event.getString("path").replaceAll("-[-0-9a-f]+$", "")))
+          .containsExactly(
+              "task/.create", "./task", ".", "task/.checkpoint.json.replace", "./task", ".");
+    }
+  }
+
+  private static String createCheckpoint(ObjectStore store) {
+    return ((WriteResult.Accepted) store.createObject(NAME, new byte[] {1})).etag();
+  }
+
+  private String replaceInAnotherProcess() {
+    try (var output =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--class-path=" + System.getProperty("java.class.path"),
+                ReplacerProgram.class.getName(),
+                directory.toString())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start()
+            .inputReader()) {
+      return output.lines().toList().getLast();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

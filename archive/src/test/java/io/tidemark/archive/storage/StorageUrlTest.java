@@ -21,6 +21,17 @@ class StorageUrlTest {
 
   @ParameterizedTest
   @ValueSource(
+      strings = {"s3://backups/prod ", "file:///mnt/a /", "file:///mnt/a\r", "s3://backups/ a"})
+  void refusesStrayWhiteSpaceOnlyForNewTask(String url) {
+    assertThatThrownBy(() -> StorageUrl.checkNewUrl(url))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("'" + url + "' has white space");
+    assertThat(StorageUrl.parse(url)).isNotNull();
+    StorageUrl.checkNewUrl("file:///mnt/a b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
       strings = {
         "",
         "/mnt",

@@ -21,7 +21,7 @@ public final class TaskOptions {
   /** Returns options that back up all keys from now on, unencrypted, with a 2 s flush interval. */
   public static TaskOptions of(TaskName name, String storageUrl) {
     // A URL that holds a secret is refused here, before it leaves the process.
-    var _ = StorageUrl.parse(storageUrl);
+    StorageUrl.checkNewUrl(storageUrl);
     return new TaskOptions(
             StartTaskRequest.newBuilder().setName(name.value()).setStorageUrl(storageUrl))
         .withRanges(KeyRanges.ALL)

@@ -25,6 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The files of a cluster on one machine. Their layout is specified in docs/deployment.md. */
 public final class ClusterDirectory {
+  private static final String BACKUP_DIRECTORY = "backup";
   private static final JsonMapper PLAN_MAPPER =
       Json.MAPPER.rebuild().enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY).build();
 
@@ -58,6 +59,13 @@ public final class ClusterDirectory {
     plan.processes().stream()
         .filter(process -> process.role() == ProcessRole.METADATA)
         .forEach(process -> MetadataServer.bootstrapDirectory(getDataDirectory(plan, process)));
+    if (!plan.hasObjectStore()) {
+      try {
+        Files.createDirectories(root.resolve(BACKUP_DIRECTORY));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
     writePlan(plan);
   }
 
@@ -96,7 +104,7 @@ public final class ClusterDirectory {
 
   /** Returns the object store's bucket or, if the cluster has none, a local directory. */
   public String getStorageUrl(ClusterPlan plan) {
-    return plan.hasObjectStore() ? Minio.STORAGE_URL : root.toUri() + "backup";
+    return plan.hasObjectStore() ? Minio.STORAGE_URL : root.toUri() + BACKUP_DIRECTORY;
   }
 
   public Path getDataDirectory(ClusterPlan plan, ProcessSpec process) {
