@@ -1,16 +1,23 @@
 package io.tidemark.replication;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.conf.ConfigurationManager;
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.rpc.RpcResponseClosure;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
@@ -129,6 +136,25 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
     }
   }
 
+  /**
+   * Defers reads during joint consensus. SOFAJRaft would confirm its leadership with the new voters
+   * alone, although a quorum of the old voters can have elected another leader.
+   */
+  @Override
+  public void handleReadIndexRequest(
+      ReadIndexRequest request, RpcResponseClosure<ReadIndexResponse> done) {
+    readLock.lock();
+    try {
+      if (getLastConfiguration().isStable()) {
+        super.handleReadIndexRequest(request, done);
+      } else {
+        done.run(new Status(RaftError.EAGAIN, "the group is in joint consensus"));
+      }
+    } finally {
+      readLock.unlock();
+    }
+  }
+
   /** Returns the term in which this node is the elected leader. It takes no lock. */
   OptionalLong findElectedTerm() {
     // The term is stored before the volatile state becomes that of a leader.
@@ -217,8 +243,15 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
     return new LocalRaftMetaStorage(directory.path().toString(), protocolOptions);
   }
 
+  private ConfigurationEntry getLastConfiguration() {
+    ConfigurationManager configurations = log.getConfigurations();
+    // The lookup returns null if a snapshot truncates the last configuration concurrently.
+    return requireNonNullElseGet(
+        configurations.getLastConfiguration(), configurations::getSnapshot);
+  }
+
   private List<String> listOldAndNewMembers() {
-    ConfigurationEntry configuration = log.getConfigurations().getLastConfiguration();
+    ConfigurationEntry configuration = getLastConfiguration();
     return PeerIds.toNodes(
         configuration.isEmpty() ? getCurrentConf().getPeers() : configuration.listPeers());
   }

@@ -12,6 +12,7 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Names;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.replication.log.AttachmentFiles;
+import io.tidemark.replication.proto.GetMemberStateRequest;
 import io.tidemark.replication.proto.MemberState;
 import io.tidemark.replication.rejoin.RejoinGate;
 import io.tidemark.replication.rejoin.RejoinSurvey;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +34,7 @@ import org.slf4j.LoggerFactory;
 /** Connects a Raft node to its state machine, transport and rejoin gate. */
 final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   private static final Logger logger = LoggerFactory.getLogger(RaftReplica.class);
+  private static final int READ_RETRY_DELAY_MILLIS = 2;
 
   private final HostContext host;
   private final GroupId group;
@@ -118,11 +121,25 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
 
   @Override
   public CompletableFuture<Void> awaitReadBarrier() {
-    return requests.submitRequest(
-        result -> {
-          getLeaderTerm();
-          node.readIndex(new byte[0], requests.createReadClosure(result));
-        });
+    return requests.submitRequest(this::requestReadIndex);
+  }
+
+  /** A joint configuration ends within a commit, or else the leader steps down. */
+  private void requestReadIndex(CompletableFuture<Void> result) {
+    getLeaderTerm();
+    node.readIndex(new byte[0], requests.createReadClosure(result, () -> retryReadIndex(result)));
+  }
+
+  private void retryReadIndex(CompletableFuture<Void> result) {
+    var _ =
+        CompletableFuture.runAsync(
+                () -> requestReadIndex(result),
+                CompletableFuture.delayedExecutor(READ_RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS))
+            .exceptionally(
+                _ -> {
+                  result.completeExceptionally(requests.createNotLeaderException());
+                  return null;
+                });
   }
 
   @Override
@@ -220,6 +237,14 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
               // Raft must step down even if the successor fails before it asks for a vote.
               host.executor().execute(() -> node.adoptTerm(answer.getTerm()));
             });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> probeMember(String member) {
+    return caller
+        .callPeer(
+            member, GetMemberStateRequest.getDefaultInstance(), host.config().electionTimeout())
+        .handle((response, _) -> response instanceof MemberState state && state.getHasSurveyed());
   }
 
   @Override

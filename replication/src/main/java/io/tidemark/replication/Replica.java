@@ -103,6 +103,12 @@ public interface Replica<R> extends AutoCloseable {
   CompletableFuture<Void> forceElection(String successor);
 
   /**
+   * Completes within an election timeout with whether {@code node} runs a replica of the group that
+   * accepts entries. Never blocks.
+   */
+  CompletableFuture<Boolean> probeMember(String node);
+
+  /**
    * Replaces the membership. Each added node must already run a replica of the group, and is caught
    * up before the change takes effect. A leader that is not in {@code members} steps down.
    */

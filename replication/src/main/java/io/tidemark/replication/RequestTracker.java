@@ -3,6 +3,7 @@ package io.tidemark.replication;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.closure.ReadIndexClosure;
+import com.alipay.sofa.jraft.error.RaftError;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.UnavailableException;
 import java.util.Optional;
@@ -70,13 +71,16 @@ final class RequestTracker {
     };
   }
 
-  ReadIndexClosure createReadClosure(CompletableFuture<Void> result) {
+  /** {@code retry} runs if the leader cannot determine a read index yet. */
+  ReadIndexClosure createReadClosure(CompletableFuture<Void> result, Runnable retry) {
     // The heartbeats have a timeout. The closure's own would start a 1 kHz timer thread.
     return new ReadIndexClosure(/* timeoutMs= */ -1) {
       @Override
       public void run(Status status, long index, byte[] requestContext) {
         if (status.isOk()) {
           result.complete(null);
+        } else if (status.getRaftError() == RaftError.EAGAIN) {
+          retry.run();
         } else {
           result.completeExceptionally(createNotLeaderException());
         }

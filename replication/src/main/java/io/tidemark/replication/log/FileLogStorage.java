@@ -46,7 +46,7 @@ public final class FileLogStorage implements LogStorage {
   /** Cached because SOFAJRaft reads the whole entry to get its term, for every message it sends. */
   private @Nullable LogEntry lastEntry;
 
-  private @Nullable ConfigurationManager configurations;
+  private volatile @Nullable ConfigurationManager configurations;
   private volatile long syncedIndex;
 
   private interface FileOperation {
@@ -90,7 +90,7 @@ public final class FileLogStorage implements LogStorage {
   }
 
   /** Returns SOFAJRaft's index of the configurations in this log and in the snapshot before it. */
-  public synchronized ConfigurationManager getConfigurations() {
+  public ConfigurationManager getConfigurations() {
     return requireNonNull(configurations, "the log is not initialized");
   }
 
