@@ -51,7 +51,7 @@ final class KvDispatcher implements AutoCloseable {
   private final RouteCache routes;
   private final ChannelPool channels;
   private final ClientConfig config;
-  private final Map<String, NodeConnection> connectionsByAddress = new ConcurrentHashMap<>();
+  private final Map<NodeAddress, NodeConnection> connectionsByNode = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
   KvDispatcher(RouteCache routes, ChannelPool channels, ClientConfig config) {
@@ -154,16 +154,15 @@ final class KvDispatcher implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    connectionsByAddress.values().forEach(NodeConnection::close);
+    connectionsByNode.values().forEach(NodeConnection::close);
   }
 
   private Call startCall(KvOperation.Builder operation, Deadline deadline) {
     var group = new GroupId(operation.getGroup());
     NodeAddress node = routes.findLeader(group, deadline);
     NodeConnection connection =
-        connectionsByAddress.computeIfAbsent(
-            node.getAddress(),
-            address -> new NodeConnection(channels.getChannel(address), config.batchInterval()));
+        connectionsByNode.computeIfAbsent(
+            node, _ -> new NodeConnection(channels.getChannel(node), config.batchInterval()));
     if (closed) {
       connection.close();
       throw new ClientClosedException();

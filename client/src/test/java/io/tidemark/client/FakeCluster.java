@@ -22,6 +22,7 @@ import io.tidemark.api.proto.PlacementGrpc;
 import io.tidemark.api.proto.RangeRoute;
 import io.tidemark.api.proto.TransactionStatus;
 import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.rpc.ProcessIdentity;
 import io.tidemark.runtime.rpc.Role;
 import io.tidemark.runtime.rpc.RpcErrors;
 import io.tidemark.runtime.rpc.RpcServer;
@@ -57,12 +58,12 @@ final class FakeCluster implements AutoCloseable {
 
   FakeCluster() {
     for (String name : List.of("first", "second")) {
-      String address = startServer(new KvService(name));
+      String address = startServer(name, new KvService(name));
       nodes.add(NodeAddress.newBuilder().setName(name).setAddress(address).build());
     }
     // A node answers placement calls as a standby does, so every client has to fail over.
     List<String> placementAddresses =
-        List.of(nodes.getFirst().getAddress(), startServer(new PlacementService()));
+        List.of(nodes.getFirst().getAddress(), startServer("placement", new PlacementService()));
     config = ClusterConfig.create("test", List.of(), placementAddresses, List.of());
   }
 
@@ -121,8 +122,8 @@ final class FakeCluster implements AutoCloseable {
     servers.forEach(RpcServer::close);
   }
 
-  private String startServer(BindableService service) {
-    RpcServer server = RpcServer.start("127.0.0.1:0");
+  private String startServer(String name, BindableService service) {
+    RpcServer server = RpcServer.start("127.0.0.1:0", ProcessIdentity.ofServer("test", name));
     servers.add(server);
     server.addService(service, Role.CLIENT);
     return "127.0.0.1:" + server.getPort();

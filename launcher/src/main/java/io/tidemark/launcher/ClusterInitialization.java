@@ -37,7 +37,7 @@ public record ClusterInitialization(int nodeCount, List<Key> splitKeys) {
             .addAllSplitKeys(Lists.transform(splitKeys, Key::toByteString))
             .build();
     try (var channels = new ChannelPool(config)) {
-      var stub = NodeAdminGrpc.newBlockingStub(channels.getChannel(node.address()));
+      var stub = NodeAdminGrpc.newBlockingStub(channels.getChannel(node.name(), node.address()));
       RpcErrors.call(() -> stub.withDeadlineAfter(ATTEMPT_TIMEOUT).initializeCluster(request));
     }
   }

@@ -139,7 +139,7 @@ public final class Node implements Closeable {
   }
 
   private ReplicaHost startReplicaHost(NodeDirectory directory) {
-    var controlChannels = new ChannelPool(config);
+    var controlChannels = context.createChannelPool();
     parts.register(controlChannels::close);
     var replicaHost =
         new RaftReplicaHost(
@@ -239,6 +239,6 @@ public final class Node implements Closeable {
     return metadata
         .getMembership()
         .findCachedMember(node)
-        .map(member -> channels.getChannel(member.address()));
+        .map(member -> channels.getChannel(node, member.address()));
   }
 }

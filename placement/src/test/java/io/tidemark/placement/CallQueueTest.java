@@ -10,6 +10,7 @@ import io.tidemark.api.proto.ListRoutesResponse;
 import io.tidemark.api.proto.PlacementGrpc;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
+import io.tidemark.runtime.rpc.ProcessIdentity;
 import io.tidemark.runtime.rpc.Role;
 import io.tidemark.runtime.rpc.RpcServer;
 import java.time.Duration;
@@ -21,7 +22,9 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class CallQueueTest {
-  @AutoClose final RpcServer server = RpcServer.start("127.0.0.1:0");
+  @AutoClose
+  final RpcServer server =
+      RpcServer.start("127.0.0.1:0", ProcessIdentity.ofServer("test", "placement"));
 
   @AutoClose
   final ChannelPool channels =

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
+import io.tidemark.runtime.rpc.ProcessIdentity;
 import io.tidemark.runtime.rpc.RpcServer;
 import io.tidemark.runtime.text.Addresses;
 import java.nio.file.Path;
@@ -20,24 +21,28 @@ public final class ServerContext implements AutoCloseable {
   public static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(20);
 
   private final ServerSettings settings;
+  private final ProcessIdentity identity;
   private final RpcServer rpcServer;
   private final HttpEndpoint httpEndpoint;
   private final ChannelPool channelPool;
 
-  private ServerContext(ServerSettings settings, RpcServer rpcServer) {
+  private ServerContext(ServerSettings settings, ProcessIdentity identity, RpcServer rpcServer) {
     this.settings = settings;
+    this.identity = identity;
     this.rpcServer = rpcServer;
     this.httpEndpoint = HttpEndpoint.start(settings.httpListenAddress(), settings.config().tls());
-    this.channelPool = new ChannelPool(settings.config());
+    this.channelPool = createChannelPool();
   }
 
   /** Binds both ports, so that a port in use is reported before the role changes anything. */
   public static ServerContext open(ServerSettings settings) {
     Addresses.parseRpcAddress(
         requireNonNullElse(settings.advertisedAddress(), settings.listenAddress()));
-    RpcServer rpcServer = RpcServer.start(settings.listenAddress(), settings.config().tls());
+    var identity = ProcessIdentity.ofServer(settings.config().clusterId(), settings.name());
+    RpcServer rpcServer =
+        RpcServer.start(settings.listenAddress(), identity, settings.config().tls());
     try {
-      return new ServerContext(settings, rpcServer);
+      return new ServerContext(settings, identity, rpcServer);
     } catch (RuntimeException e) {
       rpcServer.close();
       throw e;
@@ -46,6 +51,10 @@ public final class ServerContext implements AutoCloseable {
 
   public String getName() {
     return settings.name();
+  }
+
+  public ProcessIdentity getIdentity() {
+    return identity;
   }
 
   public ClusterConfig getConfig() {
@@ -81,6 +90,11 @@ public final class ServerContext implements AutoCloseable {
 
   public ChannelPool getChannelPool() {
     return channelPool;
+  }
+
+  /** Creates a pool with connections of its own, which the caller must close. */
+  public ChannelPool createChannelPool() {
+    return new ChannelPool(settings.config(), identity);
   }
 
   @Override

@@ -3,11 +3,12 @@ package io.tidemark.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.grpc.ConnectivityState;
-import io.grpc.ManagedChannel;
+import io.grpc.Channel;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
+import io.tidemark.runtime.rpc.ProcessIdentity;
 import io.tidemark.runtime.rpc.RpcServer;
+import io.tidemark.runtime.rpc.RunProbe;
 import io.tidemark.runtime.text.Addresses;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,19 +29,27 @@ class DnsCachingTest {
     public static void main(String[] arguments) throws IOException {
       Addresses.limitDnsCaching();
       Path hostsFile = Path.of(System.getProperty("jdk.net.hosts.file"));
-      try (var server = RpcServer.start("127.0.0.1:0");
+      try (var server = startServer("127.0.0.1:0", "node-1");
+          var _ = startServer("127.0.0.3:" + server.getPort(), "node-2");
           var channels =
               new ChannelPool(ClusterConfig.create("test", List.of(), List.of(), List.of()))) {
-        var channel = (ManagedChannel) channels.getChannel("peer:" + server.getPort());
+        String address = "peer:" + server.getPort();
         Files.writeString(hostsFile, "127.0.0.2 peer");
-        awaitState(channel, ConnectivityState.TRANSIENT_FAILURE);
+        assertThat(isAnswering(channels.getChannel(address))).isFalse();
+        Files.writeString(hostsFile, "127.0.0.3 peer");
+        await().atMost(TIMEOUT).until(() -> isAnswering(channels.getChannel("node-2", address)));
+        // The connection to node-2 stays healthy, so only its refusals can cause a new lookup.
         Files.writeString(hostsFile, "127.0.0.1 peer");
-        awaitState(channel, ConnectivityState.READY);
+        await().atMost(TIMEOUT).until(() -> isAnswering(channels.getChannel("node-1", address)));
       }
     }
 
-    private static void awaitState(ManagedChannel channel, ConnectivityState expectedState) {
-      await().atMost(TIMEOUT).until(() -> channel.getState(true) == expectedState);
+    private static RpcServer startServer(String address, String name) {
+      return RpcServer.start(address, ProcessIdentity.ofServer("test", name));
+    }
+
+    private static boolean isAnswering(Channel channel) {
+      return RunProbe.isRunning(channel, ProcessIdentity.UNREGISTERED_RUN, TIMEOUT);
     }
   }
 

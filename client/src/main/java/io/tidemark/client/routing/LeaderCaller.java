@@ -66,7 +66,7 @@ public record LeaderCaller(RouteCache routes, ChannelPool channels) {
       NodeAddress node = routes.findLeader(group, deadline);
       S stub =
           createStub
-              .apply(channels.getChannel(node.getAddress()))
+              .apply(channels.getChannel(node))
               .withDeadline(deadline.minimum(Deadlines.createDeadline(ATTEMPT_TIMEOUT)));
       Optional<String> leaderHint = Optional.empty();
       String failure = "not the leader";

@@ -126,7 +126,7 @@ public final class TaskQueryService extends TaskQueryGrpc.TaskQueryImplBase {
   private void requestFlush(IncarnationId incarnation) {
     var request = FlushNowRequest.newBuilder().setIncarnation(incarnation.value()).build();
     for (Member node : context.getNodes()) {
-      AgentGrpc.newFutureStub(context.channels().getChannel(node.address()))
+      AgentGrpc.newFutureStub(context.channels().getChannel(node.name(), node.address()))
           .withDeadlineAfter(FLUSH_REQUEST_TIMEOUT)
           .flushNow(request);
     }

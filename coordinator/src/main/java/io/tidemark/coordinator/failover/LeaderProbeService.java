@@ -46,7 +46,7 @@ public final class LeaderProbeService extends LeaderProbeGrpc.LeaderProbeImplBas
   private Callable<Optional<String>> createProbe(Member node, String incarnation) {
     return () -> {
       AgentStatusMessage status =
-          AgentGrpc.newBlockingStub(context.channels().getChannel(node.address()))
+          AgentGrpc.newBlockingStub(context.channels().getChannel(node.name(), node.address()))
               .withDeadlineAfter(Probes.TIMEOUT)
               .getStatus(SubscribeRequest.newBuilder().setIncarnation(incarnation).build());
       return status.getStreamsCount() > 0 ? Optional.of(node.name()) : Optional.empty();

@@ -21,7 +21,10 @@ record Standby(String name, Channel channel) {
   static List<Standby> listStandbys(CoordinatorContext context) {
     return context.metadata().getMembership().getCachedMembers(MemberRole.COORDINATOR).stream()
         .filter(member -> !member.name().equals(context.name()))
-        .map(member -> new Standby(member.name(), context.channels().getChannel(member.address())))
+        .map(
+            member ->
+                new Standby(
+                    member.name(), context.channels().getChannel(member.name(), member.address())))
         .toList();
   }
 

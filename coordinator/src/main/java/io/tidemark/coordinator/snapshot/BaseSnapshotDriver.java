@@ -135,7 +135,7 @@ public final class BaseSnapshotDriver implements AutoCloseable {
             .metadata()
             .getMembership()
             .findCachedMember(report.node())
-            .map(node -> context.channels().getChannel(node.address()))
+            .map(node -> context.channels().getChannel(node.name(), node.address()))
             .ifPresent(
                 channel ->
                     scans.put(group, new GroupScan(report, ranges, channel, layout, fileSet)));

@@ -33,7 +33,7 @@ record OwnerClient(MetadataClient metadata, ChannelPool channels, Duration timeo
             .orElseThrow(NoElectedOwnerException::new);
     try {
       return rpc.apply(
-          TaskOwnerGrpc.newBlockingStub(channels.getChannel(owner.address()))
+          TaskOwnerGrpc.newBlockingStub(channels.getChannel(owner.name(), owner.address()))
               .withDeadlineAfter(timeout));
     } catch (StatusRuntimeException e) {
       throw new UnavailableException(

@@ -127,7 +127,7 @@ public final class SubscriptionSet implements AutoCloseable {
   }
 
   private NodeSubscription startSubscription(Member node, NodeSubscription subscription) {
-    subscription.openStream(channels.getChannel(node.address()), incarnation);
+    subscription.openStream(channels.getChannel(node.name(), node.address()), incarnation);
     return subscription;
   }
 }

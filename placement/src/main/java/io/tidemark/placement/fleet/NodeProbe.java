@@ -34,7 +34,7 @@ record NodeProbe(ChannelPool channels) {
   }
 
   private Future<PingNodeResponse> sendPing(Member node) {
-    return NodeAdminGrpc.newFutureStub(channels.getChannel(node.address()))
+    return NodeAdminGrpc.newFutureStub(channels.getChannel(node.name(), node.address()))
         .withDeadlineAfter(TIMEOUT)
         .pingNode(PingNodeRequest.getDefaultInstance());
   }

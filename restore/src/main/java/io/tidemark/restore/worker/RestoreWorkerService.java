@@ -108,8 +108,7 @@ public final class RestoreWorkerService extends RestoreWorkerGrpc.RestoreWorkerI
     if (worker.getName().equals(context.getName())) {
       return session::readBlocks;
     }
-    return request ->
-        new RemoteBlocks(context.getChannelPool().getChannel(worker.getAddress()), request);
+    return request -> new RemoteBlocks(context.getChannelPool().getChannel(worker), request);
   }
 
   @Override

@@ -6,6 +6,7 @@ import com.google.common.net.HostAndPort;
 import com.google.common.reflect.Reflection;
 import io.grpc.Channel;
 import io.grpc.ChannelCredentials;
+import io.grpc.ClientInterceptors;
 import io.grpc.ConnectivityState;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.LoadBalancerRegistry;
@@ -14,16 +15,22 @@ import io.grpc.NameResolverRegistry;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
+import io.tidemark.api.proto.NodeAddress;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.text.Addresses;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The outgoing connections of a process, one per address. Thread-safe.
+ *
+ * <p>An address is not an identity, so every call names its cluster and recipient. After a call has
+ * reached another process, the connection is replaced and its host name is resolved again.
  *
  * <p>Callbacks of asynchronous stubs run on virtual threads. A stub whose callbacks never block can
  * stay on the event loop with {@code stub.withExecutor(MoreExecutors.directExecutor())}.
@@ -34,11 +41,19 @@ public final class ChannelPool implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
 
   private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
+  private final Set<ManagedChannel> misdirectedChannels = ConcurrentHashMap.newKeySet();
+  private final ProcessIdentity identity;
   private final ChannelCredentials credentials;
   private final PeriodicTask reconnectTask;
   private volatile boolean closed;
 
+  /** Creates the pool of a client. A server uses those of its {@code ServerContext}. */
   public ChannelPool(ClusterConfig config) {
+    this(config, ProcessIdentity.ofClient(config.clusterId()));
+  }
+
+  public ChannelPool(ClusterConfig config, ProcessIdentity identity) {
+    this.identity = identity;
     credentials =
         config.tls() == null
             ? InsecureChannelCredentials.create()
@@ -53,9 +68,33 @@ public final class ChannelPool implements AutoCloseable {
     var _ = LoadBalancerRegistry.getDefaultRegistry();
   }
 
-  /** Returns the channel to {@code address}, which connects on first use. Never blocks. */
+  /** Returns a channel to the server {@code name}, which connects on first use. Never blocks. */
+  public Channel getChannel(String name, String address) {
+    return addIdentity(getManagedChannel(address), name);
+  }
+
+  public Channel getChannel(NodeAddress node) {
+    return getChannel(node.getName(), node.getAddress());
+  }
+
+  /**
+   * Returns a channel to whichever server of the cluster is at {@code address}. This is for the
+   * configured addresses of a role, all of whose servers are equivalent.
+   */
   public Channel getChannel(String address) {
-    return getManagedChannel(address);
+    return addIdentity(getManagedChannel(address), null);
+  }
+
+  private Channel addIdentity(ManagedChannel channel, @Nullable String recipient) {
+    return ClientInterceptors.intercept(
+        channel,
+        new ClientIdentityInterceptor(
+            identity,
+            recipient,
+            () -> {
+              misdirectedChannels.add(channel);
+              reconnectTask.requestRun();
+            }));
   }
 
   private ManagedChannel getManagedChannel(String address) {
@@ -112,11 +151,18 @@ public final class ChannelPool implements AutoCloseable {
   /**
    * gRPC's reconnect backoff is not configurable and grows to two minutes, which would add to the
    * lag after an outage. An address that is no longer called becomes idle and is not retried.
+   *
+   * <p>A misdirected channel opens a new connection for its next call, and completes its other
+   * calls on the old one.
    */
   private void reconnectFailedChannels() throws InterruptedException {
-    while (streamFailedChannels().findAny().isPresent()) {
+    while (!misdirectedChannels.isEmpty() || streamFailedChannels().findAny().isPresent()) {
       Thread.sleep(RECONNECT_INTERVAL);
       streamFailedChannels().forEach(ManagedChannel::resetConnectBackoff);
+      for (ManagedChannel channel : Set.copyOf(misdirectedChannels)) {
+        misdirectedChannels.remove(channel);
+        channel.enterIdle();
+      }
     }
   }
 

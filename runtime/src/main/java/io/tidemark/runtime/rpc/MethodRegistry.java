@@ -8,6 +8,7 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallExecutorSupplier;
+import io.grpc.ServerCallHandler;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
 import io.grpc.protobuf.ProtoUtils;
@@ -24,24 +25,45 @@ final class MethodRegistry extends HandlerRegistry implements ServerCallExecutor
   private record Entry(ServerMethodDefinition<?, ?> definition, @Nullable Executor executor) {}
 
   private final Map<String, Entry> entriesByName = new ConcurrentHashMap<>();
+  private final ProcessIdentity identity;
+
+  MethodRegistry(ProcessIdentity identity) {
+    this.identity = identity;
+  }
 
   /** Adds a method that runs on {@code executor}, or on the event loop if that is null. */
-  void addMethod(ServerMethodDefinition<?, ?> definition, @Nullable Executor executor) {
+  void addMethod(
+      ServerMethodDefinition<?, ?> definition, Role requiredRole, @Nullable Executor executor) {
     String name = definition.getMethodDescriptor().getFullMethodName();
-    Entry previous = entriesByName.putIfAbsent(name, new Entry(definition, executor));
+    Entry previous =
+        entriesByName.putIfAbsent(name, new Entry(addChecks(definition, requiredRole), executor));
     checkState(previous == null, "method %s is already registered", name);
   }
 
   @Override
   public ServerMethodDefinition<?, ?> lookupMethod(String methodName, @Nullable String authority) {
     Entry entry = entriesByName.get(methodName);
-    return entry == null ? createUnavailableMethod(methodName) : entry.definition();
+    return entry == null
+        ? addChecks(createUnavailableMethod(methodName), Role.READER)
+        : entry.definition();
   }
 
   @Override
   public <Q, R> @Nullable Executor getExecutor(ServerCall<Q, R> call, Metadata headers) {
     Entry entry = entriesByName.get(call.getMethodDescriptor().getFullMethodName());
     return entry == null ? null : entry.executor();
+  }
+
+  /** Authorization comes first, because only a caller with the role of a server may state a run. */
+  private <Q, R> ServerMethodDefinition<Q, R> addChecks(
+      ServerMethodDefinition<Q, R> method, Role requiredRole) {
+    var authorization = new AuthorizationInterceptor(requiredRole);
+    var identification = new ServerIdentityInterceptor(identity, requiredRole);
+    ServerCallHandler<Q, R> handler =
+        (call, headers) ->
+            identification.interceptCall(call, headers, method.getServerCallHandler());
+    return method.withServerCallHandler(
+        (call, headers) -> authorization.interceptCall(call, headers, handler));
   }
 
   private static ServerMethodDefinition<Empty, Empty> createUnavailableMethod(String methodName) {

@@ -32,17 +32,19 @@ public final class RpcServer implements AutoCloseable {
   }
 
   /** Binds {@code listenAddress} without TLS. */
-  public static RpcServer start(String listenAddress) {
-    return start(listenAddress, null);
+  public static RpcServer start(String listenAddress, ProcessIdentity identity) {
+    return start(listenAddress, identity, null);
   }
 
   /** Binds {@code listenAddress}. Calls fail with UNAVAILABLE until their service is added. */
-  public static RpcServer start(String listenAddress, @Nullable TlsConfig tls) {
+  public static RpcServer start(
+      String listenAddress, ProcessIdentity identity, @Nullable TlsConfig tls) {
     ServerCredentials credentials =
         tls == null
             ? InsecureServerCredentials.create()
             : TlsCredentials.forConfig(tls).createServerCredentials();
-    var methods = new MethodRegistry();
+    var methods = new MethodRegistry(identity);
+    methods.addMethod(RunProbe.createMethod(identity), Role.READER, null);
     Server server =
         NettyServerBuilder.forAddress(Addresses.resolveAddress(listenAddress), credentials)
             .channelType(NioServerSocketChannel.class)
@@ -113,18 +115,8 @@ public final class RpcServer implements AutoCloseable {
       Map<MethodDescriptor<?, ?>, Role> methodRoles,
       @Nullable Executor executor) {
     for (ServerMethodDefinition<?, ?> method : service.bindService().getMethods()) {
-      addMethod(
+      methods.addMethod(
           method, methodRoles.getOrDefault(method.getMethodDescriptor(), requiredRole), executor);
     }
-  }
-
-  private <Q, R> void addMethod(
-      ServerMethodDefinition<Q, R> method, Role requiredRole, @Nullable Executor executor) {
-    var interceptor = new AuthorizationInterceptor(requiredRole);
-    methods.addMethod(
-        method.withServerCallHandler(
-            (call, headers) ->
-                interceptor.interceptCall(call, headers, method.getServerCallHandler())),
-        executor);
   }
 }

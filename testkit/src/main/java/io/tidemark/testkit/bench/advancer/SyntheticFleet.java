@@ -6,6 +6,7 @@ import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
 import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.rpc.ProcessIdentity;
 import io.tidemark.runtime.rpc.Role;
 import io.tidemark.runtime.rpc.RpcServer;
 import io.tidemark.runtime.text.Addresses;
@@ -39,7 +40,9 @@ final class SyntheticFleet implements AutoCloseable {
           new Node(
               name,
               agentFactory.apply(name),
-              RpcServer.start(Addresses.formatAddress(Addresses.LOOPBACK_HOST, 0)));
+              RpcServer.start(
+                  Addresses.formatAddress(Addresses.LOOPBACK_HOST, 0),
+                  ProcessIdentity.ofServer(metadata.getClusterId(), name)));
       nodes.add(node);
       node.server().addService(node.agent(), Role.NODE);
     }

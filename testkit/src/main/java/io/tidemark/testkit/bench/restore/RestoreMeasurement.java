@@ -133,7 +133,8 @@ public final class RestoreMeasurement {
       return metadata.getMembership().readMembers(MemberRole.NODE).stream()
               .map(
                   node ->
-                      RestoreWorkerGrpc.newBlockingStub(channels.getChannel(node.address()))
+                      RestoreWorkerGrpc.newBlockingStub(
+                              channels.getChannel(node.name(), node.address()))
                           .withDeadlineAfter(config.client().operationTimeout()))
               .mapToLong(
                   stub ->
