@@ -56,7 +56,7 @@ select_minio() {
 prepare_startup_cache() {
   local cache_file=$1/startup.aot key_file=$1/startup.key cache_key
   # A cache is specific to the processor, the JDK and the JAR files.
-  cache_key=$(stat --format "$HOSTNAME %n %s %y" "$JAVA_HOME/release" "$1"/*.jar | cksum)
+  cache_key=$(stat --format "$HOSTNAME %n %s %.9Y" "$JAVA_HOME/release" "$1"/*.jar | cksum)
   {
     flock 9
     if [[ ! -f $key_file || $(<"$key_file") != "$cache_key" ]]; then

@@ -17,6 +17,11 @@ public final class TimestampConverter implements ITypeConverter<Long> {
   public static final String FORMATS =
       "a decimal timestamp, an RFC 3339 time such as 2027-01-08T02:00:00Z, or a relative time such as -5m";
 
+  /** A Unix time in any unit, or a date without separators, lies outside these two timestamps. */
+  private static final long MIN_DECIMAL_TS = Timestamps.fromInstant(Instant.parse("2000-01-01T00:00:00Z"));
+
+  private static final long MAX_DECIMAL_TS = Timestamps.fromInstant(Instant.parse("2150-01-01T00:00:00Z"));
+
   @Override
   public Long convert(String text) {
     return Converters.convertArgument(text, TimestampConverter::parseTimestamp);
@@ -30,7 +35,7 @@ public final class TimestampConverter implements ITypeConverter<Long> {
   static long parseTimestamp(String text, Instant now) {
     try {
       if (text.matches("[0-9]+")) {
-        return Long.parseLong(text);
+        return parseDecimal(text);
       }
       Instant time =
           text.startsWith("-")
@@ -43,6 +48,17 @@ public final class TimestampConverter implements ITypeConverter<Long> {
     } catch (DateTimeException | NumberFormatException | ArithmeticException e) {
       throw new InvalidInputException("'%s' is not %s".formatted(text, FORMATS), e);
     }
+  }
+
+  /** Accepts 0, which is the earliest time in every unit. */
+  private static long parseDecimal(String text) {
+    long timestamp = Long.parseLong(text);
+    if (timestamp != 0 && (timestamp < MIN_DECIMAL_TS || timestamp > MAX_DECIMAL_TS)) {
+      throw new InvalidInputException(
+          "'%s' looks like a Unix time or a date, but as a timestamp it means %s; pass a timestamp that Tidemark printed, or an RFC 3339 time such as 2027-01-08T02:00:00Z"
+              .formatted(text, Timestamps.toInstant(timestamp)));
+    }
+    return timestamp;
   }
 
   private static Instant parseTime(String text) {

@@ -41,6 +41,12 @@ class TimestampConverterTest {
     "9999-01-01T00:00:00Z, is not a decimal timestamp",
     "99999999999999999999, is not a decimal timestamp",
     "1969-12-31T23:59:59Z, is before 1970",
+    "20270108, looks like a Unix time or a date",
+    "20270108020000, looks like a Unix time or a date",
+    "1799373600, looks like a Unix time or a date",
+    "1799373600000, looks like a Unix time or a date",
+    "1799373600000000, looks like a Unix time or a date",
+    "1799373600000000000, looks like a Unix time or a date",
     "-5, duration must be"
   })
   void rejectsInvalidTime(String text, String expectedMessage) {
