@@ -8,6 +8,7 @@ import io.tidemark.cli.workload.LedgerStressOptions;
 import io.tidemark.cli.workload.SeedOption;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.ProcessRole;
+import io.tidemark.runtime.text.InputChecks;
 import io.tidemark.testkit.bench.lag.LagOptions;
 import io.tidemark.testkit.workload.ChurnOptions;
 import io.tidemark.testkit.workload.LedgerOptions;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Option;
 /** The options of {@code bench lag} that describe its own cluster and load. */
 final class LagBenchmarkOptions {
   private static final Duration DEFAULT_RAMP_UP = Duration.ofSeconds(30);
+  private static final int MAX_CLIENT_COUNT = 100;
 
   @Option(
       names = "--nodes",
@@ -40,6 +42,18 @@ final class LagBenchmarkOptions {
       paramLabel = "WRITES_PER_S",
       description = "Offered load. Default: ${DEFAULT-VALUE}.")
   private int rate = 2000;
+
+  @Option(
+      names = "--clients",
+      paramLabel = "N",
+      description = "Client processes that share the load. Default: ${DEFAULT-VALUE}.")
+  private int clientCount = 1;
+
+  @Option(
+      names = "--region-bytes",
+      paramLabel = "BYTES",
+      description = "Fill each region with this much data first. Default: ${DEFAULT-VALUE}.")
+  private int regionBytes;
 
   @Option(
       names = "--churn-per-minute",
@@ -82,6 +96,8 @@ final class LagBenchmarkOptions {
   @Mixin private SeedOption seed;
 
   LagOptions buildOptions(Duration duration) {
+    InputChecks.checkRange("client count", clientCount, 1, MAX_CLIENT_COUNT);
+    InputChecks.checkRange("region bytes", regionBytes, 0, Integer.MAX_VALUE);
     ClusterOptions cluster =
         new ClusterOptions()
             .setNodeCount(nodeCount)
@@ -91,13 +107,14 @@ final class LagBenchmarkOptions {
     nodeJvmOptions.forEach(option -> cluster.addJvmOption(ProcessRole.NODE, option));
     var load =
         new LoadProfile(
-            rate,
+            Math.ceilDiv(rate, clientCount),
             requireNonNullElse(rampUp, Comparators.min(duration, DEFAULT_RAMP_UP)),
             duration,
             stress.getStepFactor());
     return new LagOptions(
         cluster,
-        new LedgerOptions(load, seed.getSeed(), /* processCount= */ 1, stress.getStressOptions()),
+        new LedgerOptions(load, seed.getSeed(), clientCount, stress.getStressOptions()),
+        (long) regionBytes * regionCount,
         churnPerMinute == 0
             ? null
             : new ChurnOptions(churnPerMinute, load.getTotalDuration(), seed.getSeed()),

@@ -140,8 +140,10 @@ final class RestoreBenchmarkCommand extends BaseCommand {
                     ? restoreNewBackup(benchmark, path)
                     : restoreExistingBackup(benchmark, path, existingBackup));
     printResult(figures, figures.formatSummary());
-    if (!figures.restoreExact()) {
-      throw new TidemarkException("the restored state differs from the expected one");
+    if (figures.hasMismatch()) {
+      throw new TidemarkException(
+          "the target's checksum %s differs from the expected state or from the restore's checksum"
+              .formatted(figures.checksum()));
     }
   }
 
@@ -174,7 +176,8 @@ final class RestoreBenchmarkCommand extends BaseCommand {
               new BackupLocation(backup.storageUrl, layout, keysetFile),
               backup.target,
               rangeOptions.getRanges());
-      return benchmark.runWithBackup(path, store, request, isExpected);
+      RestoreFigures figures = benchmark.runWithBackup(path, store, request, isExpected);
+      return backup.expectedChecksum == null ? figures.withoutExpectation() : figures;
     }
   }
 }

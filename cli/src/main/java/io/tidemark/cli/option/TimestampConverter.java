@@ -18,9 +18,11 @@ public final class TimestampConverter implements ITypeConverter<Long> {
       "a decimal timestamp, an RFC 3339 time such as 2027-01-08T02:00:00Z, or a relative time such as -5m";
 
   /** A Unix time in any unit, or a date without separators, lies outside these two timestamps. */
-  private static final long MIN_DECIMAL_TS = Timestamps.fromInstant(Instant.parse("2000-01-01T00:00:00Z"));
+  private static final long MIN_DECIMAL_TS =
+      Timestamps.fromInstant(Instant.parse("2000-01-01T00:00:00Z"));
 
-  private static final long MAX_DECIMAL_TS = Timestamps.fromInstant(Instant.parse("2150-01-01T00:00:00Z"));
+  private static final long MAX_DECIMAL_TS =
+      Timestamps.fromInstant(Instant.parse("2150-01-01T00:00:00Z"));
 
   @Override
   public Long convert(String text) {

@@ -84,9 +84,7 @@ final class LedgerCommand extends BaseCommand {
       shutdown.setStopAction(workload::requestStop);
       try (var _ =
           PeriodicTask.start(
-              "progress",
-              PROGRESS_INTERVAL,
-              () -> printProgress(workload.getCommittedCount() + " payments committed"))) {
+              "progress", PROGRESS_INTERVAL, () -> printProgress(workload.describeProgress()))) {
         LedgerResult result = workload.runPayments();
         printResult(result, result.formatSummary());
       }

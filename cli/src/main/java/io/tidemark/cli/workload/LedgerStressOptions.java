@@ -1,5 +1,6 @@
 package io.tidemark.cli.workload;
 
+import io.tidemark.testkit.workload.SharedKeys;
 import io.tidemark.testkit.workload.StressOptions;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +32,35 @@ public final class LedgerStressOptions {
       description = "Also commit a transaction of 10,000 keys this often.")
   private @Nullable Duration bulkInterval;
 
+  @Option(
+      names = "--burst",
+      paramLabel = "DURATION",
+      description = "Also offer the payments of this long at once, a quarter into --duration.")
+  private @Nullable Duration burst;
+
+  @Option(
+      names = "--shared-keys",
+      paramLabel = "N",
+      description = "Balances that all clients read and write. Default: ${DEFAULT-VALUE}.")
+  private int sharedKeyCount;
+
+  @Option(
+      names = "--shared-key-rate",
+      paramLabel = "PER_S",
+      description =
+          "Payments a second that all clients together offer to each shared key, at most all of them. Default: ${DEFAULT-VALUE}.")
+  private int sharedKeyRate = 15;
+
   public double getStepFactor() {
     return stepFactor;
   }
 
   public StressOptions getStressOptions() {
-    return new StressOptions(longTransactionDuration, orphanInterval, bulkInterval);
+    return new StressOptions(
+        longTransactionDuration,
+        orphanInterval,
+        bulkInterval,
+        burst,
+        new SharedKeys(sharedKeyCount, sharedKeyRate));
   }
 }

@@ -29,10 +29,12 @@ import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.testkit.history.ExpectedState;
 import io.tidemark.testkit.history.HistoryWriter;
+import io.tidemark.testkit.workload.RegionFiller;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.apache.commons.io.FileUtils;
@@ -53,6 +55,8 @@ public final class BackupHarness implements AutoCloseable {
   private final LocalCluster source;
   private final ObjectStore storage;
   private final TaskAdminClient tasks;
+  private final List<Path> historyFiles = new ArrayList<>();
+  private StateChecksum initialChecksum = StateChecksum.EMPTY;
   private @Nullable BackupLayout layout;
 
   /**
@@ -103,7 +107,21 @@ public final class BackupHarness implements AutoCloseable {
 
   /** Creates the history with which the backup is compared. It must be closed before that. */
   public HistoryWriter createHistory() throws IOException {
-    return new HistoryWriter(getHistoryFile());
+    return new HistoryWriter(addHistoryFile());
+  }
+
+  /** Returns the path at which one more client must record its history. */
+  public Path addHistoryFile() {
+    historyFiles.add(directory.resolve("ledger-%d.history".formatted(historyFiles.size())));
+    return historyFiles.getLast();
+  }
+
+  /**
+   * Writes {@code byteCount} bytes to the source, outside any history. Call it before the task
+   * starts.
+   */
+  public void fillRegions(long byteCount) {
+    initialChecksum = RegionFiller.writeEntries(source.loadConfig(), byteCount);
   }
 
   /** Returns the published checkpoint once it covers every write so far. */
@@ -124,7 +142,9 @@ public final class BackupHarness implements AutoCloseable {
 
   /** Returns the states that the history implies at {@code timestamps}. */
   public List<ExpectedState> computeExpectedStates(List<Long> timestamps) throws IOException {
-    return ExpectedState.computeStates(List.of(getHistoryFile()), timestamps);
+    return ExpectedState.computeStates(historyFiles, timestamps).stream()
+        .map(state -> state.plus(new ExpectedState(state.timestamp(), initialChecksum, List.of())))
+        .toList();
   }
 
   /** Returns the checksum of the state at {@code timestamp}, read from storage alone. */
@@ -187,9 +207,5 @@ public final class BackupHarness implements AutoCloseable {
           "restore exited with status %d: %s"
               .formatted(process.exitValue(), Files.readString(logFile).strip()));
     }
-  }
-
-  private Path getHistoryFile() {
-    return directory.resolve("ledger.history");
   }
 }

@@ -33,6 +33,7 @@ import io.tidemark.testkit.workload.ChurnWorkload;
 import io.tidemark.testkit.workload.LedgerOptions;
 import io.tidemark.testkit.workload.LedgerResult;
 import io.tidemark.testkit.workload.LedgerWorkload;
+import io.tidemark.testkit.workload.SharedKeys;
 import io.tidemark.testkit.workload.StressOptions;
 import java.io.IOException;
 import java.time.Duration;
@@ -54,7 +55,12 @@ public final class ChaosRun {
   private static final String MAIN_TASK = "main";
   private static final Duration RETENTION = Duration.ofSeconds(45);
   private static final StressOptions STRESS =
-      new StressOptions(Duration.ofSeconds(20), Duration.ofSeconds(3), Duration.ofSeconds(60));
+      new StressOptions(
+          Duration.ofSeconds(20),
+          Duration.ofSeconds(3),
+          Duration.ofSeconds(60),
+          /* burst= */ null,
+          SharedKeys.NONE);
 
   private final ChaosOptions options;
   private final Consumer<String> progress;

@@ -49,6 +49,15 @@ final class AccountDistribution {
     return IntStream.generate(() -> chooseAccount(random)).distinct().limit(2).toArray();
   }
 
+  /**
+   * Returns a shared account and another one. Shared accounts lie in the least popular ranges,
+   * beside the only active account of each.
+   */
+  int[] chooseSharedAccounts(RandomGenerator random, int sharedCount) {
+    int rank = RANGE_COUNT - 1 - random.nextInt(sharedCount);
+    return new int[] {computeAccount(rank, /* offset= */ 1), chooseAccount(random)};
+  }
+
   /** Returns every account that {@link #chooseAccounts} can return, in key order. */
   int[] listActiveAccounts() {
     int[] accounts =

@@ -1,6 +1,7 @@
 package io.tidemark.testkit.workload;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The figures of a ledger run. Rates and latencies cover the measured period, and counts also the
@@ -16,6 +17,7 @@ import java.util.List;
 public record LedgerResult(
     double offeredWritesPerSecond,
     double committedWritesPerSecond,
+    double commitsPerSharedKeyPerSecond,
     long committedCount,
     long abortedCount,
     long unknownCount,
@@ -28,10 +30,29 @@ public record LedgerResult(
     double commitLatencyP99Seconds,
     double commitLatencyMaxSeconds) {
 
+  /** Adds the figures of a concurrent process. Each latency is that of the slower process. */
+  public LedgerResult plus(LedgerResult other) {
+    return new LedgerResult(
+        offeredWritesPerSecond + other.offeredWritesPerSecond,
+        committedWritesPerSecond + other.committedWritesPerSecond,
+        commitsPerSharedKeyPerSecond + other.commitsPerSharedKeyPerSecond,
+        committedCount + other.committedCount,
+        abortedCount + other.abortedCount,
+        unknownCount + other.unknownCount,
+        droppedCount + other.droppedCount,
+        retryCount + other.retryCount,
+        stressCommittedCount + other.stressCommittedCount,
+        stressUncommittedCount + other.stressUncommittedCount,
+        Stream.concat(stressFailures.stream(), other.stressFailures.stream()).toList(),
+        Math.max(commitLatencyP50Seconds, other.commitLatencyP50Seconds),
+        Math.max(commitLatencyP99Seconds, other.commitLatencyP99Seconds),
+        Math.max(commitLatencyMaxSeconds, other.commitLatencyMaxSeconds));
+  }
+
   /** Returns a few lines of text for a terminal. */
   public String formatSummary() {
     return """
-        Writes/s: %.0f committed of %.0f offered
+        Writes/s: %.0f committed of %.0f offered; %.1f commits/s for each shared key
         Payments: %d committed, %d aborted, %d unknown, %d dropped; %d retries
         Long, bulk and orphaned transactions: %d committed, %d not
         %sCommit latency: p50 %.3f s, p99 %.3f s, max %.3f s\
@@ -39,6 +60,7 @@ public record LedgerResult(
         .formatted(
             committedWritesPerSecond,
             offeredWritesPerSecond,
+            commitsPerSharedKeyPerSecond,
             committedCount,
             abortedCount,
             unknownCount,

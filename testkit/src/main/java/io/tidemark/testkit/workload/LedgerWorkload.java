@@ -1,11 +1,15 @@
 package io.tidemark.testkit.workload;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tidemark.client.CommitResult;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.text.Durations;
 import io.tidemark.testkit.history.Outcome;
 import io.tidemark.testkit.history.Posting;
 import io.tidemark.testkit.history.TransactionRecord;
+import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
@@ -28,6 +32,8 @@ public final class LedgerWorkload {
   private final LedgerOptions options;
   private final Consumer<TransactionRecord> history;
   private final LedgerStatistics statistics;
+  private final AccountDistribution accounts;
+  private final double sharedProbability;
   private final CountDownLatch stopSignal = new CountDownLatch(1);
 
   /** {@code history} receives every commit attempt, from many threads at once. */
@@ -36,23 +42,30 @@ public final class LedgerWorkload {
     this.config = config;
     this.options = options;
     this.history = history;
-    this.statistics = new LedgerStatistics(options.load());
+    SharedKeys sharedKeys = options.stress().sharedKeys();
+    this.statistics = new LedgerStatistics(options.load(), sharedKeys.keyCount());
+    double totalRate = (double) options.load().writesPerSecond() * options.processCount();
+    this.accounts = new AccountDistribution(totalRate / Posting.WRITE_COUNT);
+    this.sharedProbability =
+        (double) sharedKeys.keyCount()
+            * sharedKeys.paymentsPerKeyPerSecond()
+            * WRITES_PER_PAYMENT
+            / totalRate;
   }
 
   /** Runs the load profile, and returns once every started payment has an outcome. */
   public LedgerResult runPayments() throws InterruptedException {
     LoadProfile load = options.load();
-    var accounts =
-        new AccountDistribution(
-            (double) load.writesPerSecond() * options.processCount() / Posting.WRITE_COUNT);
     var random = new SplittableRandom(options.seed());
     long inFlightLimit = Math.round(IN_FLIGHT_SECONDS * load.getPeakRate() / WRITES_PER_PAYMENT);
+    Duration burst = requireNonNullElse(options.stress().burst(), Duration.ZERO);
+    int burstCount =
+        (int) (Durations.toSeconds(burst) * load.writesPerSecond() / WRITES_PER_PAYMENT);
     try (var client = TidemarkClient.connect(config);
         var executor =
             new OpenLoopExecutor(
-                Math.clamp(inFlightLimit, MIN_IN_FLIGHT_LIMIT, MAX_IN_FLIGHT_LIMIT),
+                Math.clamp(inFlightLimit, MIN_IN_FLIGHT_LIMIT, MAX_IN_FLIGHT_LIMIT) + burstCount,
                 this::requestStop)) {
-      client.preloadRoutes();
       var schedule = new Schedule(load.getTotalDuration(), stopSignal);
       new StressTransactions(
               config,
@@ -61,20 +74,24 @@ public final class LedgerWorkload {
               history.andThen(statistics::recordStressTransaction),
               statistics::recordStressFailure)
           .startLoops(options.stress(), executor, random.split());
+      long burstNanos = load.rampUp().plus(load.duration().dividedBy(4)).toNanos();
       for (long nanos = drawNextArrival(0, random);
           schedule.sleepUntil(nanos);
           nanos = drawNextArrival(nanos, random)) {
-        long arrivalNanos = nanos;
-        Payment payment = Payment.createRandom(accounts.chooseAccounts(random), random);
-        statistics.recordArrival(payment, arrivalNanos);
-        if (!executor.tryStartTask(() -> commitPayment(client, payment, schedule, arrivalNanos))) {
-          statistics.recordDrop();
+        startPayment(client, executor, schedule, nanos, random);
+        for (; nanos >= burstNanos && burstCount > 0; burstCount--) {
+          startPayment(client, executor, schedule, nanos, random);
         }
       }
       long endNanos = schedule.getElapsedNanos();
       executor.awaitTasks();
       return statistics.buildResult(endNanos);
     }
+  }
+
+  /** Describes the commits since the previous call. */
+  public String describeProgress() {
+    return statistics.describeProgress();
   }
 
   /** Ends the arrivals early. */
@@ -98,11 +115,31 @@ public final class LedgerWorkload {
     return nanos;
   }
 
-  private void commitPayment(
-      TidemarkClient client, Payment payment, Schedule schedule, long arrivalNanos) {
-    CommitResult result =
-        payment.commitWithRetries(
-            client, config.client().operationTimeout(), history, statistics::recordRetry);
-    statistics.recordOutcome(payment, Outcome.of(result), arrivalNanos, schedule.getElapsedNanos());
+  private void startPayment(
+      TidemarkClient client,
+      OpenLoopExecutor executor,
+      Schedule schedule,
+      long arrivalNanos,
+      RandomGenerator random) {
+    boolean isShared = sharedProbability > 0 && random.nextDouble() < sharedProbability;
+    Payment payment =
+        Payment.createRandom(
+            isShared
+                ? accounts.chooseSharedAccounts(random, options.stress().sharedKeys().keyCount())
+                : accounts.chooseAccounts(random),
+            random);
+    statistics.recordArrival(payment, arrivalNanos);
+    boolean started =
+        executor.tryStartTask(
+            () -> {
+              CommitResult result =
+                  payment.commitWithRetries(
+                      client, config.client().operationTimeout(), history, statistics::recordRetry);
+              statistics.recordOutcome(
+                  payment, isShared, Outcome.of(result), arrivalNanos, schedule.getElapsedNanos());
+            });
+    if (!started) {
+      statistics.recordDrop();
+    }
   }
 }

@@ -49,9 +49,12 @@ public record LagBenchmark(
           "Starting %d nodes in %s, backing up to %s"
               .formatted(source.getNodeCount(), directory, source.getStorageUrl()));
       source.startCluster();
+      harness.fillRegions(options.initialBytes());
       harness.startTask(options.flushInterval());
       long firstTs = harness.waitForCheckpoint();
-      try (var load = new RunningLoad(harness, options.ledger(), options.churn())) {
+      try (var clients = new ClientProcesses();
+          var load = new RunningLoad(harness, options.ledger(), options.churn())) {
+        clients.startClients(harness, options.ledger());
         progress.accept("Ramping up");
         Thread.sleep(options.ledger().load().rampUp());
         UsageCounters startCounters = UsageCounters.readCounters(source);
@@ -59,7 +62,7 @@ public record LagBenchmark(
         ResourceUsage usage =
             UsageCounters.readCounters(source)
                 .computeUsageSince(startCounters, options.flushInterval(), source.getNodeCount());
-        LedgerResult ledger = load.awaitLedger();
+        LedgerResult ledger = clients.awaitResult(load.awaitLedger());
         ChurnResult churn = load.awaitChurn();
         boolean valid =
             ledger.committedWritesPerSecond()
@@ -103,7 +106,7 @@ public record LagBenchmark(
             sampler.collectSamples(Comparators.min(remaining, PROGRESS_INTERVAL));
         samples.addAll(part);
         progress.accept(
-            "%s; %d payments so far"
+            "%s; %d payments of this process so far"
                 .formatted(LagSummary.fromSamples(part).formatSummary(), load.getCommittedCount()));
       }
     }

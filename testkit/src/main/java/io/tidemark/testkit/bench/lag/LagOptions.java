@@ -9,12 +9,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The parameters of a lag benchmark.
  *
+ * @param ledger the load of each client process
+ * @param initialBytes the data that the regions hold before the task starts
  * @param churn null for no churn
  * @param cloudStorage whether a proxy gives storage the latency and error rate of a cloud service
  */
 public record LagOptions(
     ClusterOptions cluster,
     LedgerOptions ledger,
+    long initialBytes,
     @Nullable ChurnOptions churn,
     Duration flushInterval,
     boolean cloudStorage,

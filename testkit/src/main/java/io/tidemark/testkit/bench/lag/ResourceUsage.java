@@ -6,13 +6,16 @@ import java.util.stream.Collectors;
 /**
  * What the measured period of a lag benchmark cost.
  *
- * @param cpuCores the mean CPU use of each process role, and of the load generator as "client"
- * @param logPutsPerNodePerFlush includes hedged and failed attempts
+ * @param cpuCores the mean CPU use of each process role, and of the benchmark's own process as
+ *     "client"
+ * @param logPutsPerSecond includes hedged and failed attempts
  * @param flushStageMeanSeconds the mean duration of each stage of a flush, over all nodes
  * @param loadAverage the machine's one-minute load average at the end of the period
  */
 public record ResourceUsage(
     Map<String, Double> cpuCores,
+    double logPutsPerSecond,
+    double checkpointPutsPerSecond,
     double logPutsPerNodePerFlush,
     double logBytesPerNodePerFlush,
     Map<String, Double> flushStageMeanSeconds,
@@ -23,12 +26,15 @@ public record ResourceUsage(
     return """
         CPU cores: %s; load average %.1f
         Mean seconds per flush stage: %s
+        PUTs/s: %.1f log, %.1f checkpoint
         Log per node and flush interval: %.2f PUTs, %.0f bytes\
         """
         .formatted(
             formatValues(cpuCores),
             loadAverage,
             formatValues(flushStageMeanSeconds),
+            logPutsPerSecond,
+            checkpointPutsPerSecond,
             logPutsPerNodePerFlush,
             logBytesPerNodePerFlush);
   }

@@ -23,7 +23,10 @@ import java.util.stream.Stream;
  * @param agentSamples each Prometheus sample of the agents, summed over the nodes
  */
 record UsageCounters(
-    long readNanos, Map<String, Double> cpuSecondsByRole, Map<String, Double> agentSamples) {
+    long readNanos,
+    Map<String, Double> cpuSecondsByRole,
+    Map<String, Double> agentSamples,
+    double checkpointPutCount) {
   private static final String AGENT_PREFIX = "tidemark_agent_";
   private static final Pattern STAGE_SUM =
       Pattern.compile("flush_stage_seconds_sum(\\{stage=\"(.*)\"})");
@@ -41,7 +44,15 @@ record UsageCounters(
     return new UsageCounters(
         System.nanoTime(),
         cpuSeconds,
-        MetricsScraper.sumSamples(cluster, cluster.listProcesses(ProcessRole.NODE), AGENT_PREFIX));
+        MetricsScraper.sumSamples(cluster, cluster.listProcesses(ProcessRole.NODE), AGENT_PREFIX),
+        MetricsScraper.sumSamples(
+                cluster,
+                cluster.listProcesses(ProcessRole.COORDINATOR),
+                "tidemark_coordinator_checkpoint_writes_total")
+            .values()
+            .stream()
+            .mapToDouble(Double::doubleValue)
+            .sum());
   }
 
   ResourceUsage computeUsageSince(UsageCounters start, Duration flushInterval, int nodeCount) {
@@ -56,6 +67,8 @@ record UsageCounters(
         Maps.transformValues(
             subtractValues(cpuSecondsByRole, start.cpuSecondsByRole),
             seconds -> seconds * 1e9 / elapsedNanos),
+        putCount * 1e9 / elapsedNanos,
+        (checkpointPutCount - start.checkpointPutCount) * 1e9 / elapsedNanos,
         putCount / flushCount,
         getSample(samples, "segment_bytes_total") / flushCount,
         computeStageMeans(samples),

@@ -1,7 +1,9 @@
 package io.tidemark.testkit.bench.restore;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The outcome of one measured restore.
@@ -9,13 +11,13 @@ import java.util.stream.Collectors;
  * @param recordsPerCpuSecond over the command and every server of the target, with all replicas
  * @param cpuSeconds by role, until the target is idle again; the object store is not included
  * @param restoreExact whether the restore's checksum and a client's checksum of the target agree
- *     with each other and with the expected state
+ *     with each other and with the expected state; null if they agree and no state was expected
  */
 public record RestoreFigures(
     double recordsPerCpuSecond,
     double recordsPerSecond,
     double logicalBytesPerSecond,
-    boolean restoreExact,
+    @Nullable Boolean restoreExact,
     long recordCount,
     long keyCount,
     long objectCount,
@@ -23,6 +25,26 @@ public record RestoreFigures(
     double elapsedSeconds,
     Map<String, Double> stageSeconds,
     Map<String, Double> cpuSeconds) {
+
+  public boolean hasMismatch() {
+    return Objects.equals(restoreExact, false);
+  }
+
+  /** Returns these figures for a restore that was compared only with itself. */
+  public RestoreFigures withoutExpectation() {
+    return new RestoreFigures(
+        recordsPerCpuSecond,
+        recordsPerSecond,
+        logicalBytesPerSecond,
+        hasMismatch() ? restoreExact : null,
+        recordCount,
+        keyCount,
+        objectCount,
+        checksum,
+        elapsedSeconds,
+        stageSeconds,
+        cpuSeconds);
+  }
 
   public String formatSummary() {
     return """
@@ -36,7 +58,9 @@ public record RestoreFigures(
             recordCount,
             objectCount,
             elapsedSeconds,
-            restoreExact ? "exact" : "MISMATCH",
+            restoreExact == null
+                ? "not checked without --expected-checksum"
+                : restoreExact ? "exact" : "MISMATCH",
             recordsPerCpuSecond,
             recordsPerSecond,
             logicalBytesPerSecond / 1e6,
