@@ -127,8 +127,8 @@ public final class ClusterRestoreTarget implements RestoreTarget {
   }
 
   @Override
-  public void commitRestore(String restoreId, GroupId group, long restoredTs) {
-    endRestore(restoreId, group, EndRestoreRequest.newBuilder().setRestoredTs(restoredTs));
+  public void commitRestore(String restoreId, GroupId group, long endTs) {
+    endRestore(restoreId, group, EndRestoreRequest.newBuilder().setEndTs(endTs));
   }
 
   @Override

@@ -41,7 +41,7 @@ class RestoreTest extends GroupTestBase {
     group.assertRejection(createBegin("second", createRange("e", "g")), CONFLICT);
     group.commitWrite("g=1", 10);
 
-    group.applyCommands(createEnd(EndRestore.newBuilder().setRestoreId("first").setRestoredTs(50)));
+    group.applyCommands(createEnd(EndRestore.newBuilder().setRestoreId("first").setEndTs(50)));
     TestGroup other = openGroup(2);
     group.moveRegion("b", other, 60);
 
@@ -57,7 +57,7 @@ class RestoreTest extends GroupTestBase {
     group.commitWrite("b", 80);
 
     group.applyCommands(createBegin("id", RESTORED), createIngest("id"));
-    group.applyCommands(createEnd(EndRestore.newBuilder().setRestoreId("id").setRestoredTs(50)));
+    group.applyCommands(createEnd(EndRestore.newBuilder().setRestoreId("id").setEndTs(50)));
 
     assertThat(group.readValue("b", 90)).isEqualTo("restored");
     assertThat(group.readValue("b", 75)).isEqualTo("TIMESTAMP_TOO_OLD");

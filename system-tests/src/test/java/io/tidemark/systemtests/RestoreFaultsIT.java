@@ -91,7 +91,11 @@ class RestoreFaultsIT {
         .run("task", "start", "other", "--storage", location.storageUrl())
         .assertFailure(ExitCode.FAILURE, "in progress");
 
-    RestoreResult result = runRestore(ranges, new RecoveryTarget.Latest(), RestoreListener.NONE);
+    assertThatThrownBy(() -> runRestore(ranges, new RecoveryTarget.Latest(), RestoreListener.NONE))
+        .hasMessageContainingAll("in progress", "--to " + timestamp, "--abort");
+
+    RestoreResult result =
+        runRestore(ranges, new RecoveryTarget.At(timestamp), RestoreListener.NONE);
 
     assertThat(result.restoredTs()).isEqualTo(timestamp);
     assertExact(result, ranges);

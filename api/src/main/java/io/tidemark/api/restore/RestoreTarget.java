@@ -45,8 +45,13 @@ public interface RestoreTarget {
    */
   boolean fenceRanges(String restoreId, GroupId group, KeyRanges ranges);
 
-  /** Makes {@code group} serve what the restore has ingested, at times from {@code restoredTs}. */
-  void commitRestore(String restoreId, GroupId group, long restoredTs);
+  /**
+   * Makes {@code group} serve what the restore has ingested, and refuse every read and transaction
+   * in those ranges that has a timestamp below {@code endTs}.
+   *
+   * @param endTs issued after all ranges were fenced, and above the restored time
+   */
+  void commitRestore(String restoreId, GroupId group, long endTs);
 
   /** Erases what the restore has ingested in {@code group}, and makes its ranges serve again. */
   void abortRestore(String restoreId, GroupId group);

@@ -17,6 +17,7 @@ import io.tidemark.restore.scan.ScanTotals;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.text.JsonTimestamp;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,6 +38,7 @@ import picocli.CommandLine.Option;
     })
 public final class RestoreCommand extends BaseCommand {
   private record Result(
+      String incarnation,
       @JsonTimestamp long restoredTs,
       String checksum,
       long keyCount,
@@ -106,23 +108,20 @@ public final class RestoreCommand extends BaseCommand {
   private void restoreBackup(
       RestoreDriver driver, RecoveryTarget recoveryTarget, KeyRanges ranges) {
     var stopwatch = Stopwatch.createStarted();
-    RestoreResult restored;
-    try (ObjectStore store = backupOptions.openStore();
-        var progress = new RestoreProgressBar(this::printProgress)) {
-      var request =
-          new RestoreRequest(
-              backupOptions.selectLocation(store, recoveryTarget.findTimestamp()),
-              recoveryTarget,
-              ranges);
-      restored =
-          dryRun
-              ? driver.runDryRun(store, request, progress)
-              : driver.runRestore(store, request, progress);
-      progress.completeStage();
-    }
+    Optional<RestoreResult> finished =
+        dryRun
+            ? Optional.empty()
+            : driver.finishLoadedRestore(
+                backupOptions.getStorageUrl(),
+                backupOptions.getTask(),
+                backupOptions.getIncarnation(),
+                recoveryTarget,
+                ranges);
+    RestoreResult restored = finished.orElseGet(() -> loadBackup(driver, recoveryTarget, ranges));
     ScanTotals totals = restored.totals();
     var result =
         new Result(
+            restored.incarnation().value(),
             restored.restoredTs(),
             restored.checksum().toString(),
             restored.checksum().keyCount(),
@@ -133,13 +132,32 @@ public final class RestoreCommand extends BaseCommand {
             dryRun);
     printResult(
         result,
-        "%s %,d keys at %s from %,d records in %.1f s.%nChecksum: %s"
+        "%s %,d keys at %s from %,d records in %.1f s.%nIncarnation: %s%nChecksum: %s"
             .formatted(
                 dryRun ? "Would restore" : "Restored",
                 result.keyCount(),
                 Timestamps.format(result.restoredTs()),
                 result.recordCount(),
                 result.elapsedSeconds(),
+                result.incarnation(),
                 result.checksum()));
+  }
+
+  private RestoreResult loadBackup(
+      RestoreDriver driver, RecoveryTarget recoveryTarget, KeyRanges ranges) {
+    try (ObjectStore store = backupOptions.openStore();
+        var progress = new RestoreProgressBar(this::printProgress)) {
+      var request =
+          new RestoreRequest(
+              backupOptions.selectLocation(store, recoveryTarget.findTimestamp()),
+              recoveryTarget,
+              ranges);
+      RestoreResult restored =
+          dryRun
+              ? driver.runDryRun(store, request, progress)
+              : driver.runRestore(store, request, progress);
+      progress.completeStage();
+      return restored;
+    }
   }
 }

@@ -49,8 +49,8 @@ public final class GroupRestoreService extends GroupRestoreGrpc.GroupRestoreImpl
   @Override
   public void endRestore(EndRestoreRequest request, StreamObserver<GroupAdminResponse> observer) {
     var end = EndRestore.newBuilder().setRestoreId(request.getRestoreId());
-    if (request.hasRestoredTs()) {
-      end.setRestoredTs(request.getRestoredTs());
+    if (request.hasEndTs()) {
+      end.setEndTs(request.getEndTs());
     }
     respond(observer, request.getGroup(), Command.newBuilder().setEndRestore(end));
   }

@@ -72,11 +72,15 @@ public final class RestoreDriver implements AutoCloseable {
   @CanIgnoreReturnValue
   public RestoreResult runRestore(
       ObjectStore store, RestoreRequest request, RestoreListener listener) {
-    Optional<RestoreReservation> resumed = findResumable(request);
+    Optional<UnfinishedRestore> resumed = findResumable(store, request);
+    if (resumed.filter(UnfinishedRestore::isCommitting).isPresent()) {
+      return commitRestore(resumed.get(), listener);
+    }
     RecoveryTarget target =
-        resumed.map(restore -> pinTarget(request.target(), restore)).orElse(request.target());
+        resumed.map(restore -> restore.pinTarget(request.target())).orElse(request.target());
     var point = RecoveryPoint.resolveTarget(store, request.location(), target, request.ranges());
-    RestoreReservation restore = resumed.orElseGet(() -> planRestore(point));
+    RestoreReservation restore =
+        resumed.map(UnfinishedRestore::reservation).orElseGet(() -> planRestore(point));
     if (resumed.isEmpty()) {
       registry.addRestore(restore, RestoreState.createInitial(request));
     }
@@ -92,17 +96,29 @@ public final class RestoreDriver implements AutoCloseable {
       throw new UnavailableException(
           e.getMessage() + "; run the restore again to resume it, or with --abort to clear it", e);
     } catch (TidemarkException e) {
-      abortFailedRestore(restore.id(), resumed.isPresent(), e);
+      abortFailedRestore(restore, resumed.isPresent(), e);
       throw e;
     }
-    listener.onProgress(Stage.COMMITTING, 0);
-    Failsafe.with(RETRY_POLICY)
-        .run(
-            () -> {
-              cluster.commitRestore(restore);
-              registry.finishRestore(restore.id(), cluster.target().fetchTimestamp());
-            });
-    return new RestoreResult(restore.restoredTs(), state.loadedChecksum(), state.totals());
+    return commitRestore(new UnfinishedRestore(restore, state), listener);
+  }
+
+  /**
+   * Finishes the restore that these arguments describe, if it has loaded all data. It does not
+   * access the backup's storage, which may have lost the restored time or be gone.
+   */
+  public Optional<RestoreResult> finishLoadedRestore(
+      String storageUrl,
+      TaskName task,
+      Optional<IncarnationId> incarnation,
+      RecoveryTarget target,
+      KeyRanges ranges) {
+    return registry.listUnfinishedRestores().stream()
+        .filter(UnfinishedRestore::isCommitting)
+        .filter(restore -> restore.hasSource(storageUrl, task, incarnation))
+        .filter(restore -> restore.hasRanges(ranges) && restore.hasTarget(target))
+        .findFirst()
+        .map(RestoreDriver::logResumption)
+        .map(restore -> commitRestore(restore, RestoreListener.NONE));
   }
 
   /** Checks, reads and merges exactly as a new restore would, but changes nothing in the target. */
@@ -124,6 +140,7 @@ public final class RestoreDriver implements AutoCloseable {
                 Optional.empty(),
                 (_, checksum) -> checksums.add(checksum));
             return new RestoreResult(
+                backup.layout().incarnation(),
                 point.timestamp(),
                 checksums.stream().reduce(StateChecksum.EMPTY, StateChecksum::plus),
                 input.totals());
@@ -138,12 +155,13 @@ public final class RestoreDriver implements AutoCloseable {
   @CanIgnoreReturnValue
   public int abortRestores(TaskName task, Optional<IncarnationId> incarnation, KeyRanges ranges) {
     List<RestoreReservation> restores =
-        registry.listActiveRestores().stream()
+        registry.listUnfinishedRestores().stream()
+            .filter(restore -> restore.state().scope().task().equals(task))
+            .map(UnfinishedRestore::reservation)
             .filter(restore -> restore.ranges().overlaps(ranges))
             .filter(restore -> incarnation.map(restore.source()::equals).orElse(true))
-            .filter(restore -> registry.readState(restore.id()).scope().task().equals(task))
             .toList();
-    restores.forEach(restore -> abortRestore(restore.id()));
+    restores.forEach(this::abortRestore);
     return restores.size();
   }
 
@@ -153,21 +171,45 @@ public final class RestoreDriver implements AutoCloseable {
     cluster.metadata().close();
   }
 
-  private void abortRestore(String restoreId) {
-    registry.updateState(restoreId, RestoreState::beginAbort);
-    cluster.abortRestore(restoreId);
-    registry.finishRestore(restoreId, cluster.target().fetchTimestamp());
+  private RestoreResult commitRestore(UnfinishedRestore loaded, RestoreListener listener) {
+    RestoreReservation restore = loaded.reservation();
+    listener.onProgress(Stage.COMMITTING, 0);
+    Failsafe.with(RETRY_POLICY)
+        .run(
+            () -> {
+              cluster.commitRestore(restore);
+              registry.finishRestore(restore.id(), cluster.target().fetchTimestamp());
+            });
+    return new RestoreResult(
+        restore.source(),
+        restore.restoredTs(),
+        loaded.state().loadedChecksum(),
+        loaded.state().totals());
+  }
+
+  private void abortRestore(RestoreReservation restore) {
+    var aborted =
+        new UnfinishedRestore(
+            restore, registry.updateState(restore.id(), RestoreState::beginAbort));
+    if (aborted.isCommitting()) {
+      throw new TidemarkException(
+          "the restore has loaded all data and may already serve it; replace --abort by %s to finish it, which needs no backup storage"
+              .formatted(aborted.formatResumeOptions()));
+    }
+    cluster.abortRestore(restore.id());
+    registry.finishRestore(restore.id(), cluster.target().fetchTimestamp());
   }
 
   /**
    * Leaves the target as it was after a permanent failure, unless that would discard progress. A
    * restore that finds damage discards what this command has loaded, because it cannot complete.
    */
-  private void abortFailedRestore(String restoreId, boolean isResumed, TidemarkException cause) {
+  private void abortFailedRestore(
+      RestoreReservation restore, boolean isResumed, TidemarkException cause) {
     try {
       if ((cause instanceof DamagedBackupException && !isResumed)
-          || registry.readState(restoreId).loadedRanges().isEmpty()) {
-        abortRestore(restoreId);
+          || registry.readState(restore.id()).loadedRanges().isEmpty()) {
+        abortRestore(restore);
       } else {
         logger.warn("The restore keeps its ranges until it is resumed or run with --abort");
       }
@@ -192,25 +234,42 @@ public final class RestoreDriver implements AutoCloseable {
     return restore;
   }
 
-  private Optional<RestoreReservation> findResumable(RestoreRequest request) {
-    return registry.listActiveRestores().stream()
-        .filter(restore -> restore.source().equals(request.location().layout().incarnation()))
-        .filter(
-            restore ->
-                request.target().findTimestamp().orElse(restore.restoredTs())
-                    == restore.restoredTs())
-        .filter(
-            restore ->
-                request.ranges().equals(KeyRanges.ALL)
-                    ? registry.readState(restore.id()).scope().isWholeTask()
-                    : restore.ranges().equals(request.ranges()))
-        .findFirst();
+  /**
+   * Returns the unfinished restore of the same backup and ranges, which must have the same time.
+   */
+  private Optional<UnfinishedRestore> findResumable(ObjectStore store, RestoreRequest request) {
+    IncarnationId source = request.location().layout().incarnation();
+    Optional<UnfinishedRestore> unfinished =
+        registry.listUnfinishedRestores().stream()
+            .filter(restore -> restore.reservation().source().equals(source))
+            .filter(restore -> restore.hasRanges(request.ranges()))
+            .findFirst();
+    if (unfinished.isPresent() && !unfinished.get().hasTarget(request.target())) {
+      checkSameTime(
+          unfinished.get(),
+          RecoveryPoint.resolveTarget(store, request.location(), request.target(), request.ranges())
+              .timestamp());
+    }
+    return unfinished.map(RestoreDriver::logResumption);
   }
 
-  private static RecoveryTarget pinTarget(RecoveryTarget requested, RestoreReservation restore) {
-    logger.warn("Resuming an unfinished restore to {}", Timestamps.format(restore.restoredTs()));
-    return requested instanceof RecoveryTarget.LatestProvable
-        ? new RecoveryTarget.LatestProvable(restore.restoredTs())
-        : new RecoveryTarget.At(restore.restoredTs());
+  private static void checkSameTime(UnfinishedRestore restore, long requestedTs) {
+    long restoredTs = restore.reservation().restoredTs();
+    if (restoredTs != requestedTs) {
+      throw new InvalidInputException(
+          "cannot restore to %s: a restore to %s is in progress in the same ranges; resume it with %s%s"
+              .formatted(
+                  Timestamps.format(requestedTs),
+                  Timestamps.format(restoredTs),
+                  restore.formatResumeOptions(),
+                  restore.isCommitting() ? "" : ", or erase it with --abort"));
+    }
+  }
+
+  private static UnfinishedRestore logResumption(UnfinishedRestore restore) {
+    logger.warn(
+        "Resuming an unfinished restore to {}",
+        Timestamps.format(restore.reservation().restoredTs()));
+    return restore;
   }
 }

@@ -44,8 +44,11 @@ final class RestoreRegistry {
     states = metadata.openDocument("restores", States.class, new States(Map.of()));
   }
 
-  List<RestoreReservation> listActiveRestores() {
-    return tasks.readState().restores().stream().filter(RestoreReservation::isActive).toList();
+  List<UnfinishedRestore> listUnfinishedRestores() {
+    return tasks.readState().restores().stream()
+        .filter(RestoreReservation::isActive)
+        .map(restore -> new UnfinishedRestore(restore, readState(restore.id())))
+        .toList();
   }
 
   /** Throws {@link InvalidInputException} if a task or another restore excludes {@code restore}. */

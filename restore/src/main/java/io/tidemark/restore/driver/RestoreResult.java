@@ -1,5 +1,6 @@
 package io.tidemark.restore.driver;
 
+import io.tidemark.api.IncarnationId;
 import io.tidemark.api.StateChecksum;
 import io.tidemark.restore.scan.ScanTotals;
 
@@ -9,4 +10,5 @@ import io.tidemark.restore.scan.ScanTotals;
  * @param checksum equals the source cluster's checksum of the ranges at {@code restoredTs}
  * @param totals the versions that were replayed
  */
-public record RestoreResult(long restoredTs, StateChecksum checksum, ScanTotals totals) {}
+public record RestoreResult(
+    IncarnationId incarnation, long restoredTs, StateChecksum checksum, ScanTotals totals) {}

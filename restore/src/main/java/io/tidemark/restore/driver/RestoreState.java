@@ -2,11 +2,14 @@ package io.tidemark.restore.driver;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.StateChecksum;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.restore.scan.ScanTotals;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable progress of one restore, and its pure, idempotent transitions.
@@ -24,8 +27,32 @@ record RestoreState(
     KeyRanges loadedRanges,
     StateChecksum loadedChecksum,
     ScanTotals totals) {
-  /** What identifies the restore to a later command that cannot or need not read the backup. */
-  record Scope(TaskName task, boolean isWholeTask) {}
+  /**
+   * What identifies the restore to a later command that cannot or need not read the backup.
+   *
+   * @param storageUrl null if release 0.4.0 or an earlier one began the restore
+   * @param targetKind how the restored time was chosen; null in the same case
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Scope(
+      TaskName task,
+      boolean isWholeTask,
+      @Nullable String storageUrl,
+      @Nullable TargetKind targetKind) {}
+
+  enum TargetKind {
+    TIME,
+    LATEST,
+    LATEST_PROVABLE;
+
+    static TargetKind fromTarget(RecoveryTarget target) {
+      return switch (target) {
+        case RecoveryTarget.At _ -> TIME;
+        case RecoveryTarget.Latest _ -> LATEST;
+        case RecoveryTarget.LatestProvable _ -> LATEST_PROVABLE;
+      };
+    }
+  }
 
   enum Phase {
     /** Nothing is fenced or ingested, so regions can still move. */
@@ -37,7 +64,11 @@ record RestoreState(
 
   static RestoreState createInitial(RestoreRequest request) {
     var scope =
-        new Scope(request.location().layout().task(), request.ranges().equals(KeyRanges.ALL));
+        new Scope(
+            request.location().layout().task(),
+            request.ranges().equals(KeyRanges.ALL),
+            request.location().storageUrl(),
+            TargetKind.fromTarget(request.target()));
     return new RestoreState(
         scope, Phase.READING, KeyRanges.of(), StateChecksum.EMPTY, ScanTotals.EMPTY);
   }
@@ -67,12 +98,11 @@ record RestoreState(
     return new RestoreState(scope, Phase.COMMITTING, ranges, checksum, totals);
   }
 
+  /** Changes nothing once the restore commits, since its ranges may have taken new writes. */
   RestoreState beginAbort() {
-    if (phase == Phase.COMMITTING) {
-      throw new TidemarkException(
-          "the restore has loaded all data and may already serve it; run it again without --abort to finish");
-    }
-    return new RestoreState(scope, Phase.ABORTING, KeyRanges.of(), StateChecksum.EMPTY, totals);
+    return phase == Phase.COMMITTING
+        ? this
+        : new RestoreState(scope, Phase.ABORTING, KeyRanges.of(), StateChecksum.EMPTY, totals);
   }
 
   void checkNotAborting() {

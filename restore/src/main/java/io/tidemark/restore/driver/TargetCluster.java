@@ -107,7 +107,9 @@ record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool 
     pollUntil(
         "the target's clock is behind the restored time",
         () -> target.fetchTimestamp() > restore.restoredTs());
-    forEachGroup(group -> target.commitRestore(restore.id(), group, restore.restoredTs()));
+    // A transaction that saw the empty ranges began before they were fenced, and so before endTs.
+    long endTs = target.fetchTimestamp();
+    forEachGroup(group -> target.commitRestore(restore.id(), group, endTs));
   }
 
   void abortRestore(String restoreId) {

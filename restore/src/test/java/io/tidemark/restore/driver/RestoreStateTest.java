@@ -26,8 +26,8 @@ class RestoreStateTest {
 
   @Test
   void commitAndAbortExcludeEachOther() {
-    assertThatThrownBy(() -> LOADING.beginCommit(KeyRanges.ALL, CHECKSUM).beginAbort())
-        .hasMessageContaining("without --abort");
+    RestoreState committing = LOADING.beginCommit(KeyRanges.ALL, CHECKSUM);
+    assertThat(committing.beginAbort()).isEqualTo(committing);
     assertThatThrownBy(() -> LOADING.beginAbort().beginCommit(KeyRanges.ALL, CHECKSUM))
         .hasMessageContaining("being aborted");
   }

@@ -78,8 +78,8 @@ public final class RestoreIngester {
   public void endRestore(EndRestore command) {
     storage.completeIngestion(); // Until now, the fence has refused bulk reads.
     Optional<KeyRanges> fence = fences.findFence(command.getRestoreId());
-    if (command.hasRestoredTs()) {
-      fence.ifPresent(ranges -> fences.raiseMinReadTs(ranges, command.getRestoredTs()));
+    if (command.hasEndTs()) {
+      fence.ifPresent(ranges -> fences.raiseMinReadTs(ranges, command.getEndTs()));
     } else {
       fence.ifPresent(ranges -> versions.eraseRanges(ranges.ranges()));
     }

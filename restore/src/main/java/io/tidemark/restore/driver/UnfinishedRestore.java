@@ -1,0 +1,49 @@
+package io.tidemark.restore.driver;
+
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.TaskName;
+import io.tidemark.metadata.task.RestoreReservation;
+import io.tidemark.restore.read.RecoveryTarget;
+import java.util.Optional;
+
+/** A restore that holds its ranges, and the rules for which commands may continue it. Pure. */
+record UnfinishedRestore(RestoreReservation reservation, RestoreState state) {
+  /** Returns whether all data is loaded, so that the restore needs its backup no more. */
+  boolean isCommitting() {
+    return state.phase() == RestoreState.Phase.COMMITTING;
+  }
+
+  /** Without an incarnation, only the URL tells apart two backups that have the same task name. */
+  boolean hasSource(String storageUrl, TaskName task, Optional<IncarnationId> incarnation) {
+    return state.scope().task().equals(task)
+        && incarnation
+            .map(reservation.source()::equals)
+            .orElse(storageUrl.equals(state.scope().storageUrl()));
+  }
+
+  boolean hasRanges(KeyRanges requestedRanges) {
+    return requestedRanges.equals(KeyRanges.ALL)
+        ? state.scope().isWholeTask()
+        : reservation.ranges().equals(requestedRanges);
+  }
+
+  /** Returns whether {@code target} is the restored time, or the keyword that chose that time. */
+  boolean hasTarget(RecoveryTarget target) {
+    return target instanceof RecoveryTarget.At(long timestamp)
+        ? timestamp == reservation.restoredTs()
+        : RestoreState.TargetKind.fromTarget(target) == state.scope().targetKind();
+  }
+
+  /** Returns the target that reads the restored time in the way that {@code target} asks for. */
+  RecoveryTarget pinTarget(RecoveryTarget target) {
+    return target instanceof RecoveryTarget.LatestProvable
+        ? new RecoveryTarget.LatestProvable(reservation.restoredTs())
+        : new RecoveryTarget.At(reservation.restoredTs());
+  }
+
+  /** Returns the options with which the restore command continues this restore. */
+  String formatResumeOptions() {
+    return "--incarnation %s --to %d".formatted(reservation.source(), reservation.restoredTs());
+  }
+}
