@@ -2,6 +2,7 @@ package io.tidemark.archive;
 
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.TaskName;
+import io.tidemark.archive.format.DamagedObjectException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -26,6 +27,10 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
   private static final Pattern SEGMENT_FILE_NAME =
       Pattern.compile("\\d+-(?<run>(?<node>.+)-\\p{XDigit}{16})-\\p{XDigit}{12}\\.segment");
 
+  private static final Pattern SNAPSHOT_OBJECT_NAME =
+      Pattern.compile(
+          "data/[\\p{XDigit}-]{36}\\.snapshot|parts/[\\p{XDigit}-]{36}|manifest(-[\\p{XDigit}-]{36})?");
+
   /** Returns the directory that holds every object of the incarnation. */
   public String getRootDirectory() {
     return task + "/" + incarnation + "/";
@@ -34,6 +39,21 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
   /** Returns {@code name}, which must be in the root directory, relative to that directory. */
   public String toRelativeName(String name) {
     return name.substring(getRootDirectory().length());
+  }
+
+  /**
+   * Returns the name in this layout of the object that a window or manifest calls {@code
+   * storedName}. A stored name starts with the task name under which it was written, which differs
+   * in a copy of the backup.
+   *
+   * @throws DamagedObjectException if {@code storedName} is not a name of this incarnation
+   */
+  public String relocateName(String storedName) {
+    int taskEnd = storedName.indexOf('/');
+    if (!storedName.startsWith("/" + incarnation + "/", taskEnd) || storedName.contains("/../")) {
+      throw new DamagedObjectException(storedName, "is not part of incarnation " + incarnation);
+    }
+    return task + storedName.substring(taskEnd);
   }
 
   public String getCheckpointName() {
@@ -49,6 +69,11 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
     return getRootDirectory() + "upload-probe";
   }
 
+  /** Returns a new, unique name for an object that tests storage and is then deleted. */
+  public String generateProbeName() {
+    return getRootDirectory() + "probe-" + UUID.randomUUID();
+  }
+
   public String getLogDirectory() {
     return getRootDirectory() + "log/";
   }
@@ -62,6 +87,11 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
    */
   public String getSegmentName(Instant sealTime, String node, long runId, long sequence) {
     return "%s-%s-%016x-%012x.segment".formatted(getLogPosition(sealTime), node, runId, sequence);
+  }
+
+  /** Returns false for a foreign file in the log directory, such as {@code Thumbs.db}. */
+  public static boolean isSegmentName(String name) {
+    return findSegmentRun(name).isPresent();
   }
 
   /** Returns the node in {@code name}, if that is the name of a segment. */
@@ -114,6 +144,13 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
   /** Returns a new, unique name for a data file of the snapshot. */
   public String generateSnapshotFileName(long snapshotTs) {
     return getSnapshotDataDirectory(snapshotTs) + UUID.randomUUID() + ".snapshot";
+  }
+
+  /** Returns whether {@code name} is that of a data file, part or manifest of the snapshot. */
+  public boolean isSnapshotObjectName(long snapshotTs, String name) {
+    String directory = getSnapshotDirectory(snapshotTs);
+    return name.startsWith(directory)
+        && SNAPSHOT_OBJECT_NAME.matcher(name.substring(directory.length())).matches();
   }
 
   public String getManifestName(long snapshotTs) {

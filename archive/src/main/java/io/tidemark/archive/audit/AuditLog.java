@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +28,7 @@ import tools.jackson.databind.node.ObjectNode;
 public record AuditLog(ObjectStore store, BackupLayout layout) {
   private static final Logger logger = LoggerFactory.getLogger(AuditLog.class);
   private static final int FORMAT_VERSION = 1;
+  private static final Pattern ENTRY_NAME = Pattern.compile(".*/\\d{15}-[\\p{XDigit}-]{36}\\.json");
   private static final RetryPolicy<Object> RETRY_POLICY =
       RetryPolicy.builder()
           .handle(UnavailableException.class)
@@ -62,7 +64,11 @@ public record AuditLog(ObjectStore store, BackupLayout layout) {
   /** Reads the stored entries, oldest first. */
   public List<AuditEntry> listEntries() {
     try (Stream<ObjectSummary> objects = store.listObjects(getDirectory())) {
-      return objects.map(ObjectSummary::name).flatMap(name -> readEntry(name).stream()).toList();
+      return objects
+          .map(ObjectSummary::name)
+          .filter(ENTRY_NAME.asMatchPredicate())
+          .flatMap(name -> readEntry(name).stream())
+          .toList();
     }
   }
 

@@ -9,7 +9,10 @@ import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.FileFooter;
+import io.tidemark.archive.proto.Retirement;
+import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.StoredObject;
@@ -21,6 +24,9 @@ import java.util.Optional;
  * @param etag the condition for replacing this version
  */
 public record StoredWindow(Window window, String etag) {
+  /** Ends the message about a missing or damaged window. */
+  public static final String REPAIR_ADVICE = "rebuild it with 'tidemark backup repair'";
+
   /** Reads the window object, which does not exist until maintenance first runs. */
   public static Optional<StoredWindow> readWindow(ObjectStore store, BackupLayout layout) {
     String name = layout.getWindowName();
@@ -32,17 +38,39 @@ public record StoredWindow(Window window, String etag) {
               if (!footer.getIncarnation().equals(layout.incarnation().value())
                   || !isWellFormed(footer.getWindow())) {
                 throw new DamagedObjectException(
-                    name, "is not a window of incarnation " + layout.incarnation());
+                    name,
+                    "is not a window of incarnation %s; %s"
+                        .formatted(layout.incarnation(), REPAIR_ADVICE));
               }
-              return new StoredWindow(footer.getWindow(), object.etag());
+              return new StoredWindow(relocateNames(layout, footer.getWindow()), object.etag());
             });
+  }
+
+  private static Window relocateNames(BackupLayout layout, Window stored) {
+    Window.Builder window = stored.toBuilder();
+    for (SnapshotEntry.Builder snapshot : window.getSnapshotsBuilderList()) {
+      snapshot.setManifestName(layout.relocateName(snapshot.getManifestName()));
+    }
+    for (CompactedLogEntry.Builder log : window.getCompactedLogsBuilderList()) {
+      log.setManifestName(layout.relocateName(log.getManifestName()));
+    }
+    for (Retirement.Builder retirement : window.getRetirementsBuilderList()) {
+      if (retirement.hasDirectory()) {
+        retirement.setDirectory(layout.relocateName(retirement.getDirectory()));
+      }
+    }
+    return window.build();
   }
 
   private static FileFooter decodeFooter(ObjectStore store, String name, StoredObject object) {
     try {
       return BlockFileReader.decodeObject(store, name, object, Encryption.NONE).getFooter();
     } catch (KeysetException e) {
-      throw new DamagedObjectException(name, "has been replaced by an encrypted file");
+      throw new DamagedObjectException(
+          name, "has been replaced by an encrypted file; " + REPAIR_ADVICE);
+    } catch (DamagedObjectException e) {
+      throw new DamagedObjectException(
+          name, "is unreadable (%s); %s".formatted(e.getMessage(), REPAIR_ADVICE));
     }
   }
 

@@ -15,5 +15,6 @@ import picocli.CommandLine.Command;
       BackupChangesCommand.class,
       BackupCompactCommand.class,
       BackupTruncateCommand.class,
+      BackupRepairCommand.class,
     })
 public final class BackupCommand {}

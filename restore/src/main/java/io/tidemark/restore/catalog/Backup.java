@@ -1,5 +1,6 @@
 package io.tidemark.restore.catalog;
 
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tidemark.api.DamagedBackupException;
@@ -48,6 +49,24 @@ public record Backup(
   public static Backup open(ObjectStore store, BackupLayout layout, Encryption encryption) {
     // The window is read first: it never extends past the checkpoint that was current at the time.
     Optional<StoredWindow> stored = StoredWindow.readWindow(store, layout);
+    Backup initial = openWithInitialWindow(store, layout, encryption);
+    if (stored.isPresent()) {
+      return initial.withWindow(stored.get().window());
+    }
+    if (!WindowRepair.hasEvidenceOfLaterWindow(initial)) {
+      return initial;
+    }
+    if (StoredWindow.readWindow(store, layout).isEmpty()) {
+      throw new DamagedObjectException(
+          layout.getWindowName(), "is missing; " + StoredWindow.REPAIR_ADVICE);
+    }
+    // The first maintenance run has created the window since the first read.
+    return open(store, layout, encryption);
+  }
+
+  /** As {@link #open}, but ignores the window object: the base snapshot and the segments. */
+  public static Backup openWithInitialWindow(
+      ObjectStore store, BackupLayout layout, Encryption encryption) {
     Checkpoint checkpoint = new BackupCatalog(store).readCheckpoint(layout);
     if (checkpoint.publication().isEmpty()) {
       throw new DamagedBackupException(
@@ -55,11 +74,7 @@ public record Backup(
               .formatted(layout.incarnation(), layout.task()));
     }
     return new Backup(
-        store,
-        layout,
-        encryption,
-        checkpoint,
-        stored.map(StoredWindow::window).orElseGet(() -> createInitialWindow(layout, checkpoint)));
+        store, layout, encryption, checkpoint, createInitialWindow(layout, checkpoint));
   }
 
   /** Returns the window of a published incarnation before any maintenance. */
@@ -150,28 +165,45 @@ public record Backup(
   }
 
   public SnapshotManifest readSnapshotManifest(SnapshotEntry entry) {
-    return readManifest(
-            entry.getManifestName(),
-            footer ->
-                footer.hasManifest()
-                    && footer.getManifest().getSnapshotTs() == entry.getSnapshotTs())
-        .getManifest();
+    SnapshotManifest manifest =
+        readManifest(
+                entry.getManifestName(),
+                footer ->
+                    footer.hasManifest()
+                        && footer.getManifest().getSnapshotTs() == entry.getSnapshotTs())
+            .getManifest();
+    return manifest.toBuilder()
+        .clearFiles()
+        .addAllFiles(Lists.transform(manifest.getFilesList(), this::relocateFile))
+        .build();
   }
 
   public CompactedManifest readCompactedManifest(CompactedLogEntry entry) {
-    return readManifest(
-            entry.getManifestName(),
-            footer ->
-                footer.hasCompactedManifest()
-                    && footer.getCompactedManifest().getAfterTs() == entry.getAfterTs()
-                    && footer.getCompactedManifest().getUntilTs() == entry.getUntilTs())
-        .getCompactedManifest();
+    CompactedManifest manifest =
+        readManifest(
+                entry.getManifestName(),
+                footer ->
+                    footer.hasCompactedManifest()
+                        && footer.getCompactedManifest().getAfterTs() == entry.getAfterTs()
+                        && footer.getCompactedManifest().getUntilTs() == entry.getUntilTs())
+            .getCompactedManifest();
+    return manifest.toBuilder()
+        .clearFiles()
+        .addAllFiles(Lists.transform(manifest.getFilesList(), this::relocateFile))
+        .build();
+  }
+
+  private FileReference relocateFile(FileReference file) {
+    return file.toBuilder().setName(layout.relocateName(file.getName())).build();
   }
 
   /** Reads the state from which the proof of a time after {@code entry} resumes. */
   public ReplayState readReplayState(CompactedLogEntry entry) {
     try {
-      return ReplayState.parseFrom(readCompactedManifest(entry).getReplayState());
+      ReplayState state = ReplayState.parseFrom(readCompactedManifest(entry).getReplayState());
+      return state.getLastSegment().isEmpty()
+          ? state
+          : state.toBuilder().setLastSegment(layout.relocateName(state.getLastSegment())).build();
     } catch (InvalidProtocolBufferException e) {
       throw new DamagedObjectException(
           entry.getManifestName(), "has a malformed replay state: " + e.getMessage());

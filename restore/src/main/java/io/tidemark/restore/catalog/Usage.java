@@ -13,7 +13,7 @@ public record Usage(long objectCount, long storedBytes) {
     return usages.reduce(new Usage(0, 0), Usage::plus);
   }
 
-  Usage plus(Usage other) {
+  public Usage plus(Usage other) {
     return new Usage(objectCount + other.objectCount, storedBytes + other.storedBytes);
   }
 }

@@ -1,15 +1,23 @@
 package io.tidemark.restore.maintenance;
 
+import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Timestamps;
+import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.proto.Retirement;
 import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.StoredDirectory;
 import io.tidemark.restore.catalog.Usage;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.config.MaintenanceConfig;
 import io.tidemark.runtime.text.Durations;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The maintenance operations, which an operator or the {@link MaintenanceSchedule} requests. Each
@@ -73,18 +81,7 @@ public final class BackupMaintainer {
   public TruncationPlan planTruncation(Backup backup, long beforeTs) {
     long earliestTs = Math.max(beforeTs, backup.getEarliestTs());
     backup.checkTimestamp(earliestTs);
-    Optional<Duration> retention = backup.checkpoint().task().retention();
-    if (beforeTs > backup.getEarliestTs()
-        && retention.isPresent()
-        && !hasElapsed(beforeTs, retention.get())) {
-      throw new InvalidInputException(
-          "cannot truncate before %s: task '%s' has a retention of %s, which keeps every time since %s"
-              .formatted(
-                  Timestamps.format(beforeTs),
-                  backup.layout().task(),
-                  Durations.formatDuration(retention.get()),
-                  clock.instant().minus(retention.get())));
-    }
+    checkRetention(backup, beforeTs, "this machine's clock", clock);
     boolean buildsSnapshot =
         beforeTs == earliestTs && beforeTs > WindowTransitions.getNewestSnapshotTs(backup.window());
     long baseTs = buildsSnapshot ? earliestTs : backup.findSnapshot(earliestTs).getSnapshotTs();
@@ -95,9 +92,13 @@ public final class BackupMaintainer {
     return new TruncationPlan(earliestTs, buildsSnapshot, (int) retiredCount, baseTs);
   }
 
-  /** Carries out {@link #planTruncation}. {@link #collectGarbage} later deletes what it retires. */
+  /**
+   * Carries out {@link #planTruncation}, if the storage's clock agrees that the retention allows
+   * it. {@link #collectGarbage} later deletes what it retires.
+   */
   public Backup truncateWindow(Backup backup, long beforeTs) {
     TruncationPlan plan = planTruncation(backup, beforeTs);
+    checkRetention(backup, beforeTs, "the storage's clock", () -> StorageClock.readTime(backup));
     Backup prepared =
         plan.buildsSnapshot()
             ? addSnapshot(compactor.compactLog(backup, beforeTs), beforeTs)
@@ -105,9 +106,16 @@ public final class BackupMaintainer {
     return raiseEarliestTs(prepared, plan.earliestTs());
   }
 
-  /** Deletes retired objects whose grace period has ended, and orphaned uploads. */
+  /** Retires abandoned uploads, and deletes surplus objects and those past their grace period. */
+  @CanIgnoreReturnValue
   public Usage collectGarbage(Backup backup) {
-    return ObjectGarbageCollector.deleteAllGarbage(expireRetirements(backup));
+    Usage retired = deleteExpiredObjects(startGracePeriods(retireAbandonedDirectories(backup)));
+    return retired.plus(deleteSurplusObjects(BackupWrites.reopenBackup(backup)));
+  }
+
+  /** Throws, without changing anything, unless this process may delete objects of the backup. */
+  public static void checkDeleteAccess(Backup backup) {
+    backup.store().deleteObjects(List.of(backup.layout().generateProbeName()));
   }
 
   /** Adds one compacted log, of at most one compaction interval. */
@@ -120,15 +128,74 @@ public final class BackupMaintainer {
         backup, window -> WindowTransitions.raiseEarliestTs(window, earliestTs));
   }
 
-  Backup expireRetirements(Backup backup) {
-    return BackupWrites.updateWindow(
-        backup,
-        window ->
-            WindowTransitions.expireRetirements(window, clock.instant(), config.gracePeriod()));
+  /** Retires the logs and snapshots that a concurrent or interrupted run has left behind. */
+  static Backup retireAbandonedDirectories(Backup backup) {
+    return backup.readWithCurrentWindow(
+        current -> {
+          List<StoredDirectory> directories = StoredDirectory.listDirectories(current);
+          Set<String> names = Set.copyOf(Lists.transform(directories, StoredDirectory::name));
+          for (String name : WindowTransitions.listNamedDirectories(current.window())) {
+            if (!names.contains(name)) {
+              throw new DamagedObjectException(name, "is missing");
+            }
+          }
+          return BackupWrites.updateWindow(
+              current, window -> WindowTransitions.retireAbandonedDirectories(window, directories));
+        });
   }
 
-  private boolean hasElapsed(long sinceTs, Duration duration) {
-    return Duration.between(Timestamps.toInstant(sinceTs), clock.instant()).compareTo(duration)
-        >= 0;
+  Backup startGracePeriods(Backup backup) {
+    return BackupWrites.updateWindow(
+        backup, window -> WindowTransitions.startGracePeriods(window, clock.instant()));
+  }
+
+  List<Retirement> listExpiredRetirements(Backup backup) {
+    return WindowTransitions.listExpiredRetirements(
+        backup.window(), clock.instant(), config.gracePeriod());
+  }
+
+  /** A retirement stays in the window until its objects are gone, so an interrupted run resumes. */
+  @CanIgnoreReturnValue
+  Usage deleteExpiredObjects(Backup backup) {
+    // A concurrent run may delete a manifest that this one reads.
+    return backup.readWithCurrentWindow(
+        current -> {
+          List<Retirement> expired = listExpiredRetirements(current);
+          Usage deleted = new ObjectGarbageCollector(current).deleteRetiredObjects(expired);
+          var _ =
+              BackupWrites.updateWindow(
+                  current,
+                  window -> WindowTransitions.removeRetirements(window, Set.copyOf(expired)));
+          return deleted;
+        });
+  }
+
+  /** Checks each snapshot in time order, and deletes the objects that it does not use. */
+  @CanIgnoreReturnValue
+  static Usage deleteSurplusObjects(Backup backup) {
+    return backup.readWithCurrentWindow(
+        current ->
+            Usage.sumAll(
+                current.window().getSnapshotsList().stream()
+                    .map(new ObjectGarbageCollector(current)::deleteSurplusObjects)));
+  }
+
+  private static void checkRetention(
+      Backup backup, long beforeTs, String clockName, InstantSource clock) {
+    Optional<Duration> retention = backup.checkpoint().task().retention();
+    if (retention.isEmpty() || beforeTs <= backup.getEarliestTs()) {
+      return;
+    }
+    Instant now = clock.instant();
+    if (Duration.between(Timestamps.toInstant(beforeTs), now).compareTo(retention.get()) < 0) {
+      throw new InvalidInputException(
+          "cannot truncate before %s: task '%s' has a retention of %s, which by %s keeps every time since %s"
+              .formatted(
+                  Timestamps.format(beforeTs),
+                  backup.layout().task(),
+                  Durations.formatDuration(retention.get()),
+                  clockName,
+                  now.minus(retention.get())));
+    }
   }
 }

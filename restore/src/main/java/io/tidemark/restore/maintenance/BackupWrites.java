@@ -8,12 +8,15 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.format.SealedFile;
+import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.FileReference;
+import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.WriteResult;
 import io.tidemark.archive.window.StoredWindow;
 import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.Inventory;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
@@ -47,9 +50,13 @@ final class BackupWrites {
    */
   @CanIgnoreReturnValue
   static FileReference uploadFile(Backup backup, String name, SealedFile file) {
-    Failsafe.with(RETRY_POLICY).run(() -> backup.store().putImmutable(name, file.content()));
+    uploadObject(backup, name, file.content());
     checkContent(backup.store(), name, file.content());
     return file.metadata().toReference(name);
+  }
+
+  static void uploadObject(Backup backup, String name, byte[] content) {
+    Failsafe.with(RETRY_POLICY).run(() -> backup.store().putImmutable(name, content));
   }
 
   private static void checkContent(ObjectStore store, String name, byte[] expected) {
@@ -83,6 +90,18 @@ final class BackupWrites {
     return reopenBackup(backup);
   }
 
+  /** Names {@code log} in the window, after finding its objects through the same store. */
+  static Backup addCompactedLog(Backup backup, CompactedLogEntry log) {
+    Inventory.checkLog(backup, log);
+    return updateWindow(backup, window -> WindowTransitions.addCompactedLog(window, log));
+  }
+
+  /** Names {@code snapshot} in the window, after finding its objects through the same store. */
+  static Backup addSnapshot(Backup backup, SnapshotEntry snapshot) {
+    Inventory.checkSnapshot(backup, snapshot);
+    return updateWindow(backup, window -> WindowTransitions.addSnapshot(window, snapshot));
+  }
+
   /** Returns the same incarnation with its current checkpoint and window. */
   static Backup reopenBackup(Backup backup) {
     return Backup.open(backup.store(), backup.layout(), backup.encryption());
@@ -99,15 +118,24 @@ final class BackupWrites {
     if (next.equals(current)) {
       return;
     }
-    String name = layout.getWindowName();
-    byte[] content = StoredWindow.encodeWindow(layout.incarnation(), next);
     if (stored.isEmpty() && !current.equals(backup.window())) {
-      // A new window would omit the existing logs and snapshots, and so turn them into garbage.
-      throw new DamagedObjectException(name, "has been deleted");
+      // A new window would omit the existing logs and snapshots.
+      throw new DamagedObjectException(
+          layout.getWindowName(), "has been deleted; " + StoredWindow.REPAIR_ADVICE);
     }
+    writeWindow(backup, next, stored.map(StoredWindow::etag));
+  }
+
+  /**
+   * Makes one attempt to replace the window whose ETag is {@code etag}, or to create it if that is
+   * empty. Throws {@link UnavailableException} unless storage accepts the write.
+   */
+  static void writeWindow(Backup backup, Window window, Optional<String> etag) {
+    String name = backup.layout().getWindowName();
+    byte[] content = StoredWindow.encodeWindow(backup.layout().incarnation(), window);
     WriteResult result =
-        stored.isPresent()
-            ? backup.store().replaceObject(name, content, stored.get().etag())
+        etag.isPresent()
+            ? backup.store().replaceObject(name, content, etag.get())
             : backup.store().createObject(name, content);
     switch (result) {
       case WriteResult.Accepted _ -> {}

@@ -102,8 +102,7 @@ final class LogCompactor {
         Timestamps.format(untilTs),
         files.stream().mapToLong(file -> file.getRecords().getRecordCount()).sum(),
         files.size());
-    return BackupWrites.updateWindow(
-        backup, window -> WindowTransitions.addCompactedLog(window, entry));
+    return BackupWrites.addCompactedLog(backup, entry);
   }
 
   private List<FileReference> writeLog(Backup backup, CompactedLogEntry entry, String directory) {

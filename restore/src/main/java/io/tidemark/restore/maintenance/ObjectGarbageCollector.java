@@ -1,32 +1,37 @@
 package io.tidemark.restore.maintenance;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Longs;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.common.collect.Sets;
+import io.tidemark.api.Timestamps;
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.FileFooter;
-import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.archive.proto.Retirement;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
 import io.tidemark.archive.storage.ObjectSummary;
 import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.Inventory;
+import io.tidemark.restore.catalog.StoredDirectory;
 import io.tidemark.restore.catalog.Usage;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
- * Deletes objects that neither one stored window nor any successor of it can need. That property is
- * permanent, so a delete is safe however late it lands. The grace period exists only so that
- * readers of an earlier window can finish without starting over.
+ * Deletes the objects that one stored window retires. No successor of that window can need them, so
+ * a delete is safe however late it lands. It first finds whatever replaces them through the same
+ * store, and otherwise throws {@link DamagedObjectException}.
  */
 final class ObjectGarbageCollector {
   private static final int DELETE_BATCH_SIZE = 1000;
@@ -34,114 +39,124 @@ final class ObjectGarbageCollector {
   private static final int PARALLEL_FOOTER_READS = 128;
 
   private final Backup backup;
+  private final Window window;
+  private final Set<String> checkedManifests = new HashSet<>();
 
-  /** The window of {@code backup} must have been read from storage. */
-  private ObjectGarbageCollector(Backup backup) {
+  /** The window of {@code backup} must have been read from its store. */
+  ObjectGarbageCollector(Backup backup) {
     this.backup = backup;
+    this.window = backup.window();
   }
 
-  /** Deletes retired objects whose grace period has ended, and abandoned logs and snapshots. */
-  static void deleteRetiredObjects(Backup backup) {
-    deleteListedObjects(backup, ObjectGarbageCollector::listRetiredObjects);
+  /**
+   * Deletes the objects of {@code expired}, and late segments that no other retirement protects.
+   */
+  Usage deleteRetiredObjects(List<Retirement> expired) {
+    List<StoredDirectory> directories =
+        expired.stream().filter(Retirement::hasDirectory).map(this::getRetiredDirectory).toList();
+    directories.forEach(this::checkReplacements);
+    // Snapshots and manifests go first, so that a repair of the window finds no partial directory.
+    Usage manifests =
+        Usage.sumAll(
+            directories.stream()
+                .sorted(Comparator.comparing(StoredDirectory::kind))
+                .map(directory -> deleteObjects(directory.listManifests(backup.store()))));
+    Usage files =
+        deleteObjects(
+            directories.stream()
+                .flatMap(directory -> backup.store().listObjects(directory.name())));
+    return manifests.plus(files).plus(deleteObjects(listRetiredSegments(expired)));
   }
 
-  /** Also deletes the files that a snapshot's manifest omits, which lists every snapshot file. */
-  @CanIgnoreReturnValue
-  static Usage deleteAllGarbage(Backup backup) {
-    return deleteListedObjects(backup, ObjectGarbageCollector::listAllGarbage);
+  /**
+   * Deletes the duplicate files, other manifests and parts that a complete snapshot does not use.
+   */
+  Usage deleteSurplusObjects(SnapshotEntry snapshot) {
+    return deleteObjects(
+        Inventory.checkSnapshot(backup, snapshot).stream()
+            .filter(
+                object ->
+                    backup.layout().isSnapshotObjectName(snapshot.getSnapshotTs(), object.name())));
   }
 
-  @CanIgnoreReturnValue
-  private static Usage deleteListedObjects(
-      Backup backup, Function<ObjectGarbageCollector, Stream<ObjectSummary>> listing) {
-    // A concurrent run may delete a manifest that the listing reads.
-    return backup.readWithCurrentWindow(
-        current -> {
-          var collector = new ObjectGarbageCollector(current);
-          return collector.deleteObjects(listing.apply(collector));
-        });
+  private StoredDirectory getRetiredDirectory(Retirement retirement) {
+    String name = retirement.getDirectory();
+    return StoredDirectory.parseName(backup, name)
+        .filter(_ -> !WindowTransitions.listNamedDirectories(window).contains(name))
+        .orElseThrow(
+            () ->
+                new DamagedObjectException(
+                    backup.layout().getWindowName(),
+                    "retires %s, which is not an unused snapshot or log".formatted(name)));
   }
 
-  private Stream<ObjectSummary> listAllGarbage() {
-    return Stream.concat(
-        listRetiredObjects(),
-        backup.window().getSnapshotsList().stream().flatMap(this::listOrphans));
+  /** Finds the snapshot and the logs that serve the times of {@code retired}, or the next ones. */
+  private void checkReplacements(StoredDirectory retired) {
+    if (retired.kind() == StoredDirectory.Kind.SNAPSHOT
+        || retired.afterTs() < window.getSnapshots(0).getSnapshotTs()) {
+      window.getSnapshotsList().stream()
+          .filter(snapshot -> snapshot.getSnapshotTs() > retired.afterTs())
+          .findFirst()
+          .filter(snapshot -> checkedManifests.add(snapshot.getManifestName()))
+          .ifPresent(snapshot -> Inventory.checkSnapshot(backup, snapshot));
+    }
+    checkLogs(log -> log.getAfterTs() < retired.untilTs() && retired.afterTs() < log.getUntilTs());
   }
 
-  private Stream<ObjectSummary> listRetiredObjects() {
-    return Stream.concat(
-        listDeadDirectories().flatMap(backup.store()::listObjects), listCoveredSegments());
+  private void checkLogs(Predicate<CompactedLogEntry> isReplacement) {
+    window.getCompactedLogsList().stream()
+        .filter(isReplacement)
+        .filter(log -> checkedManifests.add(log.getManifestName()))
+        .forEach(log -> Inventory.checkLog(backup, log));
   }
 
-  private Stream<ObjectSummary> listOrphans(SnapshotEntry snapshot) {
-    Set<String> liveNames =
-        new HashSet<>(
-            Lists.transform(
-                backup.readSnapshotManifest(snapshot).getFilesList(), FileReference::getName));
-    liveNames.add(snapshot.getManifestName());
-    return backup
-        .store()
-        .listObjects(backup.layout().getSnapshotDirectory(snapshot.getSnapshotTs()))
-        .filter(object -> !liveNames.contains(object.name()));
-  }
-
-  /** Lists the logs and snapshots that the window does not name and that no transition can add. */
-  private Stream<String> listDeadDirectories() {
-    Window window = backup.window();
-    Set<String> liveDirectories =
-        new HashSet<>(Lists.transform(window.getRetirementsList(), Retirement::getDirectory));
-    window
-        .getSnapshotsList()
-        .forEach(
-            snapshot ->
-                liveDirectories.add(WindowTransitions.getDirectory(snapshot.getManifestName())));
-    window
-        .getCompactedLogsList()
-        .forEach(log -> liveDirectories.add(WindowTransitions.getDirectory(log.getManifestName())));
-    return Stream.concat(
-            listDirectoriesBefore(
-                backup.layout().getCompactedRootDirectory(), backup.getCompactedTs()),
-            listDirectoriesBefore(
-                backup.layout().getSnapshotRootDirectory(),
-                WindowTransitions.getNewestSnapshotTs(window)))
-        .filter(directory -> !liveDirectories.contains(directory));
-  }
-
-  /** Lists the subdirectories whose name starts with a timestamp below {@code limitTs}. */
-  private Stream<String> listDirectoriesBefore(String parent, long limitTs) {
-    return backup.store().listDirectories(parent).stream()
-        .filter(
-            name -> {
-              Long timestamp = Longs.tryParse(name.split("-", 2)[0]);
-              return timestamp != null && timestamp < limitTs;
-            })
-        .map(name -> parent + name + "/");
-  }
-
-  private Stream<ObjectSummary> listCoveredSegments() {
-    Set<Long> retiredLogs =
-        Set.copyOf(
-            Lists.transform(backup.window().getRetirementsList(), Retirement::getSegmentsUntilTs));
-    List<CompactedLogEntry> expiredLogs =
-        backup.window().getCompactedLogsList().stream()
-            .takeWhile(log -> !retiredLogs.contains(log.getUntilTs()))
-            .toList();
-    if (expiredLogs.isEmpty()) {
+  /** Lists the covered segments that are older than every log whose grace period continues. */
+  private Stream<ObjectSummary> listRetiredSegments(List<Retirement> expired) {
+    Set<Long> expiredTimes = listSegmentTimes(expired);
+    long protectedTs =
+        Sets.difference(listSegmentTimes(window.getRetirementsList()), expiredTimes).stream()
+            .reduce(Long.MAX_VALUE, Math::min);
+    long retiredTs =
+        Stream.concat(
+                expiredTimes.stream(),
+                window.getCompactedLogsList().stream().map(CompactedLogEntry::getUntilTs))
+            .filter(untilTs -> untilTs < protectedTs)
+            .reduce(Long.MIN_VALUE, Math::max);
+    if (retiredTs == Long.MIN_VALUE) {
       return Stream.empty();
     }
-    CompactedLogEntry log = expiredLogs.getLast();
+    // Retention may have removed the log that ends at retiredTs. A later one covers its segments.
+    CompactedLogEntry log =
+        window.getCompactedLogsList().stream()
+            .filter(entry -> entry.getUntilTs() >= retiredTs)
+            .findFirst()
+            .orElseThrow();
+    checkLogs(entry -> entry.equals(log) || expiredTimes.contains(entry.getUntilTs()));
     ReplayState state = backup.readReplayState(log);
     var coverage = new SegmentCoverage(backup.layout(), log.getUntilTs(), state);
-    String lastSegment = state.getLastSegment();
+    String lastName =
+        log.getUntilTs() == retiredTs
+            ? state.getLastSegment()
+            : Comparators.min(
+                state.getLastSegment(),
+                backup.layout().getLogPosition(Timestamps.toInstant(retiredTs).plusMillis(1)));
     return backup
         .store()
         .listObjects(backup.layout().getLogDirectory())
-        .takeWhile(object -> object.name().compareTo(lastSegment) <= 0)
+        .takeWhile(object -> object.name().compareTo(lastName) <= 0)
+        .filter(object -> BackupLayout.isSegmentName(object.name()))
         .gather(
             Gatherers.mapConcurrent(
                 PARALLEL_FOOTER_READS,
                 object -> Optional.of(object).filter(_ -> isCovered(coverage, object))))
         .flatMap(Optional::stream);
+  }
+
+  private static Set<Long> listSegmentTimes(List<Retirement> retirements) {
+    return retirements.stream()
+        .filter(Retirement::hasSegmentsUntilTs)
+        .map(Retirement::getSegmentsUntilTs)
+        .collect(Collectors.toSet());
   }
 
   private boolean isCovered(SegmentCoverage coverage, ObjectSummary object) {
@@ -150,7 +165,9 @@ final class ObjectGarbageCollector {
           BlockFileReader.open(
                   backup.store(), object.name(), object.sizeBytes(), backup.encryption())
               .getFooter();
-      return footer.hasSegment() && coverage.coversSegment(object.name(), footer.getSegment());
+      return footer.getIncarnation().equals(backup.layout().incarnation().value())
+          && footer.hasSegment()
+          && coverage.coversSegment(object.name(), footer.getSegment());
     } catch (DamagedObjectException _) {
       // Either a concurrent run has deleted it, or it is unreadable and an operator should see it.
       return false;

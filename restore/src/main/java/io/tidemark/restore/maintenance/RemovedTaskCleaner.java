@@ -70,7 +70,7 @@ final class RemovedTaskCleaner {
         || schedule.clock().instant().isBefore(lastStepTime)) {
       return false;
     }
-    ObjectGarbageCollector.deleteAllGarbage(current);
+    schedule.maintainer().collectGarbage(current);
     return true;
   }
 }

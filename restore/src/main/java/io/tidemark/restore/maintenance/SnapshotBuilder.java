@@ -99,8 +99,7 @@ final class SnapshotBuilder {
         slices.size(),
         backup.layout().task(),
         Timestamps.format(snapshotTs));
-    return BackupWrites.updateWindow(
-        backup, window -> WindowTransitions.addSnapshot(window, entry));
+    return BackupWrites.addSnapshot(backup, entry);
   }
 
   /** Returns false if no part of {@code slice} was missing. */

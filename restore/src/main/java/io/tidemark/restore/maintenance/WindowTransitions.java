@@ -4,9 +4,13 @@ import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.Retirement;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
+import io.tidemark.restore.catalog.StoredDirectory;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The pure functions that decide every change of a window. Each is idempotent, and returns its
@@ -59,41 +63,89 @@ final class WindowTransitions {
     return next.build();
   }
 
+  /** Retires each of {@code directories} that the window has replaced without ever naming it. */
+  static Window retireAbandonedDirectories(Window window, List<StoredDirectory> directories) {
+    Set<String> knownNames = new HashSet<>(listNamedDirectories(window));
+    window.getRetirementsList().forEach(retirement -> knownNames.add(retirement.getDirectory()));
+    Window.Builder next = window.toBuilder();
+    directories.stream()
+        .filter(directory -> !knownNames.contains(directory.name()))
+        .filter(directory -> isSuperseded(window, directory))
+        .forEach(directory -> next.addRetirementsBuilder().setDirectory(directory.name()));
+    return next.build();
+  }
+
+  private static boolean isSuperseded(Window window, StoredDirectory directory) {
+    long startTs = directory.afterTs();
+    return switch (directory.kind()) {
+      case SNAPSHOT -> startTs < getNewestSnapshotTs(window);
+      // The start of a log that is in progress, or in a gap of a repaired window, is not covered.
+      case COMPACTED_LOG ->
+          window.getCompactedLogsList().stream()
+              .anyMatch(
+                  log ->
+                      startTs < log.getUntilTs()
+                          && (log.getAfterTs() <= startTs
+                              || startTs < window.getSnapshots(0).getSnapshotTs()));
+    };
+  }
+
   /**
-   * Starts the grace period of each new retirement, and removes those whose period has ended. A
-   * start in the future, from a clock that was ahead, is replaced.
+   * Starts the grace period of each new retirement. A start in the future, from a clock that was
+   * ahead, is replaced.
    *
    * @param now read after {@code window} was read from storage. The writer of a retirement cannot
    *     supply this time, because its write may land arbitrarily late.
    */
-  static Window expireRetirements(Window window, Instant now, Duration gracePeriod) {
-    List<Retirement> remaining =
-        window.getRetirementsList().stream()
-            .map(
-                retirement ->
-                    retirement.hasObservedMillis()
-                            && retirement.getObservedMillis() <= now.toEpochMilli()
-                        ? retirement
-                        : retirement.toBuilder().setObservedMillis(now.toEpochMilli()).build())
-            .filter(
-                retirement ->
-                    Duration.between(Instant.ofEpochMilli(retirement.getObservedMillis()), now)
+  static Window startGracePeriods(Window window, Instant now) {
+    Window.Builder next = window.toBuilder();
+    for (Retirement.Builder retirement : next.getRetirementsBuilderList()) {
+      if (!retirement.hasObservedMillis() || retirement.getObservedMillis() > now.toEpochMilli()) {
+        retirement.setObservedMillis(now.toEpochMilli());
+      }
+    }
+    return next.build();
+  }
+
+  /** Lists the retirements whose grace period has ended. */
+  static List<Retirement> listExpiredRetirements(Window window, Instant now, Duration gracePeriod) {
+    return window.getRetirementsList().stream()
+        .filter(
+            retirement ->
+                retirement.hasObservedMillis()
+                    && Duration.between(Instant.ofEpochMilli(retirement.getObservedMillis()), now)
                             .compareTo(gracePeriod)
-                        < 0)
-            .toList();
-    return window.toBuilder().clearRetirements().addAllRetirements(remaining).build();
+                        >= 0)
+        .toList();
+  }
+
+  /** Removes {@code finished}, whose objects have been deleted. */
+  static Window removeRetirements(Window window, Set<Retirement> finished) {
+    return window.toBuilder()
+        .clearRetirements()
+        .addAllRetirements(
+            window.getRetirementsList().stream()
+                .filter(retirement -> !finished.contains(retirement))
+                .toList())
+        .build();
   }
 
   static long getNewestSnapshotTs(Window window) {
     return window.getSnapshotsList().getLast().getSnapshotTs();
   }
 
-  /** Returns the directory of a manifest, which also holds every file that the manifest names. */
-  static String getDirectory(String manifestName) {
-    return manifestName.substring(0, manifestName.lastIndexOf('/') + 1);
+  /** Lists the directories of the snapshots and logs in use. */
+  static List<String> listNamedDirectories(Window window) {
+    return Stream.concat(
+            window.getSnapshotsList().stream().map(SnapshotEntry::getManifestName),
+            window.getCompactedLogsList().stream().map(CompactedLogEntry::getManifestName))
+        .map(StoredDirectory::getDirectoryName)
+        .toList();
   }
 
   private static Retirement retireDirectory(String manifestName) {
-    return Retirement.newBuilder().setDirectory(getDirectory(manifestName)).build();
+    return Retirement.newBuilder()
+        .setDirectory(StoredDirectory.getDirectoryName(manifestName))
+        .build();
   }
 }

@@ -3,14 +3,13 @@ package io.tidemark.restore.read;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.BackupLayout;
-import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.Window;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.restore.catalog.Backup;
-import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.restore.catalog.BackupLocation;
+import io.tidemark.restore.catalog.WindowRepair;
 import io.tidemark.restore.proof.UnprovenTimeException;
 import io.tidemark.restore.sort.SortResources;
 import java.util.ArrayList;
@@ -41,29 +40,24 @@ public record RecoveryPoint(Backup backup, long timestamp, KeyRanges ranges) {
 
   /**
    * Lists the ways to read a damaged backup: from each snapshot of the window, newest first, and
-   * from the base snapshot and the segments alone, which serves if the window object is damaged.
+   * from the base snapshot and the segments alone. A missing or damaged window is rebuilt in
+   * memory.
    */
   private static Collection<Backup> listViews(
       ObjectStore store, BackupLayout layout, Encryption encryption) {
-    Set<Backup> views = new LinkedHashSet<>();
-    Checkpoint checkpoint;
+    Backup backup;
     try {
-      Backup backup = Backup.open(store, layout, encryption);
-      checkpoint = backup.checkpoint();
-      for (Window.Builder window = backup.window().toBuilder();
-          window.getSnapshotsCount() > 0;
-          window.removeSnapshots(window.getSnapshotsCount() - 1)) {
-        views.add(backup.withWindow(window.build()));
-      }
-    } catch (DamagedObjectException e) {
-      checkpoint = new BackupCatalog(store).readCheckpoint(layout);
-      if (checkpoint.publication().isEmpty()) {
-        throw e;
-      }
+      backup = Backup.open(store, layout, encryption);
+    } catch (DamagedObjectException _) {
+      backup = WindowRepair.rebuildWindow(store, layout, encryption).backup();
     }
-    views.add(
-        new Backup(
-            store, layout, encryption, checkpoint, Backup.createInitialWindow(layout, checkpoint)));
+    Set<Backup> views = new LinkedHashSet<>();
+    for (Window.Builder window = backup.window().toBuilder();
+        window.getSnapshotsCount() > 0;
+        window.removeSnapshots(window.getSnapshotsCount() - 1)) {
+      views.add(backup.withWindow(window.build()));
+    }
+    views.add(backup.withWindow(Backup.createInitialWindow(layout, backup.checkpoint())));
     return views;
   }
 

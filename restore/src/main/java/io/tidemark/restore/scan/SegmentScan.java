@@ -5,6 +5,7 @@ import com.google.common.collect.Iterators;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Timestamps;
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.coverage.ForkDetector;
 import io.tidemark.restore.catalog.Backup;
@@ -97,6 +98,7 @@ final class SegmentScan {
         backup
             .store()
             .listObjects(backup.layout().getLogDirectory(), startAfter)
+            .filter(object -> BackupLayout.isSegmentName(object.name()))
             .map(
                 object ->
                     ScanInput.newBuilder()

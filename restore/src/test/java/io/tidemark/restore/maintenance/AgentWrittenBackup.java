@@ -130,6 +130,9 @@ final class AgentWrittenBackup {
   AgentWrittenBackup(ObjectStore store, Encryption encryption, Optional<Duration> retention) {
     this.store = store;
     this.encryption = encryption;
+    if (store instanceof InMemoryObjectStore memory) {
+      memory.clock = this::getNow;
+    }
     task =
         new TaskDescriptor(
             layout.task(),
@@ -223,7 +226,10 @@ final class AgentWrittenBackup {
    * history.
    */
   void assertWindowIsExact() {
-    Backup backup = openBackup();
+    assertWindowIsExact(openBackup());
+  }
+
+  void assertWindowIsExact(Backup backup) {
     var reader =
         new BackupReader(
             backup,

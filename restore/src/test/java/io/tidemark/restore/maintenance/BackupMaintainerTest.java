@@ -194,8 +194,10 @@ class BackupMaintainerTest {
       Backup backup =
           schedule.runSnapshotStep(
               schedule.runDeletionStep(schedule.runLogStep(source.openBackup())));
+      // A log is written up to 3 s after its end, and ends every 5 s.
+      long limitTs = Timestamps.minus(backup.getCompactedTs(), retention);
       assertThat(backup.getEarliestTs())
-          .isEqualTo(Math.max(START_TS, Timestamps.minus(backup.getCompactedTs(), retention)));
+          .isBetween(Timestamps.minus(limitTs, Duration.ofSeconds(5)), Math.max(START_TS, limitTs));
       assertThat(source.listNames("")).hasSizeLessThan(60);
       source.assertWindowIsExact();
     }

@@ -5,18 +5,25 @@ import io.tidemark.archive.storage.ObjectSummary;
 import io.tidemark.archive.storage.StoredObject;
 import io.tidemark.archive.storage.WriteResult;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 
 /** An object store for tests that repeat a scenario once per request. */
 final class InMemoryObjectStore implements ObjectStore {
   private final NavigableMap<String, StoredObject> objects = new ConcurrentSkipListMap<>();
+  private final Map<String, Instant> writeTimes = new ConcurrentHashMap<>();
+
+  /** The source of modification times. */
+  volatile InstantSource clock = InstantSource.system();
 
   @Override
   public Optional<StoredObject> getObject(String name) {
@@ -50,7 +57,10 @@ final class InMemoryObjectStore implements ObjectStore {
         .filter(entry -> entry.getKey().startsWith(directory))
         .map(
             entry ->
-                new ObjectSummary(entry.getKey(), entry.getValue().content().length, Instant.EPOCH))
+                new ObjectSummary(
+                    entry.getKey(),
+                    entry.getValue().content().length,
+                    writeTimes.get(entry.getKey())))
         .toList()
         .stream();
   }
@@ -79,6 +89,7 @@ final class InMemoryObjectStore implements ObjectStore {
       return new WriteResult.Rejected();
     }
     String etag = UUID.randomUUID().toString();
+    writeTimes.put(name, clock.instant());
     objects.put(name, new StoredObject(content, etag));
     return new WriteResult.Accepted(etag);
   }

@@ -63,10 +63,9 @@ class RemovedTaskCleanerTest {
   }
 
   @Test
-  void finishesADeletionThatWasInterruptedAfterItsWindowUpdate() {
-    schedule.maintainer().expireRetirements(source.openBackup());
-    source.advanceTime(GRACE_PERIOD);
-    schedule.maintainer().expireRetirements(source.openBackup());
+  void deletesSegmentsWhoseRetirementAnEarlierReleaseRemovedBeforeItsDeletes() {
+    BackupWrites.updateWindow(
+        source.openBackup(), window -> window.toBuilder().clearRetirements().build());
 
     assertThat(cleaner.cleanUpTask(spec)).isFalse();
     source.advanceTime(GRACE_PERIOD);

@@ -1,0 +1,111 @@
+package io.tidemark.cli.backup;
+
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.Timestamps;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.audit.AuditLog;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.cli.command.BaseCommand;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.BackupLocation;
+import io.tidemark.restore.maintenance.WindowRepairer;
+import io.tidemark.runtime.text.JsonTimestamp;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code backup repair}. */
+@Command(
+    name = "repair",
+    description =
+        "Rebuild a missing, damaged or outdated window object from the manifests in storage. Without --yes, only print what would happen.",
+    footer = {
+      "  tidemark backup repair --storage s3://backups/prod --task payments",
+      "  tidemark backup repair --storage s3://backups/prod --task payments --yes"
+    })
+final class BackupRepairCommand extends BaseCommand {
+  /** {@code defect} is null if the stored window needs no repair. */
+  private record Result(
+      String incarnation,
+      boolean dryRun,
+      @Nullable String defect,
+      @JsonTimestamp long earliestTs,
+      @JsonTimestamp long checkpointTs,
+      int snapshotCount,
+      int compactedLogCount,
+      List<String> problems) {}
+
+  @Mixin private BackupOptions backupOptions;
+
+  @Option(names = "--yes", description = "Write the rebuilt window.")
+  private boolean isConfirmed;
+
+  @Override
+  protected void execute() {
+    try (ObjectStore store = backupOptions.openStore()) {
+      BackupLocation location = backupOptions.selectLocation(store, OptionalLong.empty());
+      BackupLayout layout = location.layout();
+      Encryption encryption = Encryption.load(location.keysetFile());
+      Optional<WindowRepairer.Plan> plan = WindowRepairer.planRepair(store, layout, encryption);
+      if (plan.isPresent()) {
+        repairWindow(plan.get());
+      } else {
+        printResult(
+            createResult(Backup.open(store, layout, encryption), null, List.of()),
+            "The window of incarnation %s needs no repair.".formatted(layout.incarnation()));
+      }
+    }
+  }
+
+  private void repairWindow(WindowRepairer.Plan plan) {
+    Backup backup = plan.repair().backup();
+    if (isConfirmed) {
+      WindowRepairer.applyRepair(plan);
+      new AuditLog(backup.store(), backup.layout())
+          .recordCommand(
+              System.getProperty("user.name"),
+              "backup repair",
+              "rebuilt the %s window".formatted(plan.defect()));
+    }
+    Result result = createResult(backup, plan.defect(), plan.repair().problems());
+    printResult(
+        result,
+        """
+        The window of incarnation %s %s %s.
+        The rebuilt window has %d snapshots and %d compacted logs, from %s to %s.
+        %s"""
+            .formatted(
+                result.incarnation(),
+                isConfirmed ? "was" : "is",
+                plan.defect(),
+                result.snapshotCount(),
+                result.compactedLogCount(),
+                Timestamps.format(result.earliestTs()),
+                Timestamps.format(result.checkpointTs()),
+                isConfirmed
+                    ? "It is stored. Check it with 'tidemark backup verify'."
+                    : "Dry run; add --yes to store it."));
+    if (!result.problems().isEmpty()) {
+      throw new DamagedBackupException(
+          "some times of the rebuilt window are not restorable:\n  "
+              + String.join("\n  ", result.problems()));
+    }
+  }
+
+  private Result createResult(Backup backup, @Nullable String defect, List<String> problems) {
+    return new Result(
+        backup.layout().incarnation().value(),
+        !isConfirmed,
+        defect,
+        backup.getEarliestTs(),
+        backup.getCheckpointTs(),
+        backup.window().getSnapshotsCount(),
+        backup.window().getCompactedLogsCount(),
+        problems);
+  }
+}

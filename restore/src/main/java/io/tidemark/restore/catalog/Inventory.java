@@ -1,0 +1,55 @@
+package io.tidemark.restore.catalog;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.proto.CompactedLogEntry;
+import io.tidemark.archive.proto.FileReference;
+import io.tidemark.archive.proto.SnapshotEntry;
+import io.tidemark.archive.storage.ObjectSummary;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Finds the objects of a snapshot or compacted log in storage. It reads the manifest, compares it
+ * with a listing by name and size, and throws {@link DamagedObjectException} on a difference.
+ */
+public final class Inventory {
+  private Inventory() {}
+
+  /** Returns the other objects in the snapshot's directory, in name order. */
+  @CanIgnoreReturnValue
+  public static List<ObjectSummary> checkSnapshot(Backup backup, SnapshotEntry snapshot) {
+    return checkFiles(
+        backup, snapshot.getManifestName(), backup.readSnapshotManifest(snapshot).getFilesList());
+  }
+
+  public static void checkLog(Backup backup, CompactedLogEntry log) {
+    var _ =
+        checkFiles(backup, log.getManifestName(), backup.readCompactedManifest(log).getFilesList());
+  }
+
+  private static List<ObjectSummary> checkFiles(
+      Backup backup, String manifestName, List<FileReference> files) {
+    Map<String, ObjectSummary> objects = new TreeMap<>();
+    backup
+        .store()
+        .listObjects(StoredDirectory.getDirectoryName(manifestName))
+        .forEach(object -> objects.put(object.name(), object));
+    for (FileReference file : files) {
+      ObjectSummary object = objects.get(file.getName());
+      if (object == null) {
+        throw new DamagedObjectException(file.getName(), "is missing");
+      }
+      if (object.sizeBytes() != file.getSizeBytes()) {
+        throw new DamagedObjectException(
+            file.getName(),
+            "has %d bytes, but its manifest lists %d"
+                .formatted(object.sizeBytes(), file.getSizeBytes()));
+      }
+    }
+    files.forEach(file -> objects.remove(file.getName()));
+    objects.remove(manifestName);
+    return List.copyOf(objects.values());
+  }
+}
