@@ -19,7 +19,6 @@ import io.tidemark.coordinator.status.StatusReader;
 import io.tidemark.coordinator.status.TaskMetrics;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.election.Candidate;
-import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
 import io.tidemark.runtime.ServerContext;
@@ -49,6 +48,7 @@ public final class Coordinator implements AutoCloseable {
   private Coordinator(ServerContext server, CoordinatorContext context) {
     this.context = context;
     MetadataClient metadata = context.metadata();
+    registration = metadata.registerServer(server, MemberRole.COORDINATOR);
     heapMonitor = new HeapMonitor(context);
     var ownerService = new OwnerService(context, heapMonitor);
     var statusReader =
@@ -68,15 +68,6 @@ public final class Coordinator implements AutoCloseable {
         new TaskQueryService(context, statusReader),
         Role.READER,
         Map.of(TaskQueryGrpc.getPollCheckpointMethod(), Role.CLIENT));
-    registration =
-        metadata
-            .getMembership()
-            .registerMember(
-                new Member(
-                    server.getName(),
-                    MemberRole.COORDINATOR,
-                    server.getAdvertisedAddress(),
-                    Map.of()));
     warmUpTask = PeriodicTask.start("warm-up", WARM_UP_INTERVAL, new StandbyWarmUp(context));
     candidate =
         metadata.getElection(MemberRole.COORDINATOR).joinElection(server.getName(), ownerService);

@@ -11,15 +11,20 @@ import io.tidemark.metadata.election.TimestampBound;
 import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.metadata.topology.GroupTable;
+import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
 import io.tidemark.metadata.topology.RejoinMarker;
+import io.tidemark.metadata.topology.ServerRegistration;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.metadata.zookeeper.DocumentDirectory;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
+import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.config.ClusterConfig;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entry point to a cluster's metadata; a process needs one. Thread-safe.
@@ -37,6 +42,7 @@ public final class MetadataClient implements AutoCloseable {
 
   private static final Duration CLIENT_CONNECT_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration SERVER_CONNECT_TIMEOUT = Duration.ofMinutes(10);
+  private static final String IDENTITY_PATH = "/cluster";
 
   private final ZooKeeperSession session;
   private final String clusterId;
@@ -78,7 +84,7 @@ public final class MetadataClient implements AutoCloseable {
     var identity =
         new Document<>(
             session,
-            "/cluster",
+            IDENTITY_PATH,
             ClusterIdentity.class,
             new ClusterIdentity(ProtocolVersion.LATEST.getNumber(), null));
     try {
@@ -89,7 +95,9 @@ public final class MetadataClient implements AutoCloseable {
                   .withMaxAttempts(-1)
                   .withMaxDuration(connectTimeout)
                   .build())
-          .run(() -> checkIdentity(identity, clusterId));
+          .run(() -> checkIdentity(claimIdentity(identity, clusterId), clusterId));
+      session.requireIdentity(
+          IDENTITY_PATH, ClusterIdentity.class, actual -> checkIdentity(actual, clusterId));
       return new MetadataClient(session, clusterId, identity);
     } catch (RuntimeException e) {
       session.close();
@@ -107,6 +115,22 @@ public final class MetadataClient implements AutoCloseable {
 
   public Membership getMembership() {
     return membership;
+  }
+
+  /** Registers a server that keeps no durable state; see {@link ServerRegistration}. */
+  public Membership.Registration registerServer(ServerContext context, MemberRole role) {
+    return registerServer(context, role, Map.of(), null);
+  }
+
+  /** Registers a server before it serves or calls anything; see {@link ServerRegistration}. */
+  public Membership.Registration registerServer(
+      ServerContext context, MemberRole role, Map<String, String> labels, @Nullable String diskId) {
+    context
+        .getIdentity()
+        .requireServerIdentity(
+            () -> clusterVersion.getActiveVersion().isAtLeast(ProtocolVersion.V2));
+    var member = new Member(context.getName(), role, context.getAdvertisedAddress(), labels);
+    return new ServerRegistration(context, membership, member, diskId);
   }
 
   public Document<GroupTable> getGroupTable() {
@@ -152,13 +176,16 @@ public final class MetadataClient implements AutoCloseable {
     session.close();
   }
 
-  private static void checkIdentity(Document<ClusterIdentity> identity, String clusterId) {
-    ClusterIdentity actual =
-        identity.updateValue(
-            current ->
-                current.clusterId() == null
-                    ? new ClusterIdentity(current.formatVersion(), clusterId)
-                    : current);
+  private static ClusterIdentity claimIdentity(
+      Document<ClusterIdentity> identity, String clusterId) {
+    return identity.updateValue(
+        current ->
+            current.clusterId() == null
+                ? new ClusterIdentity(current.formatVersion(), clusterId)
+                : current);
+  }
+
+  private static void checkIdentity(ClusterIdentity actual, String clusterId) {
     if (!clusterId.equals(actual.clusterId())) {
       throw new InvalidInputException(
           "the metadata servers hold cluster '%s'; expected cluster '%s'"

@@ -74,6 +74,8 @@ public final class Node implements Closeable {
     NodeDirectory directory =
         parts.register(
             NodeDirectory.lockDirectory(context.getDataDirectory(), config.clusterId(), name));
+    parts.register(
+        metadata.registerServer(context, MemberRole.NODE, labels, directory.loadDiskId())::close);
     client = TidemarkClient.connect(config, context.getChannelPool());
     parts.register(client::close);
 
@@ -98,8 +100,6 @@ public final class Node implements Closeable {
     startKvService();
     startAdminServices(startHeartbeats(), startMonitors(probe));
 
-    var member = new Member(name, MemberRole.NODE, context.getAdvertisedAddress(), labels);
-    parts.register(metadata.getMembership().registerMember(member)::close);
     parts.register(() -> replicaHost.transferAllLeaderships(HANDOFF_TIMEOUT));
   }
 

@@ -6,12 +6,14 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.runtime.file.TextFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
 
 /**
  * The exclusive use of a node's data directory. A second process would corrupt the Raft logs, and
@@ -52,6 +54,16 @@ final class NodeDirectory implements Closeable {
   /** Returns the directory of the working databases, which are rebuilt at every start. */
   Path getStoreDirectory() {
     return path.resolve("store");
+  }
+
+  /** Returns the ID that distinguishes this directory from a replacement, and creates it once. */
+  String loadDiskId() throws IOException {
+    Path file = path.resolve("disk-id");
+    if (Files.notExists(file)) {
+      TextFiles.writeText(file, UUID.randomUUID() + "\n");
+    }
+    // A damaged file yields another ID, which only makes the directory count as a replacement.
+    return new String(Files.readAllBytes(file), UTF_8).trim();
   }
 
   @Override

@@ -30,6 +30,7 @@ public final class PlacementServer implements AutoCloseable {
     this.context = context;
     metadata =
         MetadataClient.connectServer(context.getConfig(), MetadataClient.ELECTION_SESSION_TIMEOUT);
+    registration = metadata.registerServer(context, MemberRole.PLACEMENT);
     client = TidemarkClient.connect(context.getConfig(), context.getChannelPool());
     PlacementMetrics.IS_LEADER.set(0);
     context
@@ -44,10 +45,6 @@ public final class PlacementServer implements AutoCloseable {
                 Role.ADMIN,
                 PlacementGrpc.getRemoveNodeMethod(),
                 Role.ADMIN));
-    var member =
-        new Member(
-            context.getName(), MemberRole.PLACEMENT, context.getAdvertisedAddress(), Map.of());
-    registration = metadata.getMembership().registerMember(member);
     candidate =
         metadata
             .getElection(MemberRole.PLACEMENT)

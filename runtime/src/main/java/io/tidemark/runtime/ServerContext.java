@@ -4,6 +4,7 @@ import static io.tidemark.runtime.text.Addresses.formatAddress;
 import static io.tidemark.runtime.text.Addresses.parseAddress;
 import static java.util.Objects.requireNonNullElse;
 
+import io.tidemark.api.TidemarkException;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
 import io.tidemark.runtime.rpc.ProcessIdentity;
@@ -11,6 +12,7 @@ import io.tidemark.runtime.rpc.RpcServer;
 import io.tidemark.runtime.text.Addresses;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The identity, bound ports and outgoing channels of one server process. A role adds its services
@@ -25,6 +27,7 @@ public final class ServerContext implements AutoCloseable {
   private final RpcServer rpcServer;
   private final HttpEndpoint httpEndpoint;
   private final ChannelPool channelPool;
+  private final CompletableFuture<TidemarkException> failure = new CompletableFuture<>();
 
   private ServerContext(ServerSettings settings, ProcessIdentity identity, RpcServer rpcServer) {
     this.settings = settings;
@@ -95,6 +98,16 @@ public final class ServerContext implements AutoCloseable {
   /** Creates a pool with connections of its own, which the caller must close. */
   public ChannelPool createChannelPool() {
     return new ChannelPool(settings.config(), identity);
+  }
+
+  /** Asks the process to close its role and exit with {@code cause}. Never blocks. */
+  public void reportFailure(TidemarkException cause) {
+    failure.complete(cause);
+  }
+
+  /** Returns a future that completes with the first cause given to {@link #reportFailure}. */
+  public CompletableFuture<TidemarkException> getFailure() {
+    return failure.copy();
   }
 
   @Override

@@ -1,9 +1,11 @@
 package io.tidemark.cli.server;
 
+import io.tidemark.api.TidemarkException;
 import io.tidemark.cli.command.ShutdownGuard;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.ServerSettings;
 import java.nio.file.Files;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +28,8 @@ public abstract class RoleCommand extends ProcessCommand {
       try (AutoCloseable _ = startRole(context)) {
         var stopRequested = new CountDownLatch(1);
         guard.setStopAction(stopRequested::countDown);
+        CompletableFuture<TidemarkException> failure = context.getFailure();
+        var _ = failure.thenRun(stopRequested::countDown);
         context.getHttpEndpoint().setServing(true);
         logger
             .atInfo()
@@ -36,6 +40,9 @@ public abstract class RoleCommand extends ProcessCommand {
         stopRequested.await();
         logger.info("Shutting down");
         context.getHttpEndpoint().setServing(false);
+        if (failure.isDone()) {
+          throw failure.join();
+        }
       }
     }
   }

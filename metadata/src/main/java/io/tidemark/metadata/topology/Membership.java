@@ -1,5 +1,6 @@
 package io.tidemark.metadata.topology;
 
+import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.metadata.zookeeper.DocumentDirectory;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import java.util.Collection;
@@ -20,6 +21,7 @@ import org.apache.zookeeper.CreateMode;
  */
 public final class Membership {
   private static final String LIVE_PATH = "/live";
+  private static final String RUNS_PATH = "/runs";
 
   /** Separates the member name from the run's ID in a liveness znode. No name contains it. */
   private static final String RUN_SEPARATOR = "@";
@@ -56,6 +58,26 @@ public final class Membership {
             new byte[0]);
     liveZnode.start();
     return () -> ZooKeeperSession.closeRecipe(liveZnode);
+  }
+
+  /** Replaces the record with the member's name if it exists and differs. */
+  void repairMember(Member member) {
+    Member expected = member.withLatestProtocol();
+    if (!readMember(member.name()).orElse(expected).equals(expected)) {
+      members.putValue(member.name(), expected);
+    }
+  }
+
+  /**
+   * Returns a new handle to the latest run of {@code name}, which outlives the member's removal.
+   */
+  Document<MemberRun> openRunDocument(String name) {
+    return new Document<>(
+        session, RUNS_PATH + "/" + name, MemberRun.class, MemberRun.createInitial(name));
+  }
+
+  List<MemberRun> readRuns() {
+    return new DocumentDirectory<>(session, RUNS_PATH, MemberRun.class).readValues();
   }
 
   /** Deletes the record of a process that has left the cluster permanently. */

@@ -9,6 +9,7 @@ import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Gatherers;
 import org.apache.curator.framework.recipes.cache.ChildData;
 import org.apache.curator.framework.recipes.cache.CuratorCache;
 import org.apache.curator.framework.recipes.cache.CuratorCacheListener;
@@ -20,6 +21,8 @@ import org.apache.zookeeper.KeeperException;
  * that reach ZooKeeper throw {@link UnavailableException} if it fails.
  */
 public final class DocumentDirectory<T> {
+  private static final int MAX_CONCURRENT_READS = 32;
+
   private final ZooKeeperSession session;
   private final String path;
   private final Class<T> type;
@@ -68,7 +71,8 @@ public final class DocumentDirectory<T> {
   public List<T> readValues() {
     return session.listChildren(path).stream()
         .sorted()
-        .flatMap(name -> readValue(name).stream())
+        .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READS, this::readValue))
+        .flatMap(Optional::stream)
         .toList();
   }
 

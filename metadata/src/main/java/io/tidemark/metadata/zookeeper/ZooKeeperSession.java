@@ -6,16 +6,15 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.curator.CuratorZookeeperClient;
 import org.apache.curator.RetryLoop;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.framework.state.SessionConnectionStateErrorPolicy;
 import org.apache.curator.retry.RetryUntilElapsed;
-import org.apache.curator.utils.ZookeeperFactory;
+import org.apache.curator.utils.ZKPaths;
 import org.apache.zookeeper.KeeperException;
-import org.apache.zookeeper.ZooKeeper;
-import org.apache.zookeeper.client.ZKClientConfig;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +37,7 @@ public final class ZooKeeperSession implements AutoCloseable {
     T apply(CuratorFramework curator) throws Exception;
   }
 
+  private final ClientFactory clientFactory;
   private final CuratorFramework curator;
   private final String connectString;
 
@@ -45,10 +45,11 @@ public final class ZooKeeperSession implements AutoCloseable {
   public ZooKeeperSession(
       List<String> addresses, @Nullable TlsConfig tls, Duration sessionTimeout) {
     connectString = String.join(",", addresses);
+    clientFactory = new ClientFactory(tls);
     curator =
         CuratorFrameworkFactory.builder()
             .connectString(connectString)
-            .zookeeperFactory(createClientFactory(tls))
+            .zookeeperFactory(clientFactory)
             .namespace("tidemark")
             .sessionTimeoutMs(Math.toIntExact(sessionTimeout.toMillis()))
             .connectionTimeoutMs(CONNECTION_TIMEOUT_MILLIS)
@@ -64,16 +65,15 @@ public final class ZooKeeperSession implements AutoCloseable {
     curator.start();
   }
 
-  private static ZookeeperFactory createClientFactory(@Nullable TlsConfig tls) {
-    var clientConfig = new ZKClientConfig();
-    // Even unconfigured, SASL waits for reverse DNS before each connection, which can take longer
-    // than the session timeout.
-    clientConfig.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
-    if (tls != null) {
-      return ZooKeeperTls.createClientFactory(tls, clientConfig);
-    }
-    return (connectString, sessionTimeoutMillis, watcher, canBeReadOnly) ->
-        new ZooKeeper(connectString, sessionTimeoutMillis, watcher, canBeReadOnly, clientConfig);
+  /**
+   * Lets later sessions connect only to a server that has the document {@code path}, and only if
+   * {@code check} throws no exception for it.
+   */
+  public <T> void requireIdentity(String path, Class<T> type, Consumer<T> check) {
+    clientFactory.requireIdentity(
+        new ClientFactory.IdentityZnode(
+            ZKPaths.makePath(curator.getNamespace(), path),
+            bytes -> check.accept(DocumentCodec.decodeDocument(path, bytes, type))));
   }
 
   public CuratorFramework getCurator() {

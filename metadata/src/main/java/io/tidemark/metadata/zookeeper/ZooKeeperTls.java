@@ -12,12 +12,8 @@ import java.net.UnknownHostException;
 import java.util.Properties;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
-import org.apache.curator.utils.ZookeeperFactory;
 import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.KeeperException;
-import org.apache.zookeeper.ZooKeeper;
-import org.apache.zookeeper.client.ConnectStringParser;
-import org.apache.zookeeper.client.StaticHostProvider;
 import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxn;
@@ -41,7 +37,7 @@ public final class ZooKeeperTls {
 
   /** Adds the TLS settings of a server, which the calling thread must then start. */
   public static void configureServer(TlsConfig config, Properties properties) {
-    CREDENTIALS.set(TlsCredentials.forConfig(config));
+    selectCredentials(config);
     properties.setProperty("serverCnxnFactory", NettyServerCnxnFactory.class.getName());
     properties.setProperty("authProvider.x509", HandshakeAuthentication.class.getName());
     properties.setProperty("ssl.context.supplier.class", ClientPortContext.class.getName());
@@ -52,9 +48,8 @@ public final class ZooKeeperTls {
     properties.setProperty("ssl.quorum.clientHostnameVerification", "false");
   }
 
-  static ZookeeperFactory createClientFactory(TlsConfig config, ZKClientConfig clientConfig) {
-    TlsCredentials credentials = TlsCredentials.forConfig(config);
-    Caller identity = credentials.getIdentity();
+  static void configureClient(TlsConfig config, ZKClientConfig clientConfig) {
+    Caller identity = TlsCredentials.forConfig(config).getIdentity();
     // The server's refusal would reach the caller only as a connection timeout.
     if (!identity.role().includes(CLIENT_PORT_ROLE)) {
       throw new TidemarkException(
@@ -65,22 +60,21 @@ public final class ZooKeeperTls {
         ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
     clientConfig.setProperty(
         "zookeeper.ssl.context.supplier.class", ClientPortContext.class.getName());
-    return (connectString, sessionTimeoutMillis, watcher, canBeReadOnly) -> {
-      CREDENTIALS.set(credentials);
-      var hosts =
-          new StaticHostProvider(
-              new ConnectStringParser(connectString).getServerAddresses(),
-              ZooKeeperTls::resolveKeepingName);
-      return new ZooKeeper(
-          connectString, sessionTimeoutMillis, watcher, canBeReadOnly, hosts, clientConfig);
-    };
+  }
+
+  /**
+   * Sets the credentials of the clients and servers that the calling thread and its descendants
+   * create.
+   */
+  static void selectCredentials(TlsConfig config) {
+    CREDENTIALS.set(TlsCredentials.forConfig(config));
   }
 
   /**
    * Resolves {@code host} to addresses that carry it as their name. For an IP address, ZooKeeper
    * would otherwise verify the server's certificate against the result of a reverse DNS lookup.
    */
-  private static InetAddress[] resolveKeepingName(String host) throws UnknownHostException {
+  static InetAddress[] resolveKeepingName(String host) throws UnknownHostException {
     InetAddress[] addresses = InetAddress.getAllByName(host);
     for (int index = 0; index < addresses.length; index++) {
       addresses[index] = InetAddress.getByAddress(host, addresses[index].getAddress());

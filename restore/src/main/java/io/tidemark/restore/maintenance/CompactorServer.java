@@ -13,7 +13,6 @@ import io.tidemark.metadata.task.TaskIntent;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.metadata.task.TaskSpec;
-import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
 import io.tidemark.metadata.zookeeper.DocumentDirectory;
@@ -26,7 +25,6 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -70,20 +68,12 @@ public final class CompactorServer implements ElectionListener {
   public static AutoCloseable start(ServerContext context) {
     MetadataClient metadata =
         MetadataClient.connectServer(context.getConfig(), MetadataClient.DEFAULT_SESSION_TIMEOUT);
+    Membership.Registration registration = metadata.registerServer(context, MemberRole.COMPACTOR);
     var server =
         new CompactorServer(
             metadata,
             context.getConfig().maintenance(),
             SortResources.forProcess(context.getDataDirectory()));
-    Membership.Registration registration =
-        metadata
-            .getMembership()
-            .registerMember(
-                new Member(
-                    context.getName(),
-                    MemberRole.COMPACTOR,
-                    context.getAdvertisedAddress(),
-                    Map.of()));
     Candidate candidate =
         metadata.getElection(MemberRole.COMPACTOR).joinElection(context.getName(), server);
     PeriodicTask snapshotTask =
