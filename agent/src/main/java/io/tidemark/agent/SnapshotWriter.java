@@ -2,6 +2,7 @@ package io.tidemark.agent;
 
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.RateLimiter;
+import io.tidemark.agent.check.FeedChecker;
 import io.tidemark.agent.metrics.AgentCounters;
 import io.tidemark.agent.upload.Uploader;
 import io.tidemark.api.Change;
@@ -143,6 +144,7 @@ final class SnapshotWriter {
                 remaining,
                 spec.startTs(),
                 Math.min(PAGE_BYTES, environment.maxObjectBytes()));
+    FeedChecker.checkSnapshotPage(group, page, remaining, spec.startTs());
     int logicalBytes = page.changes().stream().mapToInt(Change::getLogicalBytes).sum();
     AgentCounters.SNAPSHOT_BYTES.inc(logicalBytes);
     byteLimiter.acquire(Math.max(1, logicalBytes));

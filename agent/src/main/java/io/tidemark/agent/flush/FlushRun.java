@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Preconditions;
+import io.tidemark.agent.check.FeedChecker;
+import io.tidemark.agent.check.FeedViolationException;
 import io.tidemark.api.Change;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
@@ -81,6 +83,7 @@ public final class FlushRun {
   private final Settings settings;
   private final long runId;
   private final RegionFilter regionFilter;
+  private final FeedChecker feedChecker = new FeedChecker();
 
   /** For each stream, the offsets that are in storage or in a sealed segment. */
   private final Map<GroupId, OffsetRange> sealedOffsets = new HashMap<>();
@@ -132,7 +135,11 @@ public final class FlushRun {
     return !flushWatermarks.isEmpty();
   }
 
-  /** Seals the next segment of the flush. The last one carries the report and ends the flush. */
+  /**
+   * Seals the next segment of the flush. The last one carries the report and ends the flush.
+   *
+   * @throws FeedViolationException if a record would make a restore wrong; no new run may follow
+   */
   public Segment sealSegment(ChangeReader reader) {
     checkState(isFlushing(), "no flush is in progress");
     List<Change> changes = new ArrayList<>();
@@ -156,6 +163,8 @@ public final class FlushRun {
       }
     }
     changes.sort(Change.STORAGE_ORDER);
+    feedChecker.checkSegment(
+        changes, flushWatermarks.stream().mapToLong(Watermark::closedTs).min().orElseThrow());
     boolean isLastSegment = flushWatermarks.stream().allMatch(this::isSealed);
     if (!isLastSegment) {
       flushWatermarks.forEach(
@@ -202,6 +211,7 @@ public final class FlushRun {
     int heapBytes = 0;
     for (Change change : batch.changes()) {
       if (change.commitTs() > settings.startTs() && settings.ranges().contains(change.key())) {
+        feedChecker.checkChange(watermark.group(), change);
         changes.add(change);
         heapBytes += change.getLogicalBytes() + RECORD_OVERHEAD_BYTES;
       }
@@ -224,6 +234,7 @@ public final class FlushRun {
     }
     footer.setReport(ReportCodec.encodeReport(report, isFullReport ? null : lastFooterReport));
     lastFooterReport = report;
+    flushWatermarks.forEach(feedChecker::addReportedWatermark);
     flushWatermarks = List.of();
     return report;
   }

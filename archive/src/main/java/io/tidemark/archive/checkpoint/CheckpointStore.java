@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.format.Rereads;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.WriteResult;
 import java.util.ArrayList;
@@ -99,7 +100,7 @@ public final class CheckpointStore {
   }
 
   private Version readVersion() {
-    return findVersion()
+    return Rereads.readIntact(this::findVersion)
         .orElseThrow(() -> new DamagedBackupException("checkpoint " + objectName + " is missing"));
   }
 

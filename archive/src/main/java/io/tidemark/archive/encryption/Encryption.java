@@ -1,6 +1,7 @@
 package io.tidemark.archive.encryption;
 
 import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** How the blocks and footers of an incarnation are protected. Implementations are thread-safe. */
@@ -19,6 +20,9 @@ public interface Encryption {
   }
 
   boolean isEnabled();
+
+  /** Returns the keyset as it is now, or empty without encryption. */
+  Optional<Keyset> findKeyset();
 
   /** Encrypts {@code plaintext} with the primary key and binds it to {@code associatedData}. */
   byte[] encrypt(byte[] plaintext, byte[] associatedData);

@@ -1,10 +1,7 @@
 package io.tidemark.archive.encryption;
 
 import com.google.common.base.Suppliers;
-import com.google.crypto.tink.Aead;
-import com.google.crypto.tink.RegistryConfiguration;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -14,21 +11,17 @@ final class KeysetEncryption implements Encryption {
   private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(5);
 
   private final Path keysetFile;
-  private final Supplier<Aead> cachedAead;
+  private final Supplier<Keyset> cachedKeyset;
 
   KeysetEncryption(Path keysetFile) {
     this.keysetFile = keysetFile;
-    this.cachedAead = Suppliers.memoizeWithExpiration(() -> loadAead(keysetFile), RELOAD_INTERVAL);
-    var _ = cachedAead.get(); // Reports an unusable file now instead of at the first block.
+    cachedKeyset = Suppliers.memoizeWithExpiration(() -> new Keyset(keysetFile), RELOAD_INTERVAL);
+    var _ = cachedKeyset.get(); // Reports an unusable file now instead of at the first block.
   }
 
-  private static Aead loadAead(Path keysetFile) {
-    try {
-      return Keysets.readKeyset(keysetFile).getPrimitive(RegistryConfiguration.get(), Aead.class);
-    } catch (GeneralSecurityException e) {
-      throw new KeysetException(
-          "%s is not an AEAD keyset: %s".formatted(keysetFile, e.getMessage()));
-    }
+  @Override
+  public Optional<Keyset> findKeyset() {
+    return Optional.of(cachedKeyset.get());
   }
 
   @Override
@@ -38,31 +31,15 @@ final class KeysetEncryption implements Encryption {
 
   @Override
   public byte[] encrypt(byte[] plaintext, byte[] associatedData) {
-    try {
-      return cachedAead.get().encrypt(plaintext, associatedData);
-    } catch (GeneralSecurityException e) {
-      throw new KeysetException(
-          "cannot encrypt with keyset %s: %s".formatted(keysetFile, e.getMessage()));
-    }
+    return cachedKeyset.get().encrypt(plaintext, associatedData);
   }
 
   @Override
   public byte[] decrypt(byte[] ciphertext, byte[] associatedData) {
     // The writer may have loaded a rotated keyset before this process did.
-    return tryDecrypt(cachedAead.get(), ciphertext, associatedData)
-        .or(() -> tryDecrypt(loadAead(keysetFile), ciphertext, associatedData))
-        .orElseThrow(
-            () ->
-                new KeysetException(
-                    "wrong encryption keyset: no key in %s decrypts the backup; it needs every key that the task has used"
-                        .formatted(keysetFile)));
-  }
-
-  private static Optional<byte[]> tryDecrypt(Aead aead, byte[] ciphertext, byte[] associatedData) {
-    try {
-      return Optional.of(aead.decrypt(ciphertext, associatedData));
-    } catch (GeneralSecurityException e) {
-      return Optional.empty();
-    }
+    return cachedKeyset
+        .get()
+        .tryDecrypt(ciphertext, associatedData)
+        .orElseGet(() -> new Keyset(keysetFile).decrypt(ciphertext, associatedData));
   }
 }

@@ -16,7 +16,8 @@ import java.util.stream.IntStream;
 
 /**
  * Reads one block file from storage. Every method checks what it reads and throws {@link
- * DamagedObjectException} if the object is missing, truncated or corrupt. Thread-safe.
+ * DamagedObjectException} if the object is missing, truncated or corrupt in repeated reads.
+ * Thread-safe.
  */
 public final class BlockFileReader {
   static final int MAX_FOOTER_BYTES = 256 << 20;
@@ -57,15 +58,20 @@ public final class BlockFileReader {
       ObjectStore store, String name, long sizeBytes, Encryption encryption, int prefetchBytes) {
     int length = (int) Math.min(sizeBytes, Math.max(prefetchBytes, Trailer.SIZE_BYTES));
     long offset = sizeBytes - length;
-    return new BlockFileReader(
-        store, name, fetchRange(store, name, offset, length), offset, encryption);
+    return Rereads.readIntact(
+        () ->
+            new BlockFileReader(
+                store, name, fetchRange(store, name, offset, length), offset, encryption));
   }
 
   /** Downloads a whole object of unknown size, such as a manifest. */
   public static BlockFileReader download(ObjectStore store, String name, Encryption encryption) {
-    StoredObject object =
-        store.getObject(name).orElseThrow(() -> new DamagedObjectException(name, "is missing"));
-    return decodeObject(store, name, object, encryption);
+    return Rereads.readIntact(
+        () ->
+            store
+                .getObject(name)
+                .map(object -> decodeObject(store, name, object, encryption))
+                .orElseThrow(() -> new DamagedObjectException(name, "is missing")));
   }
 
   /** Reads an object that the caller has downloaded from {@code store}. */
@@ -143,16 +149,30 @@ public final class BlockFileReader {
    */
   public Iterator<byte[]> readBlocks(int fromIndex, int toIndex) {
     long start = blockOffsets[fromIndex];
-    ByteBuffer frames = readRange(start, Math.toIntExact(blockOffsets[toIndex] - start));
+    ByteBuffer frames =
+        Rereads.readIntact(() -> readRange(start, Math.toIntExact(blockOffsets[toIndex] - start)));
     return IntStream.range(fromIndex, toIndex)
         .mapToObj(
             index ->
-                decodeBlock(
+                decodeOrRereadBlock(
                     index,
                     frames.slice(
                         (int) (blockOffsets[index] - start),
                         getFooter().getBlocks(index).getStoredBytes())))
         .iterator();
+  }
+
+  private byte[] decodeOrRereadBlock(int index, ByteBuffer frame) {
+    int length = frame.remaining();
+    try {
+      return decodeBlock(index, frame);
+    } catch (DamagedObjectException _) {
+      // Bypasses the prefetched tail, which may be the damaged response.
+      return Rereads.readIntact(
+          () ->
+              decodeBlock(
+                  index, ByteBuffer.wrap(fetchRange(store, name, blockOffsets[index], length))));
+    }
   }
 
   private byte[] decodeBlock(int index, ByteBuffer frame) {

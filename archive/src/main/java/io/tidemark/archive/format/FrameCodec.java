@@ -3,6 +3,7 @@ package io.tidemark.archive.format;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.KeysetException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -40,8 +41,8 @@ record FrameCodec(long fileId, Encryption encryption) {
         != computeChecksum(position, payload)) {
       throw new DamagedObjectException(name, "has a checksum mismatch at offset " + fileOffset);
     }
-    byte[] compressed = encryption.decrypt(payload, position);
     try {
+      byte[] compressed = encryption.decrypt(payload, position);
       long contentLength = Zstd.getFrameContentSize(compressed);
       if (contentLength < 0 || contentLength > maxBytes) {
         throw new DamagedObjectException(
@@ -50,6 +51,8 @@ record FrameCodec(long fileId, Encryption encryption) {
                 .formatted(contentLength, fileOffset, maxBytes));
       }
       return BlockCompression.decompressBlock(compressed);
+    } catch (KeysetException e) {
+      throw new KeysetException("cannot decrypt object %s: %s".formatted(name, e.getMessage()));
     } catch (ZstdException e) {
       throw new DamagedObjectException(
           name, "cannot be decompressed at offset %d: %s".formatted(fileOffset, e.getMessage()));

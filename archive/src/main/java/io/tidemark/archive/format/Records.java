@@ -103,6 +103,16 @@ public final class Records {
         : Long.compare(getCommitTs(second, secondOffset), getCommitTs(first, firstOffset));
   }
 
+  public static boolean areEqual(byte[] first, int firstOffset, byte[] second, int secondOffset) {
+    return Arrays.equals(
+        first,
+        firstOffset,
+        firstOffset + getSize(first, firstOffset),
+        second,
+        secondOffset,
+        secondOffset + getSize(second, secondOffset));
+  }
+
   /** Returns what the record's key and value add to a {@link StateChecksum}. */
   public static long hashPair(byte[] data, int offset) {
     return StateChecksum.hashPair(

@@ -1,5 +1,8 @@
 package io.tidemark.archive.storage;
 
+import com.google.common.base.Suppliers;
+import java.time.Duration;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -7,6 +10,7 @@ import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
@@ -15,11 +19,15 @@ import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
 /** Configures the AWS SDK. */
 public final class S3Clients {
   private static final int MAX_CONNECTIONS = 256;
+  private static final Duration PROFILE_RELOAD_INTERVAL = Duration.ofSeconds(1);
 
   private S3Clients() {}
 
   /** Returns a client for {@code settings}, or for the process's AWS configuration if null. */
   public static S3Client createClient(@Nullable S3Settings settings) {
+    // The SDK's own reloading ignores a replacement with an older modification time.
+    Supplier<ProfileFile> profiles =
+        Suppliers.memoizeWithExpiration(ProfileFile::defaultProfileFile, PROFILE_RELOAD_INTERVAL);
     S3ClientBuilder builder =
         S3Client.builder()
             .httpClientBuilder(
@@ -29,7 +37,10 @@ public final class S3Clients {
                     .expectContinueEnabled(true))
             // A hidden retry would report a write that landed as rejected.
             .overrideConfiguration(
-                override -> override.retryStrategy(AwsRetryStrategy.doNotRetry()))
+                override ->
+                    override
+                        .retryStrategy(AwsRetryStrategy.doNotRetry())
+                        .defaultProfileFileSupplier(profiles))
             // A disaster recovery reads a bucket in another region than its own.
             .crossRegionAccessEnabled(true)
             // Readers verify the checksums of the stored formats. Uploads keep the SDK's default

@@ -8,6 +8,8 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
@@ -15,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The standard sources of credentials. The SDK reads them from the environment, so each test starts
@@ -65,15 +69,20 @@ class AwsCredentialsTest {
     assertThat(getLastAuthorization()).contains("Credential=ROLE/");
   }
 
-  @Test
-  void reloadsRotatedCredentialsFile() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reloadsRotatedCredentialsFile(boolean hasOlderModificationTime) throws IOException {
     String profile = "[default]\naws_secret_access_key = secret\naws_access_key_id = ";
     Files.writeString(directory.resolve("credentials"), profile + "OLD");
     startUploader(Map.of());
     assertThat(uploadObject()).isEqualTo("Accepted");
     assertThat(getLastAuthorization()).contains("Credential=OLD/");
 
-    Files.writeString(directory.resolve("credentials"), profile + "NEW");
+    Path replacement = Files.writeString(directory.resolve("replacement"), profile + "NEW");
+    if (hasOlderModificationTime) {
+      Files.setLastModifiedTime(replacement, FileTime.from(Instant.EPOCH));
+    }
+    Files.move(replacement, directory.resolve("credentials"), StandardCopyOption.ATOMIC_MOVE);
     await()
         .atMost(TIMEOUT)
         .untilAsserted(

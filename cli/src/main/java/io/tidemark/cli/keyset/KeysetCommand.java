@@ -1,17 +1,47 @@
 package io.tidemark.cli.keyset;
 
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.encryption.KeyId;
+import io.tidemark.archive.keys.KeyRecordStore;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.cli.backup.BackupOptions;
+import io.tidemark.restore.catalog.BackupCatalog;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 import picocli.CommandLine.Command;
 
 /** The {@code keyset} command group. */
 @Command(
     name = "keyset",
     description = "Manage the keys of encrypted backups.",
-    subcommands = {KeysetCreateCommand.class, KeysetRotateCommand.class})
+    subcommands = {
+      KeysetCreateCommand.class,
+      KeysetRotateCommand.class,
+      KeysetAddCommand.class,
+      KeysetListCommand.class,
+      KeysetRetireCommand.class
+    })
 public final class KeysetCommand {
   record Result(Path keysetFile, long primaryKeyId) {
     static Result of(Path keysetFile, int keyId) {
       return new Result(keysetFile.toAbsolutePath(), Integer.toUnsignedLong(keyId));
     }
+  }
+
+  record KeyChange(String incarnation, long keyId) {
+    static KeyChange of(KeyRecordStore records, KeyId keyId) {
+      return new KeyChange(records.layout().incarnation().value(), keyId.value());
+    }
+  }
+
+  static KeyRecordStore openKeyRecord(ObjectStore store, BackupOptions options) {
+    BackupLayout layout = options.selectLocation(store, OptionalLong.empty()).layout();
+    if (!new BackupCatalog(store).readCheckpoint(layout).task().encrypted()) {
+      throw new InvalidInputException(
+          "incarnation %s of task '%s' is not encrypted"
+              .formatted(layout.incarnation(), layout.task()));
+    }
+    return new KeyRecordStore(store, layout);
   }
 }

@@ -20,7 +20,7 @@ final class KeysetRotateCommand extends BaseCommand {
     var result = KeysetCommand.Result.of(keysetFile, Keysets.rotateKeyset(keysetFile));
     printResult(
         result,
-        "Key %d is now the primary key of %s. Update the copy outside the cluster, then those on the servers."
+        "Key %d is now the primary key of %s. Update the copy outside the cluster, run 'keyset add' for each task that uses it, then update the servers."
             .formatted(result.primaryKeyId(), result.keysetFile()));
   }
 }

@@ -14,6 +14,8 @@ import io.tidemark.archive.checkpoint.Lifecycle;
 import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.checkpoint.Transition;
+import io.tidemark.archive.encryption.Keyset;
+import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.storage.ConditionalWriteProbe;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.TaskStorage;
@@ -42,8 +44,9 @@ record TaskStarter(CoordinatorContext context) {
     // A dry run, so that a refused request leaves nothing in storage.
     heapBudget.checkTasks(registry.registerTask(spec));
     TaskStorage storage = context.storages().getStorage(spec);
-    boolean encrypted = storage.loadEncryption().isEnabled();
+    Optional<Keyset> keyset = storage.loadEncryption().findKeyset();
     probeStorage(storage);
+    keyset.ifPresent(new KeyRecordStore(storage.store(), storage.getLayout())::createRecord);
 
     CheckpointStore checkpointStore = storage.openCheckpointStore();
     Checkpoint checkpoint =
@@ -54,7 +57,7 @@ record TaskStarter(CoordinatorContext context) {
                 context.metadata().getClusterId(),
                 spec.startTs(),
                 Optional.ofNullable(spec.retention()),
-                encrypted));
+                keyset.isPresent()));
     if (checkpoint.getState() == CheckpointState.REMOVED) {
       throw new InvalidInputException(
           "incarnation %s has been removed".formatted(spec.incarnation()));

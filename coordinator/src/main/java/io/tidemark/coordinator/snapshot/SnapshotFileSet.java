@@ -8,8 +8,8 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileReader;
-import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.format.FileMetadata;
+import io.tidemark.archive.keys.WriteKeySelector;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.SnapshotFooter;
 import io.tidemark.archive.storage.ObjectStore;
@@ -118,7 +118,8 @@ final class SnapshotFileSet {
 
   private synchronized byte[] sealManifest() {
     checkState(isComplete(), "the snapshot of incarnation %s is incomplete", spec.incarnation());
-    return new BlockFileWriter(spec.incarnation(), encryption)
+    return new WriteKeySelector(() -> store, layout, encryption)
+        .createWriter()
         .sealManifest(spec.startTs(), spec.ranges(), files)
         .content();
   }

@@ -11,6 +11,7 @@ import io.tidemark.archive.checkpoint.CheckpointCodec;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.format.Rereads;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.StoredObject;
 import java.util.List;
@@ -124,6 +125,10 @@ public final class BackupCatalog {
 
   /** Reads the checkpoint of an incarnation, or throws {@link DamagedBackupException}. */
   public Checkpoint readCheckpoint(BackupLayout layout) {
+    return Rereads.readIntact(() -> fetchCheckpoint(layout));
+  }
+
+  private Checkpoint fetchCheckpoint(BackupLayout layout) {
     String name = layout.getCheckpointName();
     StoredObject object =
         store.getObject(name).orElseThrow(() -> new DamagedObjectException(name, "is missing"));

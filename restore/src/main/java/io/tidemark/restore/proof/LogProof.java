@@ -208,6 +208,18 @@ public final class LogProof {
                 reportedOffsets.merge(stream.getGroup(), stream.getOffsets(), OffsetRange::span));
   }
 
+  /**
+   * Returns whether a segment that has not been added contradicts the proof: it has a record at a
+   * proven time, and is not a second upload of offsets that an added segment holds.
+   *
+   * @param minCommitTs the earliest of its records that are in the ranges and after {@code afterTs}
+   */
+  public boolean isContradictedBy(SegmentFooter footer, long minCommitTs) {
+    return minCommitTs <= getProvenTs()
+        && findFork().isEmpty()
+        && footer.getIntervalsList().stream().noneMatch(storedOffsets::overlapsInterval);
+  }
+
   /** Returns whether a report was added before its parent or before earlier offsets of a stream. */
   public boolean hasFoundGap() {
     return hasFoundGap;

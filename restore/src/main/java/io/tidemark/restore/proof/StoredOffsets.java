@@ -21,6 +21,11 @@ public final class StoredOffsets {
         .add(Range.closedOpen(interval.getFirstOffset(), interval.getLastOffset()));
   }
 
+  boolean overlapsInterval(StreamInterval interval) {
+    return getOffsets(new GroupId(interval.getGroup()))
+        .intersects(Range.closedOpen(interval.getFirstOffset(), interval.getLastOffset()));
+  }
+
   /** Returns the first interval of {@code expected} that is not in this set. */
   public Optional<OffsetRange> findHole(GroupId group, OffsetRange expected) {
     Range<Long> range = Range.closedOpen(expected.first(), expected.last());

@@ -175,7 +175,32 @@ public final class BackupReader {
           }
           scan.scanLog(scannedTs, toTs, BackupScan.Strictness.ALL_OBJECTS);
         };
-    return new VerifiedInterval(fromTs, toTs, runScan(current, KeyRanges.ALL, _ -> {}, steps));
+    try (var sorter = new ExternalSorter(resources, VersionPolicy.ALL)) {
+      long compactedTs = current.getCompactedTs();
+      ScanTotals totals =
+          runScan(
+              current,
+              KeyRanges.ALL,
+              blocks -> {
+                if (hasRecordAfter(blocks, compactedTs)) {
+                  sorter.addSequence(blocks);
+                }
+              },
+              steps);
+      // Only segments can disagree about a version: the other files are the output of a merge.
+      sorter.finishInput();
+      RecordCursor cursor = sorter.openCursor(KeyRange.ALL);
+      while (cursor.advanceRecord()) {
+        // The cursor compares the copies of each version.
+      }
+      return new VerifiedInterval(fromTs, toTs, totals);
+    }
+  }
+
+  /** The records of one sequence come from one file, so the first of each block decides. */
+  private static boolean hasRecordAfter(List<byte[]> blocks, long timestamp) {
+    return blocks.stream()
+        .anyMatch(block -> block.length > 0 && Records.getCommitTs(block, 0) > timestamp);
   }
 
   /** Reads and proves what a restore to {@code timestamp} needs, with exactly this window. */

@@ -178,8 +178,13 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
 
   private static void countRecords(byte[] block, ScannedFile.Builder result) {
     long recordCount = 0;
+    long minCommitTs = result.hasMinSelectedTs() ? result.getMinSelectedTs() : Long.MAX_VALUE;
     for (int offset = 0; offset < block.length; offset += Records.getSize(block, offset)) {
       recordCount++;
+      minCommitTs = Math.min(minCommitTs, Records.getCommitTs(block, offset));
+    }
+    if (recordCount > 0) {
+      result.setMinSelectedTs(minCommitTs);
     }
     result.setRecordCount(result.getRecordCount() + recordCount);
     result.setLogicalBytes(

@@ -119,6 +119,7 @@ final class SegmentScan {
       firstDamage = Objects.requireNonNullElse(firstDamage, segment.getDamage());
       return;
     }
+    checkRecordTimes(segment);
     if (coveredState == null && findNewestTs(segment) > filter.untilTs()) {
       coveredState = proof.captureState(lastCoveredSegment);
     }
@@ -127,6 +128,20 @@ final class SegmentScan {
       lastCoveredSegment = Comparators.max(lastCoveredSegment, segment.getName());
     }
     observer.onLogProgress(getProvenTs());
+  }
+
+  /** A read to an earlier time stops before this segment, and would lack its record. */
+  private void checkRecordTimes(ScannedFile segment) {
+    long minCommitTs = segment.getMinSelectedTs();
+    if (segment.hasMinSelectedTs()
+        && proof.isContradictedBy(segment.getFooter().getSegment(), minCommitTs)) {
+      throw new UnprovenTimeException(
+          filter.untilTs(),
+          minCommitTs - 1,
+          KeyRange.ALL,
+          "object %s has a new record committed at %s, which earlier watermarks had closed"
+              .formatted(segment.getName(), Timestamps.format(minCommitTs)));
+    }
   }
 
   private static long findNewestTs(ScannedFile segment) {

@@ -2,6 +2,9 @@ package io.tidemark.restore.sort;
 
 import com.google.common.collect.Iterators;
 import io.tidemark.api.Change;
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.Key;
+import io.tidemark.api.Timestamps;
 import io.tidemark.archive.format.Records;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
@@ -10,7 +13,8 @@ import java.util.stream.Stream;
 
 /**
  * Merges sorted sequences of blocks with a loser tree, without copying or allocating per record.
- * The cursor starts before the first record. Not thread-safe.
+ * The cursor starts before the first record, and throws {@link DamagedBackupException} if two
+ * copies of a version differ. Not thread-safe.
  */
 public final class RecordCursor {
   private final MergeInput[] inputs;
@@ -79,13 +83,22 @@ public final class RecordCursor {
   }
 
   private boolean isSuperseded(MergeInput input) {
-    return input.highPrefix == highPrefix
-        && input.lowPrefix == lowPrefix
-        && block.length > 0
-        && Records.compareKeys(block, offset, input.block, input.offset) == 0
-        && (policy == VersionPolicy.NEWEST
-            || Records.getCommitTs(block, offset)
-                == Records.getCommitTs(input.block, input.offset));
+    if (input.highPrefix != highPrefix
+        || input.lowPrefix != lowPrefix
+        || block.length == 0
+        || Records.compareKeys(block, offset, input.block, input.offset) != 0) {
+      return false;
+    }
+    long commitTs = Records.getCommitTs(block, offset);
+    if (commitTs != Records.getCommitTs(input.block, input.offset)) {
+      return policy == VersionPolicy.NEWEST;
+    }
+    if (!Records.areEqual(block, offset, input.block, input.offset)) {
+      throw new DamagedBackupException(
+          "the backup has two different values for key '%s', both committed at %s"
+              .formatted(Key.wrap(Records.copyKey(block, offset)), Timestamps.format(commitTs)));
+    }
+    return true;
   }
 
   private void updateTree() {

@@ -1,0 +1,131 @@
+package io.tidemark.agent.check;
+
+import io.tidemark.api.Change;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Limits;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.SnapshotPage;
+import io.tidemark.api.feed.Watermark;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Checks the records of one run against each other and against the watermarks that the run has
+ * reported. Every check throws {@link FeedViolationException}. No I/O; not thread-safe.
+ */
+public final class FeedChecker {
+  /** A group's watermark can fall, so the highest one is kept besides the latest. */
+  private record Reported(Watermark latest, Watermark highest) {}
+
+  private final Map<GroupId, Reported> reportedByGroup = new HashMap<>();
+
+  /** The sorted records of the previous segment that are above a watermark of its flush. */
+  private List<Change> unclosedChanges = List.of();
+
+  /** Call once every record below the watermark's offset has been checked. */
+  public void addReportedWatermark(Watermark watermark) {
+    reportedByGroup.merge(
+        watermark.group(),
+        new Reported(watermark, watermark),
+        (previous, _) ->
+            new Reported(
+                watermark,
+                watermark.getLowestTs() >= previous.highest().getLowestTs()
+                    ? watermark
+                    : previous.highest()));
+  }
+
+  /** Checks a record that follows every reported watermark of its group's changelog. */
+  public void checkChange(GroupId group, Change change) {
+    checkSize(group, change);
+    Reported reported = reportedByGroup.get(group);
+    if (reported != null
+        && (coversChange(reported.latest(), change) || coversChange(reported.highest(), change))) {
+      throw new FeedViolationException(
+          group,
+          change,
+          "is at or below a reported watermark, so a restore to that time or later lacks it");
+    }
+  }
+
+  private static boolean coversChange(Watermark watermark, Change change) {
+    Key key = change.key();
+    long commitTs = change.commitTs();
+    if (commitTs > watermark.closedTs()) {
+      return false;
+    }
+    if (watermark.regions().findOverlapping(new KeyRange(key, key.getSuccessor())).isEmpty()) {
+      return watermark.releasedRegions().stream()
+          .anyMatch(region -> commitTs <= region.resolvedTs() && region.range().contains(key));
+    }
+    return watermark.lockedRegions().stream()
+        .noneMatch(region -> commitTs > region.resolvedTs() && region.range().contains(key));
+  }
+
+  /**
+   * Checks that no two records of this and the previous segment give one version different values.
+   *
+   * @param changes in {@link Change#STORAGE_ORDER}
+   * @param closedTs the lowest closed timestamp of the segment's flush
+   */
+  public void checkSegment(List<Change> changes, long closedTs) {
+    for (int index = 1; index < changes.size(); index++) {
+      checkNoConflict(changes.get(index - 1), changes.get(index));
+    }
+    for (Change earlier : unclosedChanges) {
+      int index = Collections.binarySearch(changes, earlier, Change.STORAGE_ORDER);
+      if (index >= 0) {
+        checkNoConflict(earlier, changes.get(index));
+      }
+    }
+    unclosedChanges = changes.stream().filter(change -> change.commitTs() > closedTs).toList();
+  }
+
+  private static void checkNoConflict(Change first, Change second) {
+    if (first.commitTs() == second.commitTs()
+        && first.key().equals(second.key())
+        && !first.equals(second)) {
+      throw new FeedViolationException(
+          "two records of one key, both committed at %s, have different values"
+              .formatted(Timestamps.format(first.commitTs())));
+    }
+  }
+
+  /** Checks the result of a scan of {@code requestedRanges} at {@code snapshotTs}. */
+  public static void checkSnapshotPage(
+      GroupId group, SnapshotPage page, KeyRanges requestedRanges, long snapshotTs) {
+    if (!page.coveredRanges().subtract(requestedRanges).isEmpty()) {
+      throw new FeedViolationException(
+          "a snapshot page of group %s covers keys that were not requested".formatted(group));
+    }
+    Key previousKey = null;
+    for (Change change : page.changes()) {
+      checkSize(group, change);
+      if (change.commitTs() > snapshotTs) {
+        throw new FeedViolationException(group, change, "is newer than the snapshot");
+      }
+      if (!page.coveredRanges().contains(change.key())) {
+        throw new FeedViolationException(group, change, "is outside its snapshot page's ranges");
+      }
+      if (previousKey != null && previousKey.compareTo(change.key()) >= 0) {
+        throw new FeedViolationException(group, change, "repeats a key or is out of key order");
+      }
+      previousKey = change.key();
+    }
+  }
+
+  private static void checkSize(GroupId group, Change change) {
+    try {
+      Limits.checkKeySize(change.key().size());
+      Limits.checkValueSize(change.getLogicalBytes() - change.key().size());
+    } catch (InvalidInputException e) {
+      throw new FeedViolationException(group, change, "cannot be stored: " + e.getMessage());
+    }
+  }
+}

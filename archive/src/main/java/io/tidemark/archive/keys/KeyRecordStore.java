@@ -1,0 +1,221 @@
+package io.tidemark.archive.keys;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import dev.failsafe.Failsafe;
+import dev.failsafe.RetryPolicy;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.KeyId;
+import io.tidemark.archive.encryption.Keyset;
+import io.tidemark.archive.encryption.KeysetException;
+import io.tidemark.archive.format.BlockFileReader;
+import io.tidemark.archive.format.BlockFileWriter;
+import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.format.ObjectKeys;
+import io.tidemark.archive.format.Rereads;
+import io.tidemark.archive.proto.FileFooter;
+import io.tidemark.archive.proto.KeyRecord;
+import io.tidemark.archive.proto.RecordedKey;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.StoredObject;
+import io.tidemark.archive.storage.WriteResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * The object that records which keys an encrypted incarnation permits. An incarnation that release
+ * 0.4.0 started has none until a key is added. Thread-safe; the caller owns {@code store}.
+ */
+public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
+  private static final int PARALLEL_READS = 64;
+  private static final RetryPolicy<Object> RETRY_POLICY =
+      RetryPolicy.builder()
+          .handle(UnavailableException.class)
+          .withDelay(Duration.ofMillis(100))
+          .withMaxAttempts(4)
+          .build();
+
+  public Optional<KeyRecord> readRecord() {
+    return readObject().map(this::decodeRecord);
+  }
+
+  /** Permits the first key of an incarnation that has no objects yet. */
+  public void createRecord(Keyset keyset) {
+    updateRecord(record -> record.getKeysCount() == 0 ? appendPrimaryKey(record, keyset) : record);
+  }
+
+  /**
+   * Permits the primary key of {@code keyset}.
+   *
+   * @throws KeysetException unless {@code keyset} has every key that a restore can need
+   */
+  public void addKey(Keyset keyset) {
+    Set<KeyId> usedKeyIds = countObjectsByKey().keySet();
+    updateRecord(
+        record -> {
+          Set<KeyId> missing = new TreeSet<>(Sets.difference(usedKeyIds, keyset.listKeyIds()));
+          streamPermittedKeys(record)
+              .filter(key -> !containsKey(keyset, key))
+              .forEach(key -> missing.add(getKeyId(key)));
+          if (!missing.isEmpty()) {
+            throw new KeysetException(
+                "%s lacks keys %s, which the backup needs; rotate the task's own keyset"
+                    .formatted(keyset.getFile(), missing));
+          }
+          return permitsPrimaryKey(record, keyset) ? record : appendPrimaryKey(record, keyset);
+        });
+  }
+
+  /** Stops permitting a key. The objects that it has encrypted still need it. */
+  public void retireKey(KeyId keyId) {
+    updateRecord(
+        record -> {
+          int index =
+              record.getKeysList().stream().map(KeyRecordStore::getKeyId).toList().indexOf(keyId);
+          if (index < 0) {
+            throw new InvalidInputException(
+                "task '%s' has no recorded key %s; it permits %s"
+                    .formatted(layout.task(), keyId, listPermittedKeyIds(record)));
+          }
+          KeyRecord.Builder next = record.toBuilder();
+          next.getKeysBuilder(index).setRetired(true);
+          if (listPermittedKeyIds(next.build()).isEmpty()) {
+            throw new InvalidInputException(
+                "key %s is the only key that task '%s' permits; add another first"
+                    .formatted(keyId, layout.task()));
+          }
+          return next.build();
+        });
+  }
+
+  /** Counts the stored objects that each key has encrypted. It needs no keyset. */
+  public SortedMap<KeyId, Long> countObjectsByKey() {
+    SortedMap<KeyId, Long> counts = new TreeMap<>();
+    for (String directory :
+        List.of(
+            layout.getLogDirectory(),
+            layout.getCompactedRootDirectory(),
+            layout.getSnapshotRootDirectory())) {
+      store
+          .listObjects(directory)
+          .filter(object -> isBlockFileName(object.name()))
+          .gather(
+              Gatherers.mapConcurrent(
+                  PARALLEL_READS, object -> ObjectKeys.readKeyIds(store, object)))
+          .flatMap(Set::stream)
+          .forEach(keyId -> counts.merge(keyId, 1L, Long::sum));
+    }
+    return counts;
+  }
+
+  private static boolean isBlockFileName(String name) {
+    return name.matches(
+        ".*(\\.(segment|snapshot|compacted)|/manifest(-[-\\p{XDigit}]+)?|/parts/[-\\p{XDigit}]+)");
+  }
+
+  public static KeyId getKeyId(RecordedKey key) {
+    return KeyId.fromBits(key.getKeyId());
+  }
+
+  static List<KeyId> listPermittedKeyIds(KeyRecord record) {
+    return streamPermittedKeys(record).map(KeyRecordStore::getKeyId).toList();
+  }
+
+  private static Stream<RecordedKey> streamPermittedKeys(KeyRecord record) {
+    return record.getKeysList().stream().filter(key -> !key.getRetired());
+  }
+
+  boolean permitsPrimaryKey(KeyRecord record, Keyset keyset) {
+    return streamPermittedKeys(record)
+        .anyMatch(
+            key -> getKeyId(key).equals(keyset.getPrimaryKeyId()) && containsKey(keyset, key));
+  }
+
+  /** Two keysets can give one ID to different keys, so this tests the key material. */
+  private boolean containsKey(Keyset keyset, RecordedKey key) {
+    return keyset.tryDecrypt(key.getCheckValue().toByteArray(), getAssociatedData()).isPresent();
+  }
+
+  private KeyRecord appendPrimaryKey(KeyRecord record, Keyset keyset) {
+    if (!keyset.hasPrimaryKeyPrefix()) {
+      throw new InvalidInputException(
+          "the primary key of %s has output prefix type RAW, so objects could not name it; run 'tidemark keyset rotate' on the file"
+              .formatted(keyset.getFile()));
+    }
+    KeyId keyId = keyset.getPrimaryKeyId();
+    return KeyRecord.newBuilder()
+        .addAllKeys(
+            record.getKeysList().stream().filter(key -> !getKeyId(key).equals(keyId)).toList())
+        .addKeys(
+            RecordedKey.newBuilder()
+                .setKeyId((int) keyId.value())
+                .setCheckValue(
+                    ByteString.copyFrom(keyset.encrypt(new byte[0], getAssociatedData()))))
+        .build();
+  }
+
+  private byte[] getAssociatedData() {
+    return layout.incarnation().value().getBytes(UTF_8);
+  }
+
+  /** After a rejection or an unknown outcome, reads the object back and decides again. */
+  private void updateRecord(UnaryOperator<KeyRecord> transition) {
+    Failsafe.with(RETRY_POLICY).run(() -> compareAndSetRecord(transition));
+  }
+
+  private void compareAndSetRecord(UnaryOperator<KeyRecord> transition) {
+    Optional<StoredObject> stored = readObject();
+    KeyRecord current = stored.map(this::decodeRecord).orElse(KeyRecord.getDefaultInstance());
+    KeyRecord next = transition.apply(current);
+    if (next.equals(current)) {
+      return;
+    }
+    byte[] content =
+        new BlockFileWriter(layout.incarnation(), Encryption.NONE)
+            .sealFile(FileFooter.newBuilder().setKeyRecord(next))
+            .content();
+    WriteResult result =
+        stored.isPresent()
+            ? store.replaceObject(getName(), content, stored.get().etag())
+            : store.createObject(getName(), content);
+    if (!(result instanceof WriteResult.Accepted)) {
+      throw new UnavailableException("cannot update %s: %s".formatted(getName(), result));
+    }
+  }
+
+  private Optional<StoredObject> readObject() {
+    return Rereads.readIntact(
+        () -> {
+          Optional<StoredObject> object = store.getObject(getName());
+          var _ = object.map(this::decodeRecord);
+          return object;
+        });
+  }
+
+  private KeyRecord decodeRecord(StoredObject object) {
+    FileFooter footer =
+        BlockFileReader.decodeObject(store, getName(), object, Encryption.NONE).getFooter();
+    if (!footer.hasKeyRecord() || !footer.getIncarnation().equals(layout.incarnation().value())) {
+      throw new DamagedObjectException(
+          getName(), "is not the key record of incarnation " + layout.incarnation());
+    }
+    return footer.getKeyRecord();
+  }
+
+  private String getName() {
+    return layout.getRootDirectory() + "keys";
+  }
+}
