@@ -16,6 +16,7 @@ import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
 import io.tidemark.metadata.topology.RejoinMarker;
 import io.tidemark.metadata.topology.ServerRegistration;
+import io.tidemark.metadata.topology.ShutdownRecords;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.metadata.zookeeper.DocumentDirectory;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
@@ -47,6 +48,7 @@ public final class MetadataClient implements AutoCloseable {
   private final ZooKeeperSession session;
   private final String clusterId;
   private final Membership membership;
+  private final ShutdownRecords shutdownRecords;
   private final Document<GroupTable> groupTable;
   private final TaskRegistry taskRegistry;
   private final ClusterVersion clusterVersion;
@@ -57,6 +59,7 @@ public final class MetadataClient implements AutoCloseable {
     this.clusterId = clusterId;
     membership = new Membership(session);
     groupTable = new Document<>(session, "/groups", GroupTable.class, GroupTable.EMPTY);
+    shutdownRecords = new ShutdownRecords(session);
     taskRegistry = new TaskRegistry(session);
     clusterVersion = new ClusterVersion(identity, membership, getElection(MemberRole.COMPACTOR));
   }
@@ -152,6 +155,10 @@ public final class MetadataClient implements AutoCloseable {
   /** Returns the election among the processes of {@code role}. */
   public Election getElection(MemberRole role) {
     return new Election(session, "/elections/" + role.name().toLowerCase(Locale.ROOT));
+  }
+
+  public ShutdownRecords getShutdownRecords() {
+    return shutdownRecords;
   }
 
   public RejoinMarker getRejoinMarker() {

@@ -87,9 +87,7 @@ public final class Node implements Closeable {
     groups = supervisor.getGroups();
     context.getHttpEndpoint().addHealthCheck("replicas", supervisor::hasRecovered);
     var probe = new PeerProbe(name, this::findChannel);
-    parts.register(
-        new AssignmentReconciler(name, groups, metadata, config.store().leaderReturnDelay(), probe)
-            ::close);
+    parts.register(new AssignmentReconciler(name, groups, metadata, config.store(), probe)::close);
 
     var closer = new TimestampCloser(client, config.store());
     var maintenance = new NodeMaintenance(context, metadata, groups, closer, client);

@@ -134,7 +134,7 @@ final class PlacementService extends PlacementGrpc.PlacementImplBase {
         observer,
         () -> {
           FleetController fleet = termSupplier.get().getFleet();
-          fleet.removeNode(request.getNode(), request.getIsForced());
+          fleet.removeNode(request.getNode(), request.getIsForced(), request.getHasIntactDisks());
           return fleet.describeFleet();
         });
   }

@@ -47,6 +47,11 @@ final class FollowerTracker {
     return observation != null && isRecent(observation) && observation.isCaughtUp();
   }
 
+  boolean isSilent(String node) {
+    Observation observation = observations.get(node);
+    return observation == null || !isRecent(observation);
+  }
+
   /** Returns the followers that answer in {@code term} and have applied entry {@code index}. */
   List<String> listFollowersAt(long term, long index) {
     return List.copyOf(

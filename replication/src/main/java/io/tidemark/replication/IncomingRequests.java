@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.storage.FileService;
 import com.google.protobuf.Message;
@@ -50,7 +51,7 @@ final class IncomingRequests implements RequestHandler {
   @Override
   public void handleRequest(Message request, Consumer<PeerResponse> responder) {
     if (!isAdmitted(request)) {
-      responder.accept(PeerResponse.ofError(RaftError.EBUSY, "the replica is rejoining"));
+      responder.accept(createRefusal(request));
       return;
     }
     if (request instanceof InstallSnapshotRequest) {
@@ -58,6 +59,16 @@ final class IncomingRequests implements RequestHandler {
     }
     (request instanceof AppendEntriesRequest ? appendExecutor : executor)
         .execute(() -> processRequest(request, responder));
+  }
+
+  /** A candidate must learn the term, or it would never campaign in one that the gate admits. */
+  private PeerResponse createRefusal(Message request) {
+    if (request instanceof RequestVoteRequest) {
+      var refusal =
+          RequestVoteResponse.newBuilder().setTerm(gate.getSurveyedTerm()).setGranted(false);
+      return new PeerResponse(refusal.build(), findAppliedIndex(), false);
+    }
+    return PeerResponse.ofError(RaftError.EBUSY, "the replica is rejoining");
   }
 
   private boolean isAdmitted(Message request) {
@@ -74,7 +85,10 @@ final class IncomingRequests implements RequestHandler {
         new ResponseClosure(
             response -> {
               responder.accept(
-                  new PeerResponse(response, findAppliedIndex(), unansweredInstall.get() != null));
+                  gate.isClosed()
+                      ? PeerResponse.ofError(RaftError.ESHUTDOWN, "the replica is closed")
+                      : new PeerResponse(
+                          response, findAppliedIndex(), unansweredInstall.get() != null));
               unansweredInstall.compareAndSet(request, null);
             });
     try {

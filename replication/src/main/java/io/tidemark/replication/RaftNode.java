@@ -2,7 +2,9 @@ package io.tidemark.replication;
 
 import static java.util.Objects.requireNonNullElseGet;
 
+import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.conf.ConfigurationManager;
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
@@ -16,6 +18,7 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosure;
 import com.alipay.sofa.jraft.storage.LogStorage;
@@ -23,6 +26,7 @@ import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import com.alipay.sofa.jraft.storage.impl.LocalRaftMetaStorage;
 import com.google.common.collect.Comparators;
+import com.google.protobuf.Message;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.replication.log.AttachmentFiles;
@@ -35,6 +39,7 @@ import io.tidemark.replication.transport.TransportNodeOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -50,6 +55,12 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
   private final RaftOptions protocolOptions;
   private final FileLogStorage log;
   private final RaftMetaStorage termStorage;
+
+  /** Incomplete while {@link #changePeers} runs. */
+  private volatile CompletableFuture<?> changeStart = CompletableFuture.completedFuture(null);
+
+  /** The term in which the node stopped. Empty while it runs, and if it had failed. */
+  private volatile OptionalLong finalTerm = OptionalLong.empty();
 
   RaftNode(
       HostContext host,
@@ -76,7 +87,7 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
   void startNode(List<String> members, StateMachineDriver<?> driver, PeerCaller caller)
       throws IOException {
     openStorage();
-    NodeOptions options = new TransportNodeOptions(caller, host.executor());
+    NodeOptions options = new TransportNodeOptions(deferResponses(caller), host.executor());
     RaftSettings.configureNode(options, host.config());
     options.setRaftOptions(protocolOptions);
     options.setInitialConf(PeerIds.toConfiguration(members));
@@ -106,12 +117,32 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
 
   /** Stops the node and waits for its threads, also after a failed start. */
   void stopNode() {
+    gate.closeGate();
     if (getOptions() != null) {
+      finalTerm = findActiveTerm();
       var stopped = new CompletableFuture<Status>();
       shutdown(stopped::complete);
       stopped.join();
     }
     log.shutdown();
+  }
+
+  /** See {@link Replica#findShutdownState}. */
+  Optional<MemberState> findShutdownState() {
+    return finalTerm.isPresent() && gate.hasRejoined()
+        ? Optional.of(describeLog(finalTerm.getAsLong(), getLastStoredLogId()).build())
+        : Optional.empty();
+  }
+
+  private OptionalLong findActiveTerm() {
+    readLock.lock();
+    try {
+      return getNodeState().isActive()
+          ? OptionalLong.of(termStorage.getTerm())
+          : OptionalLong.empty();
+    } finally {
+      readLock.unlock();
+    }
   }
 
   /** Runs before {@link #init}, because a node that fails to open these cannot be shut down. */
@@ -155,6 +186,64 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
     }
   }
 
+  /**
+   * Also supports a candidate with a newer log that this node's configuration does not name.
+   * SOFAJRaft refuses it, although an old disk may lack the entry that made it a voter, and no
+   * other voter may be left to send that entry.
+   */
+  @Override
+  public Message handlePreVoteRequest(RequestVoteRequest request) {
+    Message response = super.handlePreVoteRequest(request);
+    var candidateLogId = new LogId(request.getLastLogIndex(), request.getLastLogTerm());
+    if (response instanceof RequestVoteResponse vote
+        && !vote.getGranted()
+        && request.getTerm() >= vote.getTerm()
+        && getLeaderId() == null
+        && candidateLogId.compareTo(getLastStoredLogId()) > 0) {
+      return vote.toBuilder().setGranted(true).build();
+    }
+    return response;
+  }
+
+  @Override
+  public void changePeers(Configuration voters, Closure done) {
+    var start = new CompletableFuture<Void>();
+    changeStart = start;
+    try {
+      super.changePeers(voters, done);
+    } finally {
+      start.complete(null);
+    }
+  }
+
+  /**
+   * SOFAJRaft probes an added voter before it starts to wait for that voter. If the response came
+   * first, a group without writes would never notice that the voter has caught up.
+   */
+  private PeerCaller deferResponses(PeerCaller caller) {
+    return (peer, request, timeout) -> {
+      CompletableFuture<Message> response = caller.callPeer(peer, request, timeout);
+      CompletableFuture<?> start = changeStart;
+      return start.isDone() ? response : start.thenCompose(_ -> response);
+    };
+  }
+
+  /** Replaces the configuration in memory, without the consent of a quorum. */
+  void resetVoters(List<String> voters) {
+    // SOFAJRaft keeps a joint configuration whose new voters equal the argument.
+    for (List<String> nodes : List.of(List.of(getName()), voters)) {
+      Status status = resetPeers(PeerIds.toConfiguration(nodes));
+      if (!status.isOk()) {
+        throw new UnavailableException(
+            "cannot reset the voters of %s to %s: %s".formatted(getGroupId(), voters, status));
+      }
+    }
+  }
+
+  boolean isVoter() {
+    return getCurrentConf().contains(getServerId());
+  }
+
   /** Returns the term in which this node is the elected leader. It takes no lock. */
   OptionalLong findElectedTerm() {
     // The term is stored before the volatile state becomes that of a leader.
@@ -188,17 +277,11 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
       boolean isLeading = state == State.STATE_LEADER || state == State.STATE_TRANSFERRING;
       long term = termStorage.getTerm();
       // A leader counts acknowledgements of entries that it has not yet written itself.
-      LogId lastLogId =
-          isLeading
-              ? new LogId(getLastLogIndex(), term)
-              : Comparators.max(log.getLastLogId(), snapshotLogId.get());
-      return MemberState.newBuilder()
-          .setTerm(term)
-          .setLastLogTerm(lastLogId.getTerm())
-          .setLastLogIndex(lastLogId.getIndex())
-          .addAllMembers(listOldAndNewMembers())
+      LogId lastLogId = isLeading ? new LogId(getLastLogIndex(), term) : getLastStoredLogId();
+      return describeLog(term, lastLogId)
           .setIsLeader(isLeading)
           .setHasSurveyed(gate.hasSurveyed())
+          .setHasRejoined(gate.hasRejoined())
           .setHasLostEntries(gate.hasLostEntries(lastLogId.getIndex()))
           .setRecordedIndex(gate.getRecordedIndex())
           .build();
@@ -250,9 +333,27 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
         configurations.getLastConfiguration(), configurations::getSnapshot);
   }
 
-  private List<String> listOldAndNewMembers() {
+  private LogId getLastStoredLogId() {
+    return Comparators.max(log.getLastLogId(), snapshotLogId.get());
+  }
+
+  private MemberState.Builder describeLog(long term, LogId lastLogId) {
     ConfigurationEntry configuration = getLastConfiguration();
-    return PeerIds.toNodes(
-        configuration.isEmpty() ? getCurrentConf().getPeers() : configuration.listPeers());
+    MemberState.Builder state =
+        MemberState.newBuilder()
+            .setTerm(term)
+            .setLastLogTerm(lastLogId.getTerm())
+            .setLastLogIndex(lastLogId.getIndex())
+            .addAllMembers(
+                PeerIds.toNodes(
+                    configuration.isEmpty()
+                        ? getCurrentConf().getPeers()
+                        : configuration.listPeers()));
+    if (!configuration.isStable()) {
+      state
+          .addAllOldVoters(PeerIds.toNodes(configuration.getOldConf().getPeers()))
+          .addAllNewVoters(PeerIds.toNodes(configuration.getConf().getPeers()));
+    }
+    return state;
   }
 }

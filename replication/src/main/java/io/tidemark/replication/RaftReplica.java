@@ -2,7 +2,6 @@ package io.tidemark.replication;
 
 import static com.google.common.util.concurrent.Uninterruptibles.joinUninterruptibly;
 
-import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
 import com.google.protobuf.ByteString;
@@ -14,7 +13,9 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.replication.log.AttachmentFiles;
 import io.tidemark.replication.proto.GetMemberStateRequest;
 import io.tidemark.replication.proto.MemberState;
+import io.tidemark.replication.rejoin.LossDeclaration;
 import io.tidemark.replication.rejoin.RejoinGate;
+import io.tidemark.replication.rejoin.RejoinRecords;
 import io.tidemark.replication.rejoin.RejoinSurvey;
 import io.tidemark.replication.transport.PeerCaller;
 import io.tidemark.replication.transport.RequestHandler;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +48,7 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   private final RaftNode node;
   private final PeerCaller caller;
   private final TrialElection trialElection;
+  private final LossOverride lossOverride;
   private final Thread surveyThread;
   private final RequestTracker requests;
 
@@ -60,7 +63,7 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
       GroupId group,
       ReplicaDirectory directory,
       List<String> members,
-      long recordedIndex,
+      RejoinRecords records,
       ReplicatedStateMachine<R> stateMachine,
       ReplicaListener listener,
       Runnable closeListener) {
@@ -69,7 +72,7 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
     this.group = group;
     this.members = List.copyOf(members);
     this.closeListener = closeListener;
-    gate = new RejoinGate(host.localNode(), recordedIndex, listener::prepareLeaderlessRejoin);
+    gate = new RejoinGate(host.localNode(), records, listener::prepareLeaderlessRejoin);
     var attachments =
         new AttachmentFiles(
             directory.getLogPath(), stateMachine::locateAttachment, listener::onFailure);
@@ -85,8 +88,10 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
         new OutgoingRequests(
             group, host.streams(), gate, followers, host.config().electionTimeout());
     trialElection = new TrialElection(host, node, caller, directory);
+    lossOverride = new LossOverride(group, node, gate, caller, host.config().electionTimeout());
     var survey =
-        new RejoinSurvey(group, members, node, gate, caller, host.config().electionTimeout());
+        new RejoinSurvey(
+            group, members, node, gate, records, caller, host.config().electionTimeout());
     surveyThread = Thread.ofVirtual().name("rejoin-" + group).unstarted(() -> runSurvey(survey));
   }
 
@@ -163,6 +168,7 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   public boolean isCaughtUp() {
     return gate.hasRejoined()
         && findLeader().isPresent()
+        && node.isVoter()
         && node.hasAppliedLog(FollowerTracker.MAX_CAUGHT_UP_LAG_ENTRIES);
   }
 
@@ -198,6 +204,20 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   }
 
   @Override
+  public List<String> listSilentMembers() {
+    return isLeader()
+        ? members.stream()
+            .filter(member -> !member.equals(host.localNode()) && followers.isSilent(member))
+            .toList()
+        : List.of();
+  }
+
+  @Override
+  public List<String> listAwaitedMembers() {
+    return gate.listAwaitedMembers();
+  }
+
+  @Override
   public CompletableFuture<Void> transferLeadership(String targetNode) {
     var transfer = new LeadershipTransfer(this, node, followers, host.config().electionTimeout());
     return CompletableFuture.runAsync(
@@ -209,7 +229,11 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
     OptionalLong term = findElectedTerm();
     // Until a leader serves, an equal index can mean that it is waiting for its first commit.
     long index = driver.getAppliedIndex() + (isLeader() ? 0 : 1);
-    return term.isPresent() ? followers.listFollowersAt(term.getAsLong(), index) : List.of();
+    return term.isPresent()
+        ? followers.listFollowersAt(term.getAsLong(), index).stream()
+            .filter(members::contains)
+            .toList()
+        : List.of();
   }
 
   @Override
@@ -257,23 +281,13 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   }
 
   @Override
-  public void continueWithout(Set<String> lostNodes) {
-    MemberState state = node.getMemberState();
-    List<String> survivors =
-        state.getMembersList().stream().filter(member -> !lostNodes.contains(member)).toList();
-    if (survivors.contains(host.localNode()) && survivors.size() <= state.getMembersCount() / 2) {
-      if (state.getLastLogIndex() == 0) {
-        throw new InvalidInputException(
-            "cannot continue group %s without %s: the replica on %s is empty"
-                .formatted(group, lostNodes, host.localNode()));
-      }
-      Status status = node.resetPeers(PeerIds.toConfiguration(survivors));
-      if (!status.isOk()) {
-        throw requests.toException(status);
-      }
-    }
-    gate.excludeMembers(lostNodes);
-    logger.warn("Group {} continues without {} by an operator's override", group, lostNodes);
+  public void continueAfterLoss(LossDeclaration loss, Consumer<String> lossRiskListener) {
+    lossOverride.applyOverride(loss, lossRiskListener);
+  }
+
+  @Override
+  public synchronized Optional<MemberState> findShutdownState() {
+    return node.findShutdownState();
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.Names;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.replication.rejoin.RejoinRecords;
 import io.tidemark.replication.transport.PeerStreams;
 import io.tidemark.replication.transport.RaftService;
 import io.tidemark.replication.transport.RequestHandler;
@@ -74,7 +75,7 @@ public final class RaftReplicaHost implements ReplicaHost {
   public <R> Replica<R> startReplica(
       GroupId group,
       List<String> members,
-      long recordedIndex,
+      RejoinRecords records,
       ReplicatedStateMachine<R> stateMachine,
       ReplicaListener listener) {
     ReplicaDirectory replicaDirectory = ReplicaDirectory.of(directory, group);
@@ -84,7 +85,7 @@ public final class RaftReplicaHost implements ReplicaHost {
             group,
             replicaDirectory,
             members,
-            recordedIndex,
+            records,
             stateMachine,
             listener,
             () -> unregisterReplica(group));

@@ -3,12 +3,14 @@ package io.tidemark.replication;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.replication.proto.MemberState;
+import io.tidemark.replication.rejoin.LossDeclaration;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * This process's member of one Raft group. Thread-safe. Members are identified by node name.
@@ -48,7 +50,7 @@ public interface Replica<R> extends AutoCloseable {
   /** Returns the node that this replica believes to be the leader. Never blocks. */
   Optional<String> findLeader();
 
-  /** Returns the members in the last applied configuration. Never blocks. */
+  /** Returns the voters in the last applied configuration. Never blocks. */
   List<String> getMembers();
 
   /**
@@ -56,6 +58,15 @@ public interface Replica<R> extends AutoCloseable {
    * nearly all of the log. On a follower, returns none. Never blocks.
    */
   List<String> listCaughtUpMembers();
+
+  /**
+   * On a leader, returns the voters that have not answered for an election timeout. On a follower,
+   * returns none. Never blocks.
+   */
+  List<String> listSilentMembers();
+
+  /** Returns the members that must answer before this replica can catch up. Never blocks. */
+  List<String> listAwaitedMembers();
 
   /**
    * On a leader, returns how many applied entries the slowest answering follower has yet to apply.
@@ -109,17 +120,28 @@ public interface Replica<R> extends AutoCloseable {
   CompletableFuture<Boolean> probeMember(String node);
 
   /**
-   * Replaces the membership. Each added node must already run a replica of the group, and is caught
-   * up before the change takes effect. A leader that is not in {@code members} steps down.
+   * Replaces the voters by joint consensus. Each added node must already run a replica of the
+   * group, and is caught up before the change takes effect. A leader that is not in {@code members}
+   * steps down.
    */
   CompletableFuture<Void> changeMembers(List<String> members);
 
   /**
-   * The operator's override for members that will never return. The replica stops waiting for their
-   * answers, and if they were a majority, the remaining members become the whole group. Entries
-   * that only {@code lostNodes} held are lost. Call it on every remaining member.
+   * The operator's override for members that will never return. If the group cannot elect a leader
+   * without them, the replica stops waiting for their answers, and if the remaining voters are no
+   * quorum, the survivors become the voters. Call it on every survivor until the group has a
+   * leader. It blocks, and throws {@link UnavailableException} while a survivor does not answer.
+   *
+   * @param lossRiskListener receives the reason first, if a committed entry may be lost. If it
+   *     throws, the call has no effect.
    */
-  void continueWithout(Set<String> lostNodes);
+  void continueAfterLoss(LossDeclaration loss, Consumer<String> lossRiskListener);
+
+  /**
+   * After {@link #close}, returns a term and a last entry that cover every vote and acknowledgement
+   * of this replica. Empty if it had not rejoined, or had failed.
+   */
+  Optional<MemberState> findShutdownState();
 
   /** Saves a snapshot now and truncates the log. This also happens as the log grows. */
   CompletableFuture<Void> saveSnapshot();

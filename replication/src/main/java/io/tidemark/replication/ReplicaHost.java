@@ -2,6 +2,7 @@ package io.tidemark.replication;
 
 import io.grpc.BindableService;
 import io.tidemark.api.GroupId;
+import io.tidemark.replication.rejoin.RejoinRecords;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -16,18 +17,18 @@ public interface ReplicaHost extends AutoCloseable {
    * its snapshot. The same call serves a new group, a restart, a lost disk and a new member.
    *
    * <p>A started replica does not vote until it has caught up from a leader or heard from every
-   * other member. A new group therefore elects once all members run, normally its first member.
+   * other voter, unless it has a shutdown record. A new group therefore elects once all members
+   * run, normally its first member.
    *
    * @param members the group's nodes according to the group table, preferred leader first. The log
    *     overrides this list. For an existing group it must include a node that has the data.
-   * @param recordedIndex an earlier {@link Replica#getDurableIndex} of this node that was kept
-   *     outside its disk, or 0. The group stops if a majority of its logs end below their recorded
-   *     index.
+   * @param records what was kept outside the disks. The group stops if a majority of its logs end
+   *     below their recorded {@link Replica#getDurableIndex}.
    */
   <R> Replica<R> startReplica(
       GroupId group,
       List<String> members,
-      long recordedIndex,
+      RejoinRecords records,
       ReplicatedStateMachine<R> stateMachine,
       ReplicaListener listener);
 

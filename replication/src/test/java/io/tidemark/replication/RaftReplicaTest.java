@@ -10,6 +10,7 @@ import com.google.common.io.MoreFiles;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.replication.proto.RaftMethod;
+import io.tidemark.replication.rejoin.RejoinRecords;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -214,13 +215,11 @@ class RaftReplicaTest extends RaftGroupTestBase {
     var state = new ListStateMachine();
 
     assertThatThrownBy(
-            () ->
-                host.startReplica(
-                    GROUP, TestRaftGroup.MEMBERS, /* recordedIndex= */ 0, state, state))
+            () -> host.startReplica(GROUP, TestRaftGroup.MEMBERS, RejoinRecords.NONE, state, state))
         .hasMessageContainingAll("group-7", "unreadable");
 
     host.deleteReplica(GROUP);
-    host.startReplica(GROUP, TestRaftGroup.MEMBERS, /* recordedIndex= */ 0, state, state);
+    host.startReplica(GROUP, TestRaftGroup.MEMBERS, RejoinRecords.NONE, state, state);
     awaitCondition().until(() -> state.getValues().equals(group.getState("a").getValues()));
   }
 

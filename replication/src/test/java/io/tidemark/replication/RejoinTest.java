@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -89,7 +88,8 @@ class RejoinTest extends RaftGroupTestBase {
     group.assertNoLeaderIsElected();
 
     group.stopNodes("a");
-    group.listReplicas().forEach(replica -> replica.continueWithout(Set.of("a")));
+    assertThat(group.overrideLoss(/* hasIntactDisks= */ true))
+        .containsExactly("b has an old or empty disk");
 
     assertThat(group.awaitConvergence()).contains("acknowledged");
   }
@@ -139,7 +139,10 @@ class RejoinTest extends RaftGroupTestBase {
     group.assertNoLeaderIsElected();
 
     group.stopNodes("a");
-    group.listReplicas().forEach(replica -> replica.continueWithout(Set.of("a")));
+    assertThat(group.overrideLoss(/* hasIntactDisks= */ true))
+        .singleElement()
+        .asString()
+        .startsWith("no remaining log holds");
     assertThat(group.awaitConvergence()).doesNotContain("acknowledged");
   }
 
@@ -149,7 +152,9 @@ class RejoinTest extends RaftGroupTestBase {
     group.stopNodes("a", "b", "c");
     group.startNodes("b", "c");
 
-    group.listReplicas().forEach(replica -> replica.continueWithout(Set.of("a")));
+    assertThat(group.overrideLoss(/* hasIntactDisks= */ false))
+        .isNotEmpty()
+        .allMatch(risk -> risk.endsWith("may have an old disk"));
 
     assertThat(group.awaitConvergence()).contains("acknowledged");
   }
@@ -161,12 +166,15 @@ class RejoinTest extends RaftGroupTestBase {
     group.stopNodes("a", "b", "c");
     group.eraseDisk("b");
     group.startNodes("b");
-    assertThatThrownBy(() -> group.getReplica("b").continueWithout(Set.of("a", "c")))
+    assertThatThrownBy(() -> group.overrideLoss(/* hasIntactDisks= */ true))
         .hasMessageContaining("the replica on b is empty");
     group.stopNodes("b");
 
     group.startNodes("c");
-    group.getReplica("c").continueWithout(Set.of("a", "b"));
+    assertThat(group.overrideLoss(/* hasIntactDisks= */ true))
+        .singleElement()
+        .asString()
+        .startsWith("a majority of its voters");
 
     assertThat(group.awaitConvergence()).contains("acknowledged");
     assertThat(group.getReplica("c").getMembers()).containsExactly("c");

@@ -25,13 +25,14 @@ class LostReplicasIT {
     cli.run("task", "start", "orders", "--storage=" + cluster.getStorageUrl()).assertSuccess();
     cli.run("node", "wait").assertSuccess();
 
-    // A member that restarts while another is gone cannot tell whether its own disk is current.
-    cluster.stopProcess("node-1");
-    cluster.stopProcess("node-2");
+    // A member that crashes before a dead one is demoted cannot tell whether its disk is current.
+    List.of("node-1", "node-2").forEach(cluster::pauseProcess);
+    List.of("node-1", "node-2").forEach(cluster::killProcess);
     cluster.startProcess("node-2");
     await()
         .atMost(Duration.ofMinutes(1))
         .until(() -> cli.run("node", "list").stdout().contains("no leader"));
+    waitUntilSessionExpires("node-1");
     cli.run("node", "remove", "node-1").assertFailure(ExitCode.FAILURE, "holds 3 replicas");
     cli.run("node", "remove", "node-1", "--force").assertSuccess();
     assertClusterServes();
@@ -48,6 +49,12 @@ class LostReplicasIT {
     assertClusterServes();
     assertThat(cli.run("node", "list", "--json").readJson().findValuesAsString("replica_count"))
         .containsExactly("3", "3", "3");
+  }
+
+  private void waitUntilSessionExpires(String node) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> !cli.run("node", "remove", node).stderr().contains("is running"));
   }
 
   private void assertClusterServes() {

@@ -23,16 +23,31 @@ final class RemoveNodeCommand extends BaseCommand {
       names = "--force",
       description =
           "Declare the node's replicas permanently lost. A group that cannot elect a leader without"
-              + " them continues from its other replicas, which can lose acknowledged writes and"
-              + " fails every backup task.")
+              + " them continues from its other replicas. Unless those are known to hold every"
+              + " acknowledged write, every backup task fails.")
   private boolean isForced;
+
+  @Option(
+      names = "--survivor-disks-intact",
+      description =
+          "With --force: state that no other node of its groups runs on an empty disk or an older"
+              + " copy of its disk. The backup tasks then continue although a node has crashed and"
+              + " restarted. A false statement can make a backup wrong.")
+  private boolean hasIntactDisks;
 
   record Result(String name, String state) {}
 
   @Override
   protected void execute() {
+    if (hasIntactDisks && !isForced) {
+      throw createUsageError("--survivor-disks-intact requires --force");
+    }
     try (var admin = new FleetAdmin(clusterOption.loadConfig())) {
-      admin.removeNode(name, isForced);
+      if (hasIntactDisks) {
+        admin.removeNodeWithIntactSurvivors(name);
+      } else {
+        admin.removeNode(name, isForced);
+      }
       printResult(new Result(name, "removed"), "Removed node " + name + ".");
     }
   }

@@ -55,14 +55,30 @@ public final class FleetAdmin implements AutoCloseable {
   }
 
   /**
+   * As a forced {@link #removeNode}, and states that no other node of its groups runs on an old or
+   * empty disk. A false statement can make a backup wrong.
+   */
+  public void removeNodeWithIntactSurvivors(String node) {
+    sendRemoval(
+        RemoveNodeRequest.newBuilder()
+            .setNode(node)
+            .setIsForced(true)
+            .setHasIntactDisks(true)
+            .build());
+  }
+
+  /**
    * Forgets a stopped node.
    *
    * @param isForced whether to declare its replicas lost instead of requiring that it has none
    */
   public void removeNode(String node, boolean isForced) {
+    sendRemoval(RemoveNodeRequest.newBuilder().setNode(node).setIsForced(isForced).build());
+  }
+
+  private void sendRemoval(RemoveNodeRequest request) {
     // The server accepts an unknown name, because it cannot tell that from a repeated call.
-    getNode(describeFleet(), node);
-    var request = RemoveNodeRequest.newBuilder().setNode(node).setIsForced(isForced).build();
+    getNode(describeFleet(), request.getNode());
     callPlacement(stub -> stub.removeNode(request));
   }
 

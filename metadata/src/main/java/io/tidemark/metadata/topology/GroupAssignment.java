@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Sets;
 import io.tidemark.api.GroupId;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,10 @@ public record GroupAssignment(
     return change == null ? Set.of() : change.lostNodes();
   }
 
+  public Optional<LossEvidence> findLossEvidence() {
+    return Optional.ofNullable(change).map(ReplicaChange::lossEvidence);
+  }
+
   /** Starts adding {@code joiningNode}, in exchange for {@code departingNode} if there is one. */
   public GroupAssignment beginChange(String joiningNode, @Nullable String departingNode) {
     checkState(change == null, "group %s is already changing: %s", group, change);
@@ -63,7 +68,7 @@ public record GroupAssignment(
         group,
         Stream.concat(replicas.stream(), Stream.of(joiningNode)).toList(),
         preferredLeader.equals(departingNode) ? joiningNode : preferredLeader,
-        new ReplicaChange(joiningNode, departingNode, Set.of()),
+        new ReplicaChange(joiningNode, departingNode, Set.of(), null),
         needsRegions);
   }
 
@@ -74,7 +79,7 @@ public record GroupAssignment(
         group,
         replicas,
         choosePreferredLeader(listReplicasWithout(joiningNode)),
-        new ReplicaChange(null, joiningNode, change.lostNodes()),
+        new ReplicaChange(null, joiningNode, change.lostNodes(), change.lossEvidence()),
         needsRegions);
   }
 
@@ -85,13 +90,13 @@ public record GroupAssignment(
   }
 
   /** Drops {@code node}, which must not be the last replica, and cancels any other change. */
-  public GroupAssignment markLost(String node) {
+  public GroupAssignment markLost(String node, @Nullable LossEvidence evidence) {
     List<String> survivors = listReplicasWithout(node);
     return new GroupAssignment(
         group,
         survivors,
         choosePreferredLeader(survivors),
-        new ReplicaChange(null, null, Sets.union(getLostNodes(), Set.of(node))),
+        new ReplicaChange(null, null, Sets.union(getLostNodes(), Set.of(node)), evidence),
         needsRegions);
   }
 

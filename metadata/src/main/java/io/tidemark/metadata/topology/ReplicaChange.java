@@ -1,5 +1,6 @@
 package io.tidemark.metadata.topology;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -10,9 +11,13 @@ import org.jspecify.annotations.Nullable;
  * @param joiningNode the replica that is being added, if any
  * @param departingNode the replica that is being removed, if any; it keeps its data until then
  * @param lostNodes former replicas that an operator has declared permanently lost
+ * @param lossEvidence accompanies {@code lostNodes}, except before protocol version 2
  */
 public record ReplicaChange(
-    @Nullable String joiningNode, @Nullable String departingNode, Set<String> lostNodes) {
+    @Nullable String joiningNode,
+    @Nullable String departingNode,
+    Set<String> lostNodes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LossEvidence lossEvidence) {
   public ReplicaChange {
     lostNodes = Set.copyOf(lostNodes);
   }

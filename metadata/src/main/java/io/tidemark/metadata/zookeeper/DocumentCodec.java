@@ -25,7 +25,7 @@ import tools.jackson.databind.module.SimpleModule;
  * Converts between records and the JSON in znodes. An unknown field is an error, because a process
  * of an older release would otherwise drop it when it rewrites the document.
  */
-final class DocumentCodec {
+public final class DocumentCodec {
   /** ZooKeeper closes the connection of a client that sends more than about 1 MiB. */
   static final int MAX_DOCUMENT_BYTES = 900_000;
 
@@ -33,7 +33,7 @@ final class DocumentCodec {
 
   private DocumentCodec() {}
 
-  static byte[] encodeDocument(String path, Object value) {
+  public static byte[] encodeDocument(String path, Object value) {
     byte[] bytes = MAPPER.writeValueAsBytes(value);
     if (bytes.length > MAX_DOCUMENT_BYTES) {
       throw new InvalidInputException(
@@ -43,7 +43,7 @@ final class DocumentCodec {
     return bytes;
   }
 
-  static <T> T decodeDocument(String path, byte[] bytes, Class<T> type) {
+  public static <T> T decodeDocument(String path, byte[] bytes, Class<T> type) {
     try {
       return MAPPER.readValue(bytes, type);
     } catch (JacksonException e) {

@@ -44,6 +44,12 @@ public final class GroupAdministrator {
     Replica<?> replica = groups.getLedGroup(new GroupId(request.getGroup())).getReplica();
     String target = request.hasTargetNode() ? request.getTargetNode() : chooseSuccessor(replica);
     if (!replica.getMembers().contains(target)) {
+      if (groupTable.getCachedValue().listGroupsOn(target).stream()
+          .anyMatch(assignment -> assignment.group().equals(replica.getGroup()))) {
+        throw new UnavailableException(
+            "node '%s' is a learner of group %s until it has caught up"
+                .formatted(target, replica.getGroup()));
+      }
       throw new InvalidInputException(
           "node '%s' is not a replica of group %s, whose replicas are %s"
               .formatted(target, replica.getGroup(), replica.getMembers()));

@@ -7,10 +7,12 @@ import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.metadata.topology.GroupAssignment;
 import io.tidemark.metadata.topology.GroupTable;
+import io.tidemark.metadata.topology.LossEvidence;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.replication.Replica;
-import io.tidemark.replication.ReplicaStatus;
+import io.tidemark.replication.rejoin.LossDeclaration;
 import io.tidemark.runtime.concurrent.PeriodicTask;
+import io.tidemark.runtime.config.StoreConfig;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,7 @@ public final class AssignmentReconciler implements AutoCloseable {
   private final TaskRegistry taskRegistry;
   private final Duration leaderReturnDelay;
   private final PeerProbe probe;
+  private final VoterReconciler voters;
   private final Set<GroupId> busyGroups = ConcurrentHashMap.newKeySet();
 
   /** How long the preferred leader of a group that this node leads has been caught up. */
@@ -47,14 +50,15 @@ public final class AssignmentReconciler implements AutoCloseable {
       String nodeName,
       HostedGroups groups,
       MetadataClient metadata,
-      Duration leaderReturnDelay,
+      StoreConfig config,
       PeerProbe probe) {
     this.nodeName = nodeName;
     this.groups = groups;
     this.groupTable = metadata.getGroupTable();
     this.taskRegistry = metadata.getTaskRegistry();
-    this.leaderReturnDelay = leaderReturnDelay;
+    this.leaderReturnDelay = config.leaderReturnDelay();
     this.probe = probe;
+    voters = new VoterReconciler(metadata, config.electionTimeout());
     task = PeriodicTask.start("assignment-reconciler", INTERVAL, this::startSteps);
   }
 
@@ -76,11 +80,12 @@ public final class AssignmentReconciler implements AutoCloseable {
     try {
       GroupAssignment assignment =
           groupTable.getCachedValue().findGroup(replica.getGroup()).orElseThrow();
+      voters.reconcileVoters(replica, assignment);
       returnLeadership(replica, assignment.preferredLeader());
       if (assignment.change() != null && replica.isLeader()) {
         completeChange(replica);
       } else if (!assignment.getLostNodes().isEmpty()) {
-        recoverFromLoss(replica, assignment.getLostNodes());
+        recoverFromLoss(replica, assignment);
       }
     } catch (TidemarkException | CompletionException e) {
       logger.info("Group {} will retry its change: {}", replica.getGroup(), e.getMessage());
@@ -98,7 +103,7 @@ public final class AssignmentReconciler implements AutoCloseable {
       replica.transferLeadership(successor.get()).join();
       return;
     }
-    replica.changeMembers(targetMembers).join();
+    replica.changeMembers(voters.listTargetVoters(replica, assignment)).join();
     // A deposed leader also reports success if its stale configuration equals the target.
     replica.awaitReadBarrier().join();
     groupTable.updateValue(
@@ -127,23 +132,27 @@ public final class AssignmentReconciler implements AutoCloseable {
   }
 
   /** Applies the operator's override, but only to a group that cannot go on without it. */
-  private void recoverFromLoss(Replica<?> replica, Set<String> lostNodes) {
-    ReplicaStatus status = replica.getStatus();
-    long survivorCount =
-        status.members().stream().filter(node -> !lostNodes.contains(node)).count();
-    boolean awaitsOnlyLostNodes =
-        !status.awaitedMembers().isEmpty() && lostNodes.containsAll(status.awaitedMembers());
-    if (awaitsOnlyLostNodes || survivorCount <= status.members().size() / 2) {
-      // The group may reuse changelog offsets that are already in backup storage, with other
-      // writes. The tasks must end before that can happen.
-      String reason =
-          "group %s was forced to continue without %s and may have lost writes; start a new task"
-              .formatted(replica.getGroup(), lostNodes);
-      taskRegistry
-          .readState()
-          .listLiveIncarnations()
-          .forEach(incarnation -> taskRegistry.failTask(incarnation, reason));
-      replica.continueWithout(lostNodes);
-    }
+  private void recoverFromLoss(Replica<?> replica, GroupAssignment assignment) {
+    Optional<LossEvidence> evidence = assignment.findLossEvidence();
+    replica.continueAfterLoss(
+        new LossDeclaration(
+            assignment.replicas(),
+            evidence.stream().mapToLong(LossEvidence::recordedIndex).findFirst(),
+            evidence.filter(LossEvidence::hasIntactDisks).isPresent()),
+        lossRisk -> failTasks(assignment, lossRisk));
+  }
+
+  /**
+   * The group may reuse changelog offsets that are already in backup storage, with other writes.
+   * The tasks must end before that can happen.
+   */
+  private void failTasks(GroupAssignment assignment, String lossRisk) {
+    String reason =
+        "group %s was forced to continue without %s and may have lost writes, because %s; start a new task"
+            .formatted(assignment.group(), assignment.getLostNodes(), lossRisk);
+    taskRegistry
+        .readState()
+        .listLiveIncarnations()
+        .forEach(incarnation -> taskRegistry.failTask(incarnation, reason));
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.node.group;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import io.tidemark.api.GroupId;
+import io.tidemark.metadata.topology.GroupAssignment;
 import io.tidemark.metadata.topology.Membership;
 import io.tidemark.metadata.topology.ReplicaProgress;
 import io.tidemark.replication.Replica;
@@ -59,7 +60,8 @@ final class ProgressRecorder {
   }
 
   private static boolean leadsDegradedGroup(Replica<?> replica) {
-    return replica.isLeader() && replica.listCaughtUpMembers().size() < replica.getMembers().size();
+    return replica.isLeader()
+        && replica.listCaughtUpMembers().size() < GroupAssignment.REPLICA_COUNT;
   }
 
   /** A replica that has not caught up keeps its record, which may be the evidence of a loss. */

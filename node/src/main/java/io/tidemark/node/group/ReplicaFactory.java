@@ -12,6 +12,7 @@ import io.tidemark.node.batch.BatchExecutors;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaHost;
 import io.tidemark.replication.ReplicaListener;
+import io.tidemark.replication.rejoin.RejoinRecords;
 import io.tidemark.runtime.config.StoreConfig;
 import io.tidemark.store.GroupStateMachine;
 import io.tidemark.store.StoreResources;
@@ -44,7 +45,8 @@ final class ReplicaFactory implements AutoCloseable {
   }
 
   /** Starts a replica with an empty store, which Raft fills from its snapshot and log. */
-  HostedGroup startReplica(GroupAssignment assignment, long recordedIndex, ReplicaListener listener)
+  HostedGroup startReplica(
+      GroupAssignment assignment, RejoinRecords records, ReplicaListener listener)
       throws IOException {
     GroupId id = assignment.group();
     List<String> members =
@@ -55,7 +57,7 @@ final class ReplicaFactory implements AutoCloseable {
     var adapter = new StateMachineAdapter(store);
     try {
       Replica<List<CommandResult>> replica =
-          replicaHost.startReplica(id, members, recordedIndex, adapter, listener);
+          replicaHost.startReplica(id, members, records, adapter, listener);
       return new HostedGroup(store, adapter, replica, config.batchInterval(), executors);
     } catch (RuntimeException e) {
       store.close();

@@ -16,6 +16,7 @@ import io.tidemark.runtime.config.StoreConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -52,6 +53,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
   private final Set<GroupId> failedGroups = ConcurrentHashMap.newKeySet();
   private final RejoinMarker rejoinMarker;
   private final ProgressRecorder progress;
+  private final ShutdownRecorder shutdownRecorder;
   private final PeriodicTask reconcileTask;
   private final PeriodicTask progressTask;
   private volatile boolean hasRecovered;
@@ -71,6 +73,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     factory = new ReplicaFactory(replicaHost, storeDirectory, config);
     rejoinMarker = metadata.getRejoinMarker();
     progress = new ProgressRecorder(nodeName, metadata.getMembership(), PROGRESS_INTERVAL);
+    shutdownRecorder = new ShutdownRecorder(nodeName, metadata);
     progressTask =
         PeriodicTask.start(
             "replica-progress",
@@ -108,7 +111,9 @@ public final class ReplicaSupervisor implements AutoCloseable {
     progressTask.close();
     synchronized (this) {
       isClosed = true;
-      groups.listGroups().forEach(group -> stopReplica(group.getId()));
+      List<HostedGroup> runningGroups = groups.listGroups();
+      runningGroups.forEach(group -> stopReplica(group.getId()));
+      shutdownRecorder.writeRecords(runningGroups);
     }
     reconcileTask.close();
     factory.close();
@@ -160,7 +165,10 @@ public final class ReplicaSupervisor implements AutoCloseable {
     try {
       GroupId id = assignment.group();
       groups.addGroup(
-          factory.startReplica(assignment, progress.readRecordedIndex(id), new Listener(id)));
+          factory.startReplica(
+              assignment,
+              shutdownRecorder.takeRecords(id, progress.readRecordedIndex(id)),
+              new Listener(id)));
     } catch (IOException | RuntimeException e) {
       reportFailure(assignment.group(), e);
     }

@@ -2,12 +2,14 @@ package io.tidemark.placement.fleet;
 
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Names;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.proto.FleetStatus;
 import io.tidemark.client.admin.ClusterAdmin;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.RestoreReservation;
 import io.tidemark.metadata.topology.GroupAssignment;
 import io.tidemark.metadata.topology.GroupTable;
+import io.tidemark.metadata.topology.LossEvidence;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.placement.routing.RoutingTable;
@@ -17,6 +19,7 @@ import io.tidemark.runtime.config.StoreConfig;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -88,8 +91,12 @@ public final class FleetController implements AutoCloseable {
     logger.info("Canceled the drain of node {}", node);
   }
 
-  /** Forgets a stopped node. Unless {@code isForced}, it must hold no replicas. */
-  public void removeNode(String node, boolean isForced) {
+  /**
+   * Forgets a stopped node. Unless {@code isForced}, it must hold no replicas.
+   *
+   * @param hasIntactDisks see {@link LossEvidence#hasIntactDisks}
+   */
+  public void removeNode(String node, boolean isForced, boolean hasIntactDisks) {
     Names.checkName("node name", node);
     if (metadata.getMembership().readMember(node).isPresent()) {
       checkRegistered(node);
@@ -99,7 +106,10 @@ public final class FleetController implements AutoCloseable {
           "node '%s' is running, or was killed in the last %d s; stop it first"
               .formatted(node, MetadataClient.DEFAULT_SESSION_TIMEOUT.toSeconds()));
     }
-    groupTable.updateValue(table -> dropReplicas(table, node, isForced));
+    if (hasIntactDisks) {
+      metadata.getClusterVersion().requireVersion(ProtocolVersion.V2, "--survivor-disks-intact");
+    }
+    groupTable.updateValue(table -> dropReplicas(table, node, isForced, hasIntactDisks));
     metadata.getMembership().removeMember(node);
     drainList.removeNode(node);
     logger.info("Removed node {}: isForced={}", node, isForced);
@@ -160,7 +170,8 @@ public final class FleetController implements AutoCloseable {
     }
   }
 
-  private static GroupTable dropReplicas(GroupTable table, String node, boolean isForced) {
+  private GroupTable dropReplicas(
+      GroupTable table, String node, boolean isForced, boolean hasIntactDisks) {
     List<GroupAssignment> hostedGroups = table.listGroupsOn(node);
     if (!hostedGroups.isEmpty() && !isForced) {
       throw new InvalidInputException(
@@ -174,8 +185,25 @@ public final class FleetController implements AutoCloseable {
             "node '%s' holds the last replica of group %s; if it is lost, restore a backup into a new cluster"
                 .formatted(node, group.group()));
       }
-      result = result.withAssignment(group.markLost(node));
+      result = result.withAssignment(group.markLost(node, readLossEvidence(group, hasIntactDisks)));
     }
     return result;
+  }
+
+  /** The removal deletes the node's progress record, so the group table keeps its index. */
+  private @Nullable LossEvidence readLossEvidence(GroupAssignment group, boolean hasIntactDisks) {
+    boolean lacksEarlierEvidence =
+        !group.getLostNodes().isEmpty() && group.findLossEvidence().isEmpty();
+    if (lacksEarlierEvidence
+        || !metadata.getClusterVersion().getActiveVersion().isAtLeast(ProtocolVersion.V2)) {
+      return null;
+    }
+    long recordedIndex =
+        group.replicas().stream()
+            .map(metadata.getMembership()::readReplicaProgress)
+            .map(progress -> progress.durableIndexes().getOrDefault(group.group().value(), 0L))
+            .reduce(
+                group.findLossEvidence().map(LossEvidence::recordedIndex).orElse(0L), Math::max);
+    return new LossEvidence(recordedIndex, hasIntactDisks);
   }
 }

@@ -1,13 +1,16 @@
 package io.tidemark.replication.rejoin;
 
+import static io.tidemark.replication.rejoin.MemberStates.getLastLogId;
+import static io.tidemark.replication.rejoin.MemberStates.showsLoss;
 import static java.util.Comparator.comparing;
 
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
-import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import io.tidemark.replication.proto.MemberState;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what a replica may do after it starts. It has no threads, clock or I/O. Its queries take
@@ -25,14 +29,18 @@ import java.util.stream.Stream;
  * through three phases:
  *
  * <ol>
- *   <li><b>Surveying.</b> It asks every other member for its term and last entry. It neither votes
- *       nor acknowledges entries: having forgotten a term, it could give a deposed leader a quorum.
+ *   <li><b>Surveying.</b> It asks every other voter for its term and last entry, or reads them from
+ *       that voter's shutdown record. It neither votes nor acknowledges entries: having forgotten a
+ *       term, it could give a deposed leader a quorum.
  *   <li><b>Catching up.</b> Each forgotten vote went to a member that has now answered, and each
  *       forgotten committed entry is also in the log of such a member. The replica adopts the
  *       highest term and accepts entries. It votes, also for itself, only in a later term and only
  *       for a log as new as the newest one reported.
  *   <li><b>Rejoined.</b> Its own log is that new, so Raft's own comparison of logs suffices.
  * </ol>
+ *
+ * <p>The replica's own shutdown record replaces the survey, because it bounds every vote and
+ * acknowledgement of the previous run.
  *
  * <p>The argument needs a majority of intact disks. While a majority is known to have lost entries,
  * no survey completes without an operator's override.
@@ -46,6 +54,8 @@ public final class RejoinGate {
 
   private final String localNode;
   private final long recordedIndex;
+  private final long expectedLogIndex;
+  private final @Nullable MemberState shutdownState;
   private final Runnable leaderlessRejoinListener;
   private final Set<String> excludedMembers = ConcurrentHashMap.newKeySet();
   private volatile Phase phase = Phase.SURVEYING;
@@ -53,17 +63,20 @@ public final class RejoinGate {
   private volatile LogId requiredLogId = new LogId();
   private volatile List<String> awaitedMembers = List.of();
   private volatile boolean hasDetectedLoss;
+  private volatile boolean isClosed;
 
   /**
    * Creates a gate that is surveying.
    *
-   * @param recordedIndex a committed entry that this replica is known to have stored
    * @param leaderlessRejoinListener runs before the gate relies on logs that no confirmed leader
    *     shows to be complete. If it throws, the survey has no effect.
    */
-  public RejoinGate(String localNode, long recordedIndex, Runnable leaderlessRejoinListener) {
+  public RejoinGate(String localNode, RejoinRecords records, Runnable leaderlessRejoinListener) {
     this.localNode = localNode;
-    this.recordedIndex = recordedIndex;
+    recordedIndex = records.recordedIndex();
+    shutdownState = records.shutdownState();
+    expectedLogIndex =
+        Math.max(recordedIndex, shutdownState == null ? 0 : shutdownState.getLastLogIndex());
     this.leaderlessRejoinListener = leaderlessRejoinListener;
   }
 
@@ -71,50 +84,90 @@ public final class RejoinGate {
    * Evaluates one round of answers, all given after this replica started.
    *
    * @param answers the state of each other node that answered, by name
+   * @param stoppedStates the shutdown records of other nodes, all read before {@code answers}
    * @param termAdopter raises the replica's term; called before the gate admits any request
    */
   public synchronized void recordSurvey(
-      MemberState localState, Map<String, MemberState> answers, LongConsumer termAdopter) {
-    List<MemberState> states =
-        Stream.concat(Stream.of(localState), answers.values().stream()).toList();
-    MemberState newest = states.stream().max(comparing(RejoinGate::getLastLogId)).orElseThrow();
-    long highestTerm = states.stream().mapToLong(MemberState::getTerm).max().orElseThrow();
+      MemberState localState,
+      Map<String, MemberState> answers,
+      Map<String, MemberState> stoppedStates,
+      LongConsumer termAdopter) {
+    Map<String, MemberState> states = new TreeMap<>(stoppedStates);
+    states.keySet().removeAll(excludedMembers);
+    states.putAll(answers);
+    states.put(localNode, localState);
+    MemberState newest = findNewestState(localState, states);
+    long highestTerm = states.values().stream().mapToLong(MemberState::getTerm).max().orElseThrow();
     // The local configuration may be as old as the disk, so the newest log names the members.
     List<String> members = newest.getMembersList();
     hasDetectedLoss = hasDetectedLoss || showsLoss(localState, newest);
-    List<String> unrecoverableMembers = findUnrecoverableMembers(newest, localState, answers);
-    List<String> missingMembers =
-        members.stream()
-            .filter(
-                member ->
-                    unrecoverableMembers.contains(member)
-                        || !(member.equals(localNode) || answers.containsKey(member)))
-            .filter(member -> !excludedMembers.contains(member))
-            .toList();
+    List<String> unrecoverableMembers = findUnrecoverableMembers(newest, states);
+    List<String> missingMembers = listMissingMembers(members, unrecoverableMembers, states);
     boolean hasLeader = hasConfirmedLeader(members, answers, highestTerm);
-    // A node that is not a member yet has made no promise, and may be replacing a lost member.
+    // A node that is no voter has no promise that still counts, and may be replacing a lost member.
     boolean isComplete = missingMembers.isEmpty() || (!members.contains(localNode) && hasLeader);
-    boolean lowersRequirement =
-        phase == Phase.SURVEYING
-            || (phase == Phase.CATCHING_UP && getLastLogId(newest).compareTo(requiredLogId) < 0);
-    if (isComplete && lowersRequirement && !hasLeader && newest.getLastLogIndex() > 0) {
-      leaderlessRejoinListener.run();
+
+    // Each complete survey is sufficient by itself. An earlier one, or the shutdown record, may
+    // name an uncommitted entry that has since been lost, and that no candidate could ever match.
+    List<LogId> sufficientLogIds = new ArrayList<>();
+    if (isComplete) {
+      sufficientLogIds.add(getLastLogId(newest));
     }
-    if (isComplete && phase == Phase.SURVEYING) {
-      termAdopter.accept(highestTerm);
-      surveyedTerm = highestTerm;
-      requiredLogId = getLastLogId(newest);
-      phase = Phase.CATCHING_UP;
-    } else if (isComplete) {
-      // Each complete survey is sufficient by itself. An earlier one may have named an uncommitted
-      // entry that has since been lost with its leader, and that no candidate could ever match.
-      requiredLogId = Comparators.min(requiredLogId, getLastLogId(newest));
+    // Until a peer answers, the group would seem leaderless, and the replica has no use for a vote.
+    if (shutdownState != null && (isComplete || !answers.isEmpty())) {
+      sufficientLogIds.add(getLastLogId(shutdownState));
+      highestTerm = Math.max(highestTerm, shutdownState.getTerm());
+    }
+    if (!sufficientLogIds.isEmpty()) {
+      boolean isLeaderless = !hasLeader && newest.getLastLogIndex() > 0;
+      lowerRequirement(Collections.min(sufficientLogIds), highestTerm, isLeaderless, termAdopter);
     }
     if (phase == Phase.CATCHING_UP && getLastLogId(localState).compareTo(requiredLogId) >= 0) {
       phase = Phase.REJOINED;
     }
-    boolean canCatchUp = hasSurveyed() && getLastLogId(newest).compareTo(requiredLogId) >= 0;
-    awaitedMembers = canCatchUp ? List.of() : missingMembers;
+    if (!hasSurveyed()) {
+      awaitedMembers = missingMembers;
+    } else if (getLastLogId(findNewestState(localState, answers)).compareTo(requiredLogId) < 0) {
+      awaitedMembers = listMissingMembers(members, unrecoverableMembers, answers);
+    } else {
+      awaitedMembers = List.of();
+    }
+  }
+
+  private void lowerRequirement(
+      LogId logId, long term, boolean isLeaderless, LongConsumer termAdopter) {
+    if (hasRejoined() || (hasSurveyed() && logId.compareTo(requiredLogId) >= 0)) {
+      return;
+    }
+    if (isLeaderless) {
+      leaderlessRejoinListener.run();
+    }
+    if (!hasSurveyed()) {
+      termAdopter.accept(term);
+      surveyedTerm = term;
+    }
+    requiredLogId = logId;
+    phase = Phase.CATCHING_UP;
+  }
+
+  private List<String> listMissingMembers(
+      List<String> members, List<String> unrecoverableMembers, Map<String, MemberState> states) {
+    return members.stream()
+        .filter(
+            member ->
+                unrecoverableMembers.contains(member)
+                    || !(member.equals(localNode) || states.containsKey(member)))
+        .filter(member -> !excludedMembers.contains(member))
+        .toList();
+  }
+
+  /** Ends all votes and acknowledgements, so that a shutdown record can cover every one of them. */
+  public void closeGate() {
+    isClosed = true;
+  }
+
+  public boolean isClosed() {
+    return isClosed;
   }
 
   /** Stops waiting for {@code members}. Entries that only they hold can be lost. */
@@ -131,6 +184,11 @@ public final class RejoinGate {
     return recordedIndex;
   }
 
+  /** Returns the last term in which the replica may have voted before it started. */
+  public long getSurveyedTerm() {
+    return surveyedTerm;
+  }
+
   public boolean hasRejoined() {
     return phase == Phase.REJOINED;
   }
@@ -140,7 +198,7 @@ public final class RejoinGate {
    * neither caught up nor been overridden.
    */
   public boolean hasLostEntries(long lastLogIndex) {
-    return (hasDetectedLoss || lastLogIndex < recordedIndex)
+    return (hasDetectedLoss || lastLogIndex < expectedLogIndex)
         && !hasRejoined()
         && excludedMembers.isEmpty();
   }
@@ -149,6 +207,7 @@ public final class RejoinGate {
   public boolean allowsVote(RequestVoteRequest request) {
     var candidateLogId = new LogId(request.getLastLogIndex(), request.getLastLogTerm());
     return hasSurveyed()
+        && !isClosed
         && request.getTerm() > surveyedTerm
         && (hasRejoined() || candidateLogId.compareTo(requiredLogId) >= 0);
   }
@@ -164,9 +223,8 @@ public final class RejoinGate {
    * no log, a further disk has lost it unnoticed.
    */
   private List<String> findUnrecoverableMembers(
-      MemberState newest, MemberState localState, Map<String, MemberState> answers) {
-    Map<String, MemberState> states = new TreeMap<>(answers);
-    states.put(localNode, localState);
+      MemberState newest, Map<String, MemberState> allStates) {
+    Map<String, MemberState> states = new TreeMap<>(allStates);
     states.keySet().retainAll(newest.getMembersList());
     Map<String, MemberState> lost = Maps.filterValues(states, state -> showsLoss(state, newest));
     if (lost.size() > newest.getMembersCount() / 2) {
@@ -180,11 +238,6 @@ public final class RejoinGate {
             .keySet());
   }
 
-  /** A member without a term counts, because a majority stored one before the first entry. */
-  private static boolean showsLoss(MemberState state, MemberState newest) {
-    return state.getHasLostEntries() || (state.getTerm() == 0 && newest.getLastLogIndex() > 0);
-  }
-
   private static boolean hasConfirmedLeader(
       List<String> members, Map<String, MemberState> answers, long term) {
     List<MemberState> statesInTerm =
@@ -196,7 +249,10 @@ public final class RejoinGate {
         && statesInTerm.stream().anyMatch(MemberState::getIsLeader);
   }
 
-  private static LogId getLastLogId(MemberState state) {
-    return new LogId(state.getLastLogIndex(), state.getLastLogTerm());
+  private static MemberState findNewestState(
+      MemberState localState, Map<String, MemberState> states) {
+    return Stream.concat(Stream.of(localState), states.values().stream())
+        .max(comparing(MemberStates::getLastLogId))
+        .orElseThrow();
   }
 }

@@ -1,7 +1,7 @@
 package io.tidemark.replication.rejoin;
 
+import com.google.common.collect.Sets;
 import io.tidemark.api.GroupId;
-import io.tidemark.replication.proto.GetMemberStateRequest;
 import io.tidemark.replication.proto.MemberState;
 import io.tidemark.replication.transport.PeerCaller;
 import java.time.Duration;
@@ -43,6 +43,9 @@ public final class RejoinSurvey implements Runnable {
   private final Duration electionTimeout;
   private final boolean isPreferredLeader;
   private final Set<String> knownNodes;
+  private final RejoinRecords records;
+  private final Map<String, MemberState> stoppedStates = new ConcurrentHashMap<>();
+  private CompletableFuture<?> recordRead = CompletableFuture.completedFuture(null);
 
   /** {@code members} comes from the group table, with the preferred leader first. */
   public RejoinSurvey(
@@ -50,11 +53,13 @@ public final class RejoinSurvey implements Runnable {
       List<String> members,
       LocalMember localMember,
       RejoinGate gate,
+      RejoinRecords records,
       PeerCaller caller,
       Duration electionTimeout) {
     this.group = group;
     this.localMember = localMember;
     this.gate = gate;
+    this.records = records;
     this.caller = caller;
     this.electionTimeout = electionTimeout;
     this.isPreferredLeader = members.getFirst().equals(localMember.getName());
@@ -76,12 +81,20 @@ public final class RejoinSurvey implements Runnable {
   /** Returns whether the survey is finished. */
   private boolean runRound() throws InterruptedException {
     try {
-      Map<String, MemberState> answers = collectAnswers();
+      // A stopped leader may have committed entries that only a later answer of a follower shows.
+      Map<String, MemberState> earlierStoppedStates = Map.copyOf(stoppedStates);
+      Map<String, MemberState> answers =
+          MemberStates.requestStates(
+                  caller,
+                  Sets.difference(knownNodes, Set.of(localMember.getName())),
+                  electionTimeout)
+              .get();
       MemberState localState = localMember.getMemberState();
       List<String> previouslyAwaited = gate.listAwaitedMembers();
-      gate.recordSurvey(localState, answers, localMember::adoptTerm);
+      gate.recordSurvey(localState, answers, earlierStoppedStates, localMember::adoptTerm);
       List<String> awaited = gate.listAwaitedMembers();
       knownNodes.addAll(awaited);
+      readShutdownRecords(awaited);
       if (!awaited.isEmpty() && !awaited.equals(previouslyAwaited)) {
         logger.info("Group {} waits for {} before it votes or accepts entries", group, awaited);
       }
@@ -108,23 +121,26 @@ public final class RejoinSurvey implements Runnable {
     return true;
   }
 
-  private Map<String, MemberState> collectAnswers()
-      throws InterruptedException, ExecutionException {
-    Map<String, MemberState> answers = new ConcurrentHashMap<>();
-    CompletableFuture<?>[] calls =
-        knownNodes.stream()
-            .filter(node -> !node.equals(localMember.getName()))
-            .map(
-                node ->
-                    caller
-                        .callPeer(node, GetMemberStateRequest.getDefaultInstance(), electionTimeout)
-                        .handle(
-                            (response, _) ->
-                                response instanceof MemberState state
-                                    ? answers.put(node, state)
-                                    : null))
-            .toArray(CompletableFuture<?>[]::new);
-    CompletableFuture.allOf(calls).get();
-    return answers;
+  /** Reads in the background, so that a slow read does not delay the survey of running members. */
+  private void readShutdownRecords(List<String> members) {
+    List<String> unreadMembers =
+        members.stream().filter(member -> !stoppedStates.containsKey(member)).toList();
+    if (!unreadMembers.isEmpty() && recordRead.isDone()) {
+      recordRead =
+          CompletableFuture.runAsync(
+              () -> unreadMembers.forEach(this::readShutdownRecord), Thread::startVirtualThread);
+    }
+  }
+
+  private void readShutdownRecord(String member) {
+    try {
+      records
+          .shutdownStateReader()
+          .apply(member)
+          .ifPresent(state -> stoppedStates.put(member, state));
+    } catch (RuntimeException e) {
+      logger.warn(
+          "Group {} cannot read the shutdown record of {}: {}", group, member, e.toString());
+    }
   }
 }

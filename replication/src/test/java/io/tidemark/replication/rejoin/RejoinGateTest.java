@@ -9,6 +9,7 @@ import io.tidemark.replication.proto.MemberState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +18,7 @@ class RejoinGateTest {
 
   private final AtomicInteger leaderlessRejoinCount = new AtomicInteger();
   private RejoinGate gate =
-      new RejoinGate("a", /* recordedIndex= */ 0, leaderlessRejoinCount::incrementAndGet);
+      new RejoinGate("a", RejoinRecords.NONE, leaderlessRejoinCount::incrementAndGet);
   private final List<Long> adoptedTerms = new ArrayList<>();
 
   /** The unheard member may have been elected with the vote that this replica has forgotten. */
@@ -146,7 +147,7 @@ class RejoinGateTest {
     gate =
         new RejoinGate(
             "a",
-            /* recordedIndex= */ 0,
+            RejoinRecords.NONE,
             () -> {
               throw new UnavailableException("ZooKeeper is down");
             });
@@ -160,8 +161,48 @@ class RejoinGateTest {
     assertThat(gate.hasRejoined()).isTrue();
   }
 
+  @Test
+  void shutdownRecordAdmitsOnlyLaterTermsAndLogsAsNew() {
+    startWithRecord(createState(5, 10, "abc"));
+
+    recordSurvey(EMPTY, Map.of("b", createState(4, 8, "abc")));
+
+    assertThat(adoptedTerms).containsExactly(5L);
+    assertThat(allowsVote(5, 5, 10)).isFalse();
+    assertThat(allowsVote(6, 5, 9)).isFalse();
+    assertThat(allowsVote(6, 5, 10)).isTrue();
+    assertThat(gate.listAwaitedMembers()).containsExactly("c");
+    assertThat(leaderlessRejoinCount).hasValue(1);
+  }
+
+  /** An old disk can hold an entry that a later leader overwrote. */
+  @Test
+  void logOfTheRecordedLengthButAnEarlierTermHasNotRejoined() {
+    startWithRecord(createState(5, 10, "abc"));
+    MemberState overwritten = createState(4, 10, "abc").toBuilder().setTerm(5).build();
+
+    recordSurvey(overwritten, Map.of("b", overwritten));
+
+    assertThat(gate.hasRejoined()).isFalse();
+    assertThat(allowsVote(6, 4, 10)).isFalse();
+  }
+
+  @Test
+  void closedGateAdmitsNoVote() {
+    recordSurvey(EMPTY, Map.of("b", EMPTY, "c", EMPTY));
+
+    gate.closeGate();
+
+    assertThat(allowsVote(1, 0, 0)).isFalse();
+  }
+
+  private void startWithRecord(MemberState shutdownState) {
+    var records = new RejoinRecords(0, shutdownState, _ -> Optional.empty());
+    gate = new RejoinGate("a", records, leaderlessRejoinCount::incrementAndGet);
+  }
+
   private void recordSurvey(MemberState localState, Map<String, MemberState> answers) {
-    gate.recordSurvey(localState, answers, adoptedTerms::add);
+    gate.recordSurvey(localState, answers, Map.of(), adoptedTerms::add);
   }
 
   private boolean allowsVote(long term, long lastLogTerm, long lastLogIndex) {

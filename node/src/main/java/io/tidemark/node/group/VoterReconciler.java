@@ -1,0 +1,129 @@
+package io.tidemark.node.group;
+
+import com.google.common.base.Stopwatch;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.ProtocolVersion;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.topology.GroupAssignment;
+import io.tidemark.replication.Replica;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Demotes a silent voter of a led group to a learner, and promotes a learner that answers. A
+ * learner is a replica in the group table that the Raft configuration does not name. It keeps its
+ * disk, and no restarted replica waits for it. Only one thread at a time may act on one group.
+ */
+final class VoterReconciler {
+  private static final Logger logger = LoggerFactory.getLogger(VoterReconciler.class);
+
+  /** With fewer, an entry would be committed on one disk. */
+  private static final int MIN_VOTER_COUNT = 2;
+
+  private static final int DEMOTION_DELAY_ELECTION_TIMEOUTS = 2;
+
+  private final MetadataClient metadata;
+  private final Duration demotionDelay;
+
+  /** How long each voter has been silent without a shutdown record. */
+  private final Map<GroupId, Map<String, Stopwatch>> silentTimes = new ConcurrentHashMap<>();
+
+  VoterReconciler(MetadataClient metadata, Duration electionTimeout) {
+    this.metadata = metadata;
+    demotionDelay = electionTimeout.multipliedBy(DEMOTION_DELAY_ELECTION_TIMEOUTS);
+  }
+
+  /** Makes at most one change, and blocks until it has committed. */
+  void reconcileVoters(Replica<?> replica, GroupAssignment cachedAssignment) {
+    Optional<String> silentVoter = findVoterToDemote(replica);
+    if (silentVoter.isPresent()) {
+      demoteVoter(replica, silentVoter.get());
+    } else if (replica.isLeader()) {
+      listLearners(replica, cachedAssignment).stream()
+          .filter(learner -> replica.probeMember(learner).join())
+          .findFirst()
+          .ifPresent(learner -> promoteLearner(replica, learner));
+    }
+  }
+
+  /** Returns the voters after the change of {@code assignment}, which no learner must hold up. */
+  List<String> listTargetVoters(Replica<?> replica, GroupAssignment assignment) {
+    List<String> learners = listLearners(replica, assignment);
+    List<String> voters =
+        assignment.listTargetMembers().stream().filter(node -> !learners.contains(node)).toList();
+    return allowsLearners() && voters.size() >= MIN_VOTER_COUNT
+        ? voters
+        : assignment.listTargetMembers();
+  }
+
+  /**
+   * A member with a shutdown record stays a voter. Its record answers for it, and if another voter
+   * dies, the group can elect a leader as soon as it returns.
+   */
+  private Optional<String> findVoterToDemote(Replica<?> replica) {
+    List<String> silentVoters = allowsLearners() ? replica.listSilentMembers() : List.of();
+    Map<String, Stopwatch> times =
+        silentTimes.computeIfAbsent(replica.getGroup(), _ -> new HashMap<>());
+    times.keySet().retainAll(silentVoters);
+    for (String voter : silentVoters) {
+      Stopwatch silentTime = times.computeIfAbsent(voter, _ -> Stopwatch.createStarted());
+      if (metadata.getShutdownRecords().readRecord(voter, replica.getGroup()).isPresent()) {
+        times.remove(voter);
+      } else if (silentTime.elapsed().compareTo(demotionDelay) >= 0
+          && replica.listCaughtUpMembers().size() >= MIN_VOTER_COUNT) {
+        return Optional.of(voter);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static void demoteVoter(Replica<?> replica, String voter) {
+    List<String> remainingVoters =
+        replica.getMembers().stream().filter(member -> !member.equals(voter)).toList();
+    if (remainingVoters.size() >= MIN_VOTER_COUNT) {
+      replica.changeMembers(remainingVoters).join();
+      logger.warn("Group {} demoted the silent node {} to a learner", replica.getGroup(), voter);
+    }
+  }
+
+  private void promoteLearner(Replica<?> replica, String learner) {
+    // A cached table can still name a node that has left the group.
+    GroupAssignment assignment =
+        metadata.getGroupTable().readValue().findGroup(replica.getGroup()).orElseThrow();
+    if (!listLearners(replica, assignment).contains(learner)) {
+      return;
+    }
+    try {
+      replica
+          .changeMembers(Stream.concat(replica.getMembers().stream(), Stream.of(learner)).toList())
+          .join();
+      logger.info("Group {} promoted the learner {} to a voter", replica.getGroup(), learner);
+    } catch (CompletionException e) {
+      // A learner that cannot catch up must not keep the group from its other changes.
+      logger.info(
+          "Group {} cannot promote {} yet: {}", replica.getGroup(), learner, e.getMessage());
+    }
+  }
+
+  /** Omits a node that is joining or departing, because the change itself decides about it. */
+  private static List<String> listLearners(Replica<?> replica, GroupAssignment assignment) {
+    return assignment.listTargetMembers().stream()
+        .filter(node -> !replica.getMembers().contains(node))
+        .filter(
+            node -> assignment.change() == null || !node.equals(assignment.change().joiningNode()))
+        .toList();
+  }
+
+  /** A leader of an earlier release would never promote a learner. */
+  private boolean allowsLearners() {
+    return metadata.getClusterVersion().getActiveVersion().isAtLeast(ProtocolVersion.V2);
+  }
+}
