@@ -6,6 +6,7 @@ import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.format.Rereads;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectSummary;
 import io.tidemark.runtime.text.Json;
@@ -67,7 +68,7 @@ public record AuditLog(ObjectStore store, BackupLayout layout) {
       return objects
           .map(ObjectSummary::name)
           .filter(ENTRY_NAME.asMatchPredicate())
-          .flatMap(name -> readEntry(name).stream())
+          .flatMap(name -> Rereads.readIntact(() -> readEntry(name)).stream())
           .toList();
     }
   }

@@ -9,6 +9,7 @@ import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.format.Rereads;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.Retirement;
@@ -29,6 +30,10 @@ public record StoredWindow(Window window, String etag) {
 
   /** Reads the window object, which does not exist until maintenance first runs. */
   public static Optional<StoredWindow> readWindow(ObjectStore store, BackupLayout layout) {
+    return Rereads.readIntact(() -> fetchWindow(store, layout));
+  }
+
+  private static Optional<StoredWindow> fetchWindow(ObjectStore store, BackupLayout layout) {
     String name = layout.getWindowName();
     return store
         .getObject(name)

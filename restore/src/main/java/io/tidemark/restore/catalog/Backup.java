@@ -13,6 +13,7 @@ import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.format.FileMetadata;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.CompactedManifest;
 import io.tidemark.archive.proto.FileFooter;
@@ -168,10 +169,31 @@ public record Backup(
     SnapshotManifest manifest =
         readManifest(
                 entry.getManifestName(),
-                footer ->
-                    footer.hasManifest()
-                        && footer.getManifest().getSnapshotTs() == entry.getSnapshotTs())
+                file ->
+                    file.footer().hasManifest()
+                        && file.footer().getManifest().getSnapshotTs() == entry.getSnapshotTs()
+                        && (!entry.hasManifestFileId()
+                            || file.fileId() == entry.getManifestFileId()))
             .getManifest();
+    SnapshotManifest relocated = relocateFiles(manifest);
+    if (!entry.hasManifestFileId() && entry.getSnapshotTs() != checkpoint.task().startTs()) {
+      UnidentifiedManifests.checkRanges(this, entry, relocated);
+    }
+    return relocated;
+  }
+
+  /** Reads the manifest of some finished ranges of the rolling snapshot at {@code snapshotTs}. */
+  public SnapshotManifest readSnapshotPart(String name, long snapshotTs) {
+    return relocateFiles(
+        readManifest(
+                name,
+                file ->
+                    file.footer().hasSnapshotPart()
+                        && file.footer().getSnapshotPart().getSnapshotTs() == snapshotTs)
+            .getSnapshotPart());
+  }
+
+  private SnapshotManifest relocateFiles(SnapshotManifest manifest) {
     return manifest.toBuilder()
         .clearFiles()
         .addAllFiles(Lists.transform(manifest.getFilesList(), this::relocateFile))
@@ -182,10 +204,12 @@ public record Backup(
     CompactedManifest manifest =
         readManifest(
                 entry.getManifestName(),
-                footer ->
-                    footer.hasCompactedManifest()
-                        && footer.getCompactedManifest().getAfterTs() == entry.getAfterTs()
-                        && footer.getCompactedManifest().getUntilTs() == entry.getUntilTs())
+                file ->
+                    file.footer().hasCompactedManifest()
+                        && file.footer().getCompactedManifest().getAfterTs() == entry.getAfterTs()
+                        && file.footer().getCompactedManifest().getUntilTs() == entry.getUntilTs()
+                        && (!entry.hasManifestFileId()
+                            || file.fileId() == entry.getManifestFileId()))
             .getCompactedManifest();
     return manifest.toBuilder()
         .clearFiles()
@@ -215,9 +239,10 @@ public record Backup(
     return BlockFileReader.open(store, file, encryption);
   }
 
-  private FileFooter readManifest(String name, Predicate<FileFooter> isExpected) {
-    FileFooter footer = BlockFileReader.download(store, name, encryption).getFooter();
-    if (!footer.getIncarnation().equals(layout.incarnation().value()) || !isExpected.test(footer)) {
+  private FileFooter readManifest(String name, Predicate<FileMetadata> isExpected) {
+    FileMetadata file = BlockFileReader.download(store, name, encryption).getMetadata();
+    FileFooter footer = file.footer();
+    if (!footer.getIncarnation().equals(layout.incarnation().value()) || !isExpected.test(file)) {
       throw new DamagedObjectException(name, "is not the manifest that the backup names");
     }
     return footer;

@@ -9,6 +9,7 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.KeysetException;
+import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.SnapshotEntry;
@@ -156,6 +157,13 @@ public record WindowRepair(Backup backup, List<String> problems) {
         .filter(entry -> findDamage(() -> backup.readSnapshotManifest(entry)).isEmpty())
         .map(
             entry ->
+                entry.getSnapshotTs() == backup.checkpoint().task().startTs()
+                    ? entry
+                    : entry.toBuilder()
+                        .setManifestFileId(readFileId(backup, entry.getManifestName()))
+                        .build())
+        .map(
+            entry ->
                 new Candidate<>(entry, findDamage(() -> Inventory.checkSnapshot(backup, entry))))
         .min(Comparator.comparing(candidate -> candidate.problem().isPresent()));
   }
@@ -164,7 +172,18 @@ public record WindowRepair(Backup backup, List<String> problems) {
       Backup backup, StoredDirectory directory) {
     return Optional.of(createLogEntry(directory))
         .filter(entry -> findDamage(() -> backup.readCompactedManifest(entry)).isEmpty())
+        .map(
+            entry ->
+                entry.toBuilder()
+                    .setManifestFileId(readFileId(backup, entry.getManifestName()))
+                    .build())
         .map(entry -> new Candidate<>(entry, findDamage(() -> Inventory.checkLog(backup, entry))));
+  }
+
+  private static long readFileId(Backup backup, String name) {
+    return BlockFileReader.download(backup.store(), name, backup.encryption())
+        .getMetadata()
+        .fileId();
   }
 
   private static CompactedLogEntry createLogEntry(StoredDirectory directory) {

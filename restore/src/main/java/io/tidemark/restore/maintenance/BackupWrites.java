@@ -7,7 +7,9 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.format.Rereads;
 import io.tidemark.archive.format.SealedFile;
+import io.tidemark.archive.keys.WriteKeySelector;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.SnapshotEntry;
@@ -41,7 +43,7 @@ final class BackupWrites {
   private BackupWrites() {}
 
   static BlockFileWriter createWriter(Backup backup) {
-    return new BlockFileWriter(backup.layout().incarnation(), backup.encryption());
+    return new WriteKeySelector(backup::store, backup.layout(), backup.encryption()).createWriter();
   }
 
   /**
@@ -51,8 +53,11 @@ final class BackupWrites {
   @CanIgnoreReturnValue
   static FileReference uploadFile(Backup backup, String name, SealedFile file) {
     uploadObject(backup, name, file.content());
-    checkContent(backup.store(), name, file.content());
-    return file.metadata().toReference(name);
+    return Rereads.readIntact(
+        () -> {
+          checkContent(backup.store(), name, file.content());
+          return file.metadata().toReference(name);
+        });
   }
 
   static void uploadObject(Backup backup, String name, byte[] content) {

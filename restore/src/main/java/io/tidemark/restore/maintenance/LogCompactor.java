@@ -93,8 +93,7 @@ final class LogCompactor {
         CompactedLogEntry.newBuilder()
             .setAfterTs(afterTs)
             .setUntilTs(untilTs)
-            .setManifestName(directory + "manifest")
-            .build();
+            .setManifestName(directory + "manifest");
     List<FileReference> files = writeLog(backup, entry, directory);
     logger.info(
         "Compacted task {} up to {}: {} records in {} files",
@@ -102,10 +101,12 @@ final class LogCompactor {
         Timestamps.format(untilTs),
         files.stream().mapToLong(file -> file.getRecords().getRecordCount()).sum(),
         files.size());
-    return BackupWrites.addCompactedLog(backup, entry);
+    return BackupWrites.addCompactedLog(backup, entry.build());
   }
 
-  private List<FileReference> writeLog(Backup backup, CompactedLogEntry entry, String directory) {
+  /** Stores the log, records the ID of its manifest in {@code entry}, and returns its files. */
+  private List<FileReference> writeLog(
+      Backup backup, CompactedLogEntry.Builder entry, String directory) {
     BackupReader.UncompactedLog log =
         new BackupReader(backup, resources).sortUncompactedLog(entry.getUntilTs());
     var manifest =
@@ -116,11 +117,13 @@ final class LogCompactor {
     try (ExternalSorter records = log.records()) {
       manifest.addAllFiles(writeFiles(backup, records, new CompactedFileKind(directory)));
     }
-    BackupWrites.uploadFile(
-        backup,
-        entry.getManifestName(),
-        BackupWrites.createWriter(backup)
-            .sealFile(FileFooter.newBuilder().setCompactedManifest(manifest)));
+    FileReference stored =
+        BackupWrites.uploadFile(
+            backup,
+            entry.getManifestName(),
+            BackupWrites.createWriter(backup)
+                .sealFile(FileFooter.newBuilder().setCompactedManifest(manifest)));
+    entry.setManifestFileId(stored.getFileId());
     return manifest.getFilesList();
   }
 

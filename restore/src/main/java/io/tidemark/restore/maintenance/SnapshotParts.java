@@ -3,6 +3,7 @@ package io.tidemark.restore.maintenance;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.SnapshotManifest;
@@ -79,7 +80,15 @@ final class SnapshotParts {
 
   void storePart(KeyRanges ranges, List<FileReference> partFiles) {
     String name = backup.layout().getSnapshotPartDirectory(snapshotTs) + UUID.randomUUID();
-    storeManifest(name, ranges, partFiles);
+    var part =
+        SnapshotManifest.newBuilder()
+            .setSnapshotTs(snapshotTs)
+            .addAllTaskRanges(ranges.toMessages())
+            .addAllFiles(partFiles);
+    BackupWrites.uploadFile(
+        backup,
+        name,
+        BackupWrites.createWriter(backup).sealFile(FileFooter.newBuilder().setSnapshotPart(part)));
   }
 
   /** Stores the manifest of all parts. Concurrent builders each store their own. */
@@ -92,21 +101,22 @@ final class SnapshotParts {
                   missingRanges.ranges().getFirst()));
     }
     String name = backup.layout().getManifestName(snapshotTs) + "-" + UUID.randomUUID();
-    storeManifest(name, taskRanges, files);
-    return createEntry(name);
-  }
-
-  private void storeManifest(String name, KeyRanges ranges, List<FileReference> listedFiles) {
-    BackupWrites.uploadFile(
-        backup,
-        name,
-        BackupWrites.createWriter(backup).sealManifest(snapshotTs, ranges, listedFiles));
+    FileReference manifest =
+        BackupWrites.uploadFile(
+            backup,
+            name,
+            BackupWrites.createWriter(backup).sealManifest(snapshotTs, taskRanges, files));
+    return SnapshotEntry.newBuilder()
+        .setSnapshotTs(snapshotTs)
+        .setManifestName(name)
+        .setManifestFileId(manifest.getFileId())
+        .build();
   }
 
   /** Returns empty for a damaged part, whose ranges are then built again. */
   private Optional<SnapshotManifest> readPart(String name) {
     try {
-      SnapshotManifest part = backup.readSnapshotManifest(createEntry(name));
+      SnapshotManifest part = backup.readSnapshotPart(name, snapshotTs);
       checkCoverage(backup, name, part);
       return Optional.of(part);
     } catch (DamagedObjectException e) {
@@ -123,12 +133,5 @@ final class SnapshotParts {
       missingRanges = missingRanges.subtract(ranges);
       files.addAll(part.getFilesList());
     }
-  }
-
-  private SnapshotEntry createEntry(String manifestName) {
-    return SnapshotEntry.newBuilder()
-        .setSnapshotTs(snapshotTs)
-        .setManifestName(manifestName)
-        .build();
   }
 }

@@ -10,12 +10,20 @@ import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.Keysets;
 import io.tidemark.archive.format.Records;
+import io.tidemark.archive.keys.KeyRecordStore;
+import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.SnapshotEntry;
+import io.tidemark.archive.proto.SnapshotManifest;
+import io.tidemark.archive.proto.Window;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.config.MaintenanceConfig;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -26,6 +34,8 @@ import java.util.function.IntConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Builds a snapshot of many slices, one at a time, from three overlapping logs. */
 class RollingSnapshotTest {
@@ -104,6 +114,62 @@ class RollingSnapshotTest {
 
     assertThat(source.openBackup().window().getSnapshotsList()).hasSize(2);
     source.assertWindowIsExact();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, true, is not the manifest",
+    "false, false, is not the manifest",
+    "true, true, is not the manifest",
+    "true, false, is only a part"
+  })
+  void partDoesNotPassAsTheManifest(boolean isOldPart, boolean hasFileId, String expectedError) {
+    interruptBuildAfter(1);
+    String partName =
+        source.listNames(source.layout.getSnapshotPartDirectory(SNAPSHOT_TS)).getFirst();
+    SnapshotManifest part = source.openBackup().readSnapshotPart(partName, SNAPSHOT_TS);
+    var footer = FileFooter.newBuilder();
+    byte[] content =
+        BackupWrites.createWriter(source.openBackup())
+            .sealFile(isOldPart ? footer.setManifest(part) : footer.setSnapshotPart(part))
+            .content();
+    runSchedule(_ -> {});
+    Window.Builder window = source.openBackup().window().toBuilder();
+    if (!hasFileId) {
+      window.getSnapshotsBuilder(1).clearManifestFileId();
+    }
+    SnapshotEntry entry = window.getSnapshots(1);
+    source.store.deleteObjects(List.of(entry.getManifestName()));
+    source.store.putImmutable(entry.getManifestName(), content);
+
+    Window withBase = window.build();
+    Window withoutBase = window.removeSnapshots(0).setEarliestTs(SNAPSHOT_TS).build();
+    for (Window view : List.of(withBase, withoutBase)) {
+      var reader =
+          new BackupReader(source.openBackup().withWindow(view), SortResources.forProcess());
+      assertThatThrownBy(() -> reader.proveState(SNAPSHOT_TS, KeyRanges.ALL))
+          .isInstanceOf(DamagedBackupException.class)
+          .hasMessageContainingAll(entry.getManifestName(), expectedError);
+    }
+  }
+
+  @Test
+  void compactorWithAKeyThatIsNotPermittedWritesNothing() throws IOException {
+    Path keysetFile = directory.resolve("keyset");
+    Path rotatedFile = directory.resolve("rotated");
+    Keysets.createKeyset(keysetFile);
+    Keysets.rotateKeyset(Files.copy(keysetFile, rotatedFile));
+    Encryption encryption = Encryption.load(keysetFile);
+    var encrypted = new AgentWrittenBackup(new InMemoryObjectStore(), encryption, Optional.empty());
+    new KeyRecordStore(encrypted.store, encrypted.layout)
+        .createRecord(encryption.findKeyset().orElseThrow());
+    encrypted.runWorkload(1, 1);
+    List<String> names = encrypted.listNames("");
+    Backup backup = Backup.open(encrypted.store, encrypted.layout, Encryption.load(rotatedFile));
+
+    assertThatThrownBy(() -> createSchedule(SMALL_BUFFER_BYTES).maintainer().compactLog(backup))
+        .hasMessageContaining("is not among the keys");
+    assertThat(encrypted.listNames("")).isEqualTo(names);
   }
 
   @Test

@@ -1,0 +1,75 @@
+package io.tidemark.restore.catalog;
+
+import com.google.common.collect.Lists;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.archive.format.BlockFileReader;
+import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.proto.FileReference;
+import io.tidemark.archive.proto.SnapshotEntry;
+import io.tidemark.archive.proto.SnapshotManifest;
+import io.tidemark.archive.storage.ObjectSummary;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Checks the manifest of a rolling snapshot whose window entry has no file ID. Release 0.4.0 wrote
+ * such entries, and stored the parts of a snapshot in the same form as its manifest. A part claims
+ * fewer ranges than the task has, so any other object that shows more ranges exposes it.
+ */
+final class UnidentifiedManifests {
+  private UnidentifiedManifests() {}
+
+  static void checkRanges(Backup backup, SnapshotEntry entry, SnapshotManifest manifest) {
+    KeyRanges claimed = KeyRanges.fromMessages(manifest.getTaskRangesList());
+    if (claimed.equals(KeyRanges.ALL)) {
+      return;
+    }
+    SnapshotEntry oldest = backup.window().getSnapshots(0);
+    if (oldest.getSnapshotTs() < entry.getSnapshotTs()) {
+      checkEnclosed(
+          entry,
+          claimed,
+          oldest.getManifestName(),
+          () -> KeyRanges.fromMessages(backup.readSnapshotManifest(oldest).getTaskRangesList()));
+    }
+    Set<String> listedNames =
+        Set.copyOf(Lists.transform(manifest.getFilesList(), FileReference::getName));
+    try (Stream<ObjectSummary> files =
+        backup
+            .store()
+            .listObjects(backup.layout().getSnapshotDataDirectory(entry.getSnapshotTs()))) {
+      files
+          .filter(file -> !listedNames.contains(file.name()))
+          .forEach(
+              file ->
+                  checkEnclosed(
+                      entry, claimed, file.name(), () -> readCoveredRanges(backup, file)));
+    }
+  }
+
+  private static KeyRanges readCoveredRanges(Backup backup, ObjectSummary file) {
+    var footer =
+        BlockFileReader.open(backup.store(), file.name(), file.sizeBytes(), backup.encryption())
+            .getFooter();
+    return footer.getIncarnation().equals(backup.layout().incarnation().value())
+        ? KeyRanges.fromMessages(footer.getSnapshot().getCoveredRangesList())
+        : KeyRanges.of();
+  }
+
+  private static void checkEnclosed(
+      SnapshotEntry entry, KeyRanges claimed, String otherName, Supplier<KeyRanges> otherRanges) {
+    KeyRanges omitted;
+    try {
+      omitted = otherRanges.get().subtract(claimed);
+    } catch (DamagedObjectException _) {
+      return; // A damaged or deleted object is no evidence.
+    }
+    if (!omitted.isEmpty()) {
+      throw new DamagedObjectException(
+          entry.getManifestName(),
+          "is only a part of a snapshot: it omits range '%s', which %s covers"
+              .formatted(omitted.ranges().getFirst(), otherName));
+    }
+  }
+}
