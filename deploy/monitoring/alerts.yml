@@ -27,6 +27,22 @@ groups:
           summary: "Task {{ $labels.task }} has failed; new writes are not backed up."
           runbook: "docs/runbook.md#failed"
 
+      - alert: TidemarkBackupDamaged
+        expr: max by (task) (tidemark_task_damaged) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The compactor has found a missing or damaged object in the backup of task {{ $labels.task }}."
+          runbook: "docs/runbook.md#damage-found-by-the-compactor"
+
+      - alert: TidemarkCheckpointInFuture
+        expr: max by (task) (tidemark_task_checkpoint_timestamp_seconds) - time() > 10
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The checkpoint of task {{ $labels.task }} is {{ $value | humanizeDuration }} in the future, so its lag is unknown."
+          runbook: "docs/runbook.md#checkpoint-in-the-future"
+
       - alert: TidemarkTaskNotRunning
         expr: max by (task, state) (tidemark_task_state{state=~"snapshotting|paused|removing"})
         for: 2h

@@ -204,3 +204,27 @@ tests:
         exp_samples:
           - labels: 'ALERTS{alertname="TidemarkCertificateExpiring",alertstate="firing",severity="warning",instance="a"}'
             value: 1
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidemark_task_damaged{task="a"}', values: 0x9 1x200}
+    alert_rule_test:
+      - {alertname: TidemarkBackupDamaged, eval_time: 9m}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TidemarkBackupDamaged"}
+        eval_time: 200m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TidemarkBackupDamaged",alertstate="firing",severity="critical",task="a"}'
+            value: 1
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidemark_task_checkpoint_timestamp_seconds{task="a"}', values: 0+60x9 4200+60x200}
+    alert_rule_test:
+      - {alertname: TidemarkCheckpointInFuture, eval_time: 9m}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TidemarkCheckpointInFuture"}
+        eval_time: 200m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TidemarkCheckpointInFuture",alertstate="firing",severity="critical",task="a"}'
+            value: 1

@@ -64,6 +64,11 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
     return getRootDirectory() + "window";
   }
 
+  /** Returns the name of the object in which compactors report damage. */
+  public String getDamageReportsName() {
+    return getRootDirectory() + "maintenance.json";
+  }
+
   /** Returns the name of the object of {@link UploadProbe}. Nothing reads it. */
   public String getUploadProbeName() {
     return getRootDirectory() + "upload-probe";

@@ -1,5 +1,6 @@
 package io.tidemark.cli.backup;
 
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.audit.AuditEntry;
 import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.storage.ObjectStore;
@@ -13,7 +14,8 @@ import picocli.CommandLine.Mixin;
 /** {@code backup audit}. */
 @Command(
     name = "audit",
-    description = "List who started, paused, resumed, removed or truncated a backup, and when.",
+    description =
+        "List who started, paused, resumed, removed, truncated or repaired a backup, and when.",
     footer = "  tidemark backup audit --storage s3://backups/prod --task payments")
 final class BackupAuditCommand extends BaseCommand {
   @Mixin private BackupOptions backupOptions;
@@ -21,9 +23,9 @@ final class BackupAuditCommand extends BaseCommand {
   @Override
   protected void execute() {
     try (ObjectStore store = backupOptions.openStore()) {
-      List<AuditEntry> entries =
-          new AuditLog(store, backupOptions.selectLocation(store, OptionalLong.empty()).layout())
-              .listEntries();
+      BackupLayout layout = backupOptions.selectLocation(store, OptionalLong.empty()).layout();
+      printProgress("Audit log of incarnation " + layout.incarnation());
+      List<AuditEntry> entries = new AuditLog(store, layout).listEntries();
       var table = new TextTable("TIME", "ACTOR", "COMMAND", "OUTCOME");
       entries.forEach(
           entry -> table.addRow(entry.time(), entry.actor(), entry.command(), entry.outcome()));

@@ -61,7 +61,14 @@ final class BackupChangesCommand extends BaseCommand {
     try (ObjectStore store = backupOptions.openStore()) {
       var point =
           RecoveryPoint.resolveTarget(
-              store, backupOptions.selectLocation(store, OptionalLong.of(fromTs)), target, ranges);
+              store,
+              backupOptions.selectLocation(store, OptionalLong.of(fromTs), target.findTimestamp()),
+              target,
+              ranges);
+      printProgress(
+          "Listing the writes of incarnation %s up to %s"
+              .formatted(
+                  point.backup().layout().incarnation(), Timestamps.format(point.timestamp())));
       new BackupReader(point.backup(), temporaryDirectory.getResources())
           .exportChanges(fromTs, point.timestamp(), point.ranges(), this::printChange);
     }

@@ -1,15 +1,18 @@
 package io.tidemark.cli.backup;
 
+import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.window.DamageReports;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.runtime.text.Durations;
 import io.tidemark.runtime.text.JsonTimestamp;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -20,11 +23,18 @@ import picocli.CommandLine.Option;
 @Command(
     name = "check",
     description =
-        "Exit with status 1 if the stored checkpoint is too old: a monitor that needs no cluster.",
+        "A monitor that needs no cluster. Exit status 1 means that the stored checkpoint is too old or in the future, and 3 that the window is damaged or the compactor has found damage.",
     footer = "  tidemark backup check --storage s3://backups/prod --task payments --max-lag 30s")
 final class BackupCheckCommand extends BaseCommand {
   private record Result(
-      boolean healthy, @JsonTimestamp @Nullable Long checkpointTs, @Nullable Double lagSeconds) {}
+      String incarnation,
+      boolean healthy,
+      @JsonTimestamp @Nullable Long checkpointTs,
+      @Nullable Double lagSeconds,
+      @Nullable String damage) {}
+
+  /** After a failover, placement's timestamps can be a few seconds ahead of a correct clock. */
+  private static final Duration MAX_LEAD = Duration.ofSeconds(10);
 
   @Mixin private BackupOptions backupOptions;
 
@@ -38,29 +48,57 @@ final class BackupCheckCommand extends BaseCommand {
 
   @Override
   protected void execute() {
-    OptionalLong checkpointTs;
     try (ObjectStore store = backupOptions.openStore()) {
+      BackupLayout layout = backupOptions.createSelector(store).selectActive();
       var catalog = new BackupCatalog(store);
-      BackupLayout layout =
-          catalog.selectActiveIncarnation(backupOptions.getTask(), backupOptions.getIncarnation());
-      checkpointTs = catalog.readCheckpoint(layout).findCheckpointTs();
+      Optional<String> damage =
+          Optional.ofNullable(catalog.summarizeBackup(layout).damage())
+              .or(new DamageReports(store, layout)::describeDamage);
+      checkBackup(layout, catalog.readCheckpoint(layout).findCheckpointTs(), damage);
     }
+  }
+
+  private void checkBackup(
+      BackupLayout layout, OptionalLong checkpointTs, Optional<String> damage) {
+    String incarnation = layout.incarnation().value();
     if (checkpointTs.isEmpty()) {
-      printResult(new Result(false, null, null), "Checkpoint: none");
+      printResult(
+          new Result(incarnation, false, null, null, damage.orElse(null)),
+          "Checkpoint: none (incarnation %s)".formatted(incarnation));
       throw new TidemarkException(
-          "task '%s' has not published a checkpoint".formatted(backupOptions.getTask()));
+          "task '%s' has not published a checkpoint".formatted(layout.task()));
     }
     Duration lag = Duration.between(Timestamps.toInstant(checkpointTs.getAsLong()), Instant.now());
-    var result =
-        new Result(lag.compareTo(maxLag) <= 0, checkpointTs.getAsLong(), lag.toMillis() / 1e3);
+    double lagSeconds = lag.toMillis() / 1e3;
+    Optional<TidemarkException> failure =
+        damage
+            .<TidemarkException>map(DamagedBackupException::new)
+            .or(() -> findLagFailure(lag, lagSeconds).map(TidemarkException::new));
     printResult(
-        result,
-        "Checkpoint: %s, %.1f s old"
-            .formatted(Timestamps.format(checkpointTs.getAsLong()), result.lagSeconds()));
-    if (!result.healthy()) {
-      throw new TidemarkException(
-          "the checkpoint is %.1f s old; --max-lag is %s"
-              .formatted(result.lagSeconds(), Durations.formatDuration(maxLag)));
+        new Result(
+            incarnation,
+            failure.isEmpty(),
+            checkpointTs.getAsLong(),
+            lagSeconds,
+            damage.orElse(null)),
+        "Checkpoint: %s, %.1f s old (incarnation %s)"
+            .formatted(Timestamps.format(checkpointTs.getAsLong()), lagSeconds, incarnation));
+    if (failure.isPresent()) {
+      throw failure.get();
     }
+  }
+
+  private Optional<String> findLagFailure(Duration lag, double lagSeconds) {
+    if (lag.compareTo(maxLag) > 0) {
+      return Optional.of(
+          "the checkpoint is %.1f s old; --max-lag is %s"
+              .formatted(lagSeconds, Durations.formatDuration(maxLag)));
+    }
+    if (lag.negated().compareTo(MAX_LEAD) > 0) {
+      return Optional.of(
+          "the checkpoint is %.1f s in the future, so its age is unknown; check the clocks of the placement servers and of this machine"
+              .formatted(-lagSeconds));
+    }
+    return Optional.empty();
   }
 }

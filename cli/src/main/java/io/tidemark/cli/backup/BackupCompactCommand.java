@@ -2,12 +2,9 @@ package io.tidemark.cli.backup;
 
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.maintenance.BackupMaintainer;
-import java.util.OptionalLong;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code backup compact}. */
@@ -19,10 +16,7 @@ import picocli.CommandLine.Option;
       "  tidemark backup compact --storage s3://backups/prod --task payments",
       "  tidemark backup compact --storage file:///backups --task payments --snapshot --grace-period 0s"
     })
-final class BackupCompactCommand extends BaseCommand {
-  @Mixin private BackupOptions backupOptions;
-  @Mixin private MaintenanceOptions maintenanceOptions;
-
+final class BackupCompactCommand extends MaintenanceCommand {
   @Option(
       names = "--snapshot",
       description =
@@ -32,16 +26,19 @@ final class BackupCompactCommand extends BaseCommand {
   @Override
   protected void execute() {
     try (ObjectStore store = backupOptions.openStore()) {
-      Backup backup = backupOptions.openBackup(store, OptionalLong.empty());
+      Backup backup = backupOptions.openBackup(store);
       BackupMaintainer maintainer = maintenanceOptions.createMaintainer();
-      printProgress("Compacting the log after " + Timestamps.format(backup.getCompactedTs()));
-      backup = maintainer.compactLog(backup);
-      if (buildsSnapshot) {
-        printProgress("Building a snapshot at " + Timestamps.format(backup.getCompactedTs()));
-        backup = maintainer.addSnapshot(backup);
-      }
-      MaintenanceResult result = MaintenanceResult.collectGarbage(maintainer, backup);
-      printResult(result, result.formatText());
+      runMaintenance(maintainer, backup, current -> compactBackup(maintainer, current));
     }
+  }
+
+  private Backup compactBackup(BackupMaintainer maintainer, Backup backup) {
+    printProgress("Compacting the log after " + Timestamps.format(backup.getCompactedTs()));
+    Backup compacted = maintainer.compactLog(backup);
+    if (!buildsSnapshot) {
+      return compacted;
+    }
+    printProgress("Building a snapshot at " + Timestamps.format(compacted.getCompactedTs()));
+    return maintainer.addSnapshot(compacted);
   }
 }

@@ -11,7 +11,6 @@ import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.restore.catalog.BackupSummary;
 import io.tidemark.restore.catalog.BackupUsage;
 import io.tidemark.restore.catalog.Usage;
-import io.tidemark.runtime.text.JsonTimestamp;
 import java.util.Map;
 import java.util.OptionalLong;
 import picocli.CommandLine.Command;
@@ -24,10 +23,7 @@ import picocli.CommandLine.Mixin;
     footer = "  tidemark backup describe --storage s3://backups/prod --task payments")
 final class BackupDescribeCommand extends BaseCommand {
   private record Description(
-      @JsonUnwrapped BackupSummary summary,
-      @JsonTimestamp long startTs,
-      boolean encrypted,
-      Map<String, Usage> directories) {}
+      @JsonUnwrapped BackupSummary summary, boolean encrypted, Map<String, Usage> directories) {}
 
   @Mixin private BackupOptions backupOptions;
 
@@ -52,9 +48,7 @@ final class BackupDescribeCommand extends BaseCommand {
               table.addRow(
                   name + "/",
                   "%,d objects, %,d bytes".formatted(usage.objectCount(), usage.storedBytes())));
-      printResult(
-          new Description(summary, task.startTs(), task.encrypted(), directories),
-          table.toString());
+      printResult(new Description(summary, task.encrypted(), directories), table.toString());
     }
   }
 }

@@ -2,12 +2,11 @@ package io.tidemark.cli.backup;
 
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.TaskName;
-import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.restore.catalog.Backup;
-import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.restore.catalog.BackupLocation;
+import io.tidemark.restore.catalog.IncarnationSelector;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -39,17 +38,31 @@ public final class BackupOptions extends StorageOption {
     return Optional.ofNullable(incarnation);
   }
 
-  /** Selects the incarnation that can serve {@code timestamp}, or any time if that is empty. */
-  public BackupLocation selectLocation(ObjectStore store, OptionalLong timestamp) {
-    BackupLayout layout =
-        new BackupCatalog(store).selectIncarnation(task, getIncarnation(), timestamp);
-    return new BackupLocation(
-        getStorageUrl(), layout, keysetFile == null ? null : keysetFile.toAbsolutePath());
+  IncarnationSelector createSelector(ObjectStore store) {
+    return new IncarnationSelector(store, getStorageUrl(), task, getIncarnation());
   }
 
-  /** Opens the incarnation of {@link #selectLocation}. */
-  public Backup openBackup(ObjectStore store, OptionalLong timestamp) {
+  /** Selects the incarnation that can serve {@code timestamp}, or any time if that is empty. */
+  public BackupLocation selectLocation(ObjectStore store, OptionalLong timestamp) {
+    return selectLocation(store, timestamp, timestamp);
+  }
+
+  /** Selects the incarnation of the period from {@code fromTs} to {@code toTs}. */
+  BackupLocation selectLocation(ObjectStore store, OptionalLong fromTs, OptionalLong toTs) {
+    return new BackupLocation(
+        getStorageUrl(),
+        createSelector(store).selectForPeriod(fromTs, toTs),
+        keysetFile == null ? null : keysetFile.toAbsolutePath());
+  }
+
+  /** Opens the only published incarnation, or the one that the operator chose. */
+  Backup openBackup(ObjectStore store) {
+    return openBackup(store, OptionalLong.empty(), OptionalLong.empty());
+  }
+
+  /** Opens the incarnation of the period from {@code fromTs} to {@code toTs}. */
+  Backup openBackup(ObjectStore store, OptionalLong fromTs, OptionalLong toTs) {
     return Backup.open(
-        store, selectLocation(store, timestamp).layout(), Encryption.load(keysetFile));
+        store, createSelector(store).selectForPeriod(fromTs, toTs), Encryption.load(keysetFile));
   }
 }

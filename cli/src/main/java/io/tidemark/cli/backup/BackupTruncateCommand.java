@@ -1,17 +1,15 @@
 package io.tidemark.cli.backup;
 
+import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.option.TimestampConverter;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.maintenance.BackupMaintainer;
 import io.tidemark.restore.maintenance.BackupMaintainer.TruncationPlan;
 import io.tidemark.runtime.text.JsonTimestamp;
-import java.util.OptionalLong;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code backup truncate}. */
@@ -23,17 +21,15 @@ import picocli.CommandLine.Option;
       "  tidemark backup truncate --storage s3://backups/prod --task payments --before -40d",
       "  tidemark backup truncate --storage s3://backups/prod --task payments --before -40d --yes"
     })
-final class BackupTruncateCommand extends BaseCommand {
+final class BackupTruncateCommand extends MaintenanceCommand {
   private record DryRunResult(
+      String incarnation,
       boolean dryRun,
       @JsonTimestamp long earliestTs,
       @JsonTimestamp long newEarliestTs,
       boolean buildsSnapshot,
       int retiredSnapshotCount,
       @JsonTimestamp long retiredUntilTs) {}
-
-  @Mixin private BackupOptions backupOptions;
-  @Mixin private MaintenanceOptions maintenanceOptions;
 
   @Option(
       names = "--before",
@@ -53,28 +49,37 @@ final class BackupTruncateCommand extends BaseCommand {
   protected void execute() {
     try (ObjectStore store = backupOptions.openStore()) {
       // The time never selects the incarnation: a typo in it must not truncate a different one.
-      Backup backup = backupOptions.openBackup(store, OptionalLong.empty());
+      Backup backup = backupOptions.openBackup(store);
       BackupMaintainer maintainer = maintenanceOptions.createMaintainer();
       TruncationPlan plan = maintainer.planTruncation(backup, beforeTs);
       if (isConfirmed) {
-        // Recorded first, because a command that is killed may already have taken effect.
-        new AuditLog(store, backup.layout())
-            .recordCommand(
-                System.getProperty("user.name"),
-                "backup truncate",
-                "raising the earliest time to " + Timestamps.format(plan.earliestTs()));
-        Backup truncated = maintainer.truncateWindow(backup, beforeTs);
-        MaintenanceResult result = MaintenanceResult.collectGarbage(maintainer, truncated);
-        printResult(result, result.formatText());
+        runMaintenance(maintainer, backup, current -> truncateBackup(maintainer, current, plan));
       } else {
         printPlan(backup, plan);
       }
     }
   }
 
+  private Backup truncateBackup(BackupMaintainer maintainer, Backup backup, TruncationPlan plan) {
+    var auditLog = new AuditLog(backup.store(), backup.layout());
+    String actor = System.getProperty("user.name");
+    // Recorded first, because a command that is killed may already have taken effect.
+    auditLog.recordCommand(
+        actor,
+        "backup truncate",
+        "raising the earliest time to " + Timestamps.format(plan.earliestTs()));
+    try {
+      return maintainer.truncateWindow(backup, beforeTs);
+    } catch (InvalidInputException e) {
+      auditLog.recordCommand(actor, "backup truncate", "refused: " + e.getMessage());
+      throw e;
+    }
+  }
+
   private void printPlan(Backup backup, TruncationPlan plan) {
     printResult(
         new DryRunResult(
+            backup.layout().incarnation().value(),
             /* dryRun= */ true,
             backup.getEarliestTs(),
             plan.earliestTs(),
@@ -83,11 +88,13 @@ final class BackupTruncateCommand extends BaseCommand {
             plan.retiredUntilTs()),
         """
         Dry run; add --yes to truncate.
+        Incarnation:          %s
         Earliest time now:    %s
         Earliest time after:  %s%s
         Snapshots to delete:  %d
         Log to delete up to:  %s"""
             .formatted(
+                backup.layout().incarnation(),
                 Timestamps.format(backup.getEarliestTs()),
                 Timestamps.format(plan.earliestTs()),
                 plan.buildsSnapshot() ? ", from a new snapshot" : "",

@@ -10,6 +10,7 @@ import io.tidemark.restore.scan.ScanTotals;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.text.JsonTimestamp;
 import java.util.Optional;
+import java.util.OptionalLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Option;
     })
 final class BackupVerifyCommand extends BaseCommand {
   private record Result(
+      String incarnation,
       @JsonTimestamp long fromTs,
       @JsonTimestamp long toTs,
       long objectCount,
@@ -53,10 +55,8 @@ final class BackupVerifyCommand extends BaseCommand {
     try (ObjectStore store = backupOptions.openStore()) {
       Backup backup =
           backupOptions.openBackup(
-              store,
-              requestedToTs.or(() -> requestedFromTs).stream()
-                  .mapToLong(Long::longValue)
-                  .findFirst());
+              store, toOptionalLong(requestedFromTs), toOptionalLong(requestedToTs));
+      String incarnation = backup.layout().incarnation().value();
       long toTs = requestedToTs.orElse(backup.getCheckpointTs());
       var reader = new BackupReader(backup, SortResources.forProcess());
       BackupReader.VerifiedInterval verified =
@@ -67,13 +67,23 @@ final class BackupVerifyCommand extends BaseCommand {
       ScanTotals totals = verified.totals();
       printResult(
           new Result(
-              fromTs, toTs, totals.objectCount(), totals.recordCount(), totals.logicalBytes()),
-          "Every time from %s to %s is restorable: verified %,d records in %,d objects."
+              incarnation,
+              fromTs,
+              toTs,
+              totals.objectCount(),
+              totals.recordCount(),
+              totals.logicalBytes()),
+          "Every time from %s to %s is restorable from incarnation %s: verified %,d records in %,d objects."
               .formatted(
                   Timestamps.format(fromTs),
                   Timestamps.format(toTs),
+                  incarnation,
                   totals.recordCount(),
                   totals.objectCount()));
     }
+  }
+
+  private static OptionalLong toOptionalLong(Optional<Long> timestamp) {
+    return timestamp.map(OptionalLong::of).orElseGet(OptionalLong::empty);
   }
 }

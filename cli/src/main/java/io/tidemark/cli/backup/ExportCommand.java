@@ -49,7 +49,10 @@ public final class ExportCommand extends BaseCommand {
       var point =
           RecoveryPoint.resolveTarget(
               store, backupOptions.selectLocation(store, target.findTimestamp()), target, ranges);
-      printProgress("Exporting the state at " + Timestamps.format(point.timestamp()));
+      printProgress(
+          "Exporting the state at %s from incarnation %s"
+              .formatted(
+                  Timestamps.format(point.timestamp()), point.backup().layout().incarnation()));
       new BackupReader(point.backup(), temporaryDirectory.getResources())
           .exportState(
               point.timestamp(),

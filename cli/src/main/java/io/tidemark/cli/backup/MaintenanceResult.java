@@ -13,6 +13,7 @@ import io.tidemark.runtime.text.JsonTimestamp;
  * @param deletionPending whether replaced objects remain because their grace period has not ended
  */
 record MaintenanceResult(
+    String incarnation,
     @JsonTimestamp long earliestTs,
     @JsonTimestamp long compactedTs,
     @JsonTimestamp long checkpointTs,
@@ -27,6 +28,7 @@ record MaintenanceResult(
     Backup current = Backup.open(backup.store(), backup.layout(), backup.encryption());
     Window window = current.window();
     return new MaintenanceResult(
+        backup.layout().incarnation().value(),
         current.getEarliestTs(),
         current.getCompactedTs(),
         current.getCheckpointTs(),
@@ -38,8 +40,9 @@ record MaintenanceResult(
   }
 
   String formatText() {
-    return "Restorable from %s to %s.%nCompacted up to %s.%nDeleted %,d objects, %,d bytes.%s"
+    return "Incarnation %s is restorable from %s to %s.%nCompacted up to %s.%nDeleted %,d objects, %,d bytes.%s"
         .formatted(
+            incarnation,
             Timestamps.format(earliestTs),
             Timestamps.format(checkpointTs),
             Timestamps.format(compactedTs),

@@ -7,7 +7,7 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.cli.command.BaseCommand;
-import io.tidemark.restore.catalog.BackupCatalog;
+import io.tidemark.restore.catalog.IncarnationSelector;
 import io.tidemark.testkit.bench.lag.LagBenchmark;
 import io.tidemark.testkit.bench.lag.LagOptions;
 import io.tidemark.testkit.bench.lag.LagResult;
@@ -110,9 +110,12 @@ final class LagCommand extends BaseCommand {
   private void observeTask(ObservedTask observed, Writer csv) throws InterruptedException {
     try (ObjectStore storage = ObjectStores.open(observed.storageUrl)) {
       BackupLayout layout =
-          new BackupCatalog(storage)
-              .selectIncarnation(
-                  observed.task, Optional.ofNullable(observed.incarnation), OptionalLong.empty());
+          new IncarnationSelector(
+                  storage,
+                  observed.storageUrl,
+                  observed.task,
+                  Optional.ofNullable(observed.incarnation))
+              .selectForTime(OptionalLong.empty());
       try (var sampler = LagSampler.open(storage, layout)) {
         List<LagSample> samples = sampler.collectSamples(duration);
         writeSamples(samples, csv);

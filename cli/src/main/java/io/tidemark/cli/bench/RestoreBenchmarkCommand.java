@@ -12,8 +12,8 @@ import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.option.RangeOptions;
 import io.tidemark.cli.workload.SeedOption;
 import io.tidemark.launcher.plan.ClusterOptions;
-import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.restore.catalog.BackupLocation;
+import io.tidemark.restore.catalog.IncarnationSelector;
 import io.tidemark.restore.driver.RestoreRequest;
 import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.testkit.bench.restore.RestoreBenchmark;
@@ -169,8 +169,8 @@ final class RestoreBenchmarkCommand extends BaseCommand {
             : StateChecksum.parse(backup.expectedChecksum)::equals;
     try (ObjectStore store = ObjectStores.open(backup.storageUrl)) {
       BackupLayout layout =
-          new BackupCatalog(store)
-              .selectIncarnation(backup.task, Optional.empty(), backup.target.findTimestamp());
+          new IncarnationSelector(store, backup.storageUrl, backup.task, Optional.empty())
+              .selectForTime(backup.target.findTimestamp());
       var request =
           new RestoreRequest(
               new BackupLocation(backup.storageUrl, layout, keysetFile),

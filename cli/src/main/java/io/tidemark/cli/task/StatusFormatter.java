@@ -35,7 +35,7 @@ final class StatusFormatter {
               .collect(joining(", "));
       table.addRow(
           task.getName(),
-          formatState(task),
+          formatState(task) + (task.hasDamage() ? " (damaged)" : ""),
           task.hasCheckpointTs() ? Timestamps.toInstant(task.getCheckpointTs()) : null,
           task.hasCheckpointTs() ? formatSeconds(task.getLagSeconds()) : null,
           Strings.emptyToNull(task.getOwner()),
@@ -60,6 +60,9 @@ final class StatusFormatter {
     } else {
       fields.addRow(
           "Checkpoint:", task.getState() == TaskStatus.State.RUNNING ? "unknown" : "none");
+    }
+    if (task.hasDamage()) {
+      fields.addRow("Damage:", escapeText(task.getDamage()));
     }
     fields.addRow("Start:", Timestamps.format(task.getStartTs()));
     fields.addRow(

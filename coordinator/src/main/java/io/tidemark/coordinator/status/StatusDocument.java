@@ -23,6 +23,7 @@ public record StatusDocument(
     @Nullable String owner,
     @Nullable Long ownerEpoch,
     List<BlockerDocument> blockers,
+    @Nullable String damage,
     @Nullable SnapshotDocument snapshot,
     @Nullable BacklogDocument backlog,
     List<NodeDocument> slowestNodes,
@@ -92,6 +93,7 @@ public record StatusDocument(
         status.hasOwner() ? status.getOwner() : null,
         status.hasOwnerEpoch() ? status.getOwnerEpoch() : null,
         status.getBlockersList().stream().map(BlockerDocument::of).toList(),
+        status.hasDamage() ? status.getDamage() : null,
         progress.hasSnapshot() ? SnapshotDocument.of(progress.getSnapshot()) : null,
         progress.hasBacklog() ? BacklogDocument.of(progress.getBacklog()) : null,
         progress.getSlowestNodesList().stream()

@@ -7,7 +7,9 @@ import io.tidemark.api.proto.KeySpaceSummary;
 import io.tidemark.api.proto.TaskProgress;
 import io.tidemark.api.proto.TaskStatus;
 import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.window.DamageReports;
 import io.tidemark.coordinator.context.StorageCache;
+import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskRecord;
@@ -23,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -89,7 +92,10 @@ public final class StatusReader {
 
   private List<TaskStatus> readStatuses(List<TaskRecord> tasks) throws InterruptedException {
     record PendingReads(
-        TaskRecord task, Future<Checkpoint> checkpoint, Future<TaskProgress> progress) {}
+        TaskRecord task,
+        Future<Checkpoint> checkpoint,
+        Future<TaskProgress> progress,
+        Future<Optional<String>> damage) {}
     Instant now = Instant.now();
     Deadline deadline = Deadlines.createDeadline(timeout);
     List<PendingReads> reads =
@@ -99,19 +105,30 @@ public final class StatusReader {
                     new PendingReads(
                         task,
                         startRead(() -> storages.getStorage(task.spec()).readCheckpoint()),
-                        startRead(() -> ownerClient.getTaskProgress(task))))
+                        startRead(() -> ownerClient.getTaskProgress(task)),
+                        startRead(() -> readDamage(task))))
             .toList();
     List<TaskStatus> statuses = new ArrayList<>();
     for (PendingReads read : reads) {
-      statuses.add(
+      TaskStatus.Builder status =
           new StatusSources(
                   read.task(),
                   ReadResult.awaitResult(read.checkpoint(), deadline, "backup storage"),
                   ReadResult.awaitResult(
                       read.progress(), deadline, "the metadata servers or the owner"))
-              .buildStatus(now));
+              .buildStatus(now).toBuilder();
+      ReadResult.awaitResult(read.damage(), deadline, "backup storage")
+          .findValue()
+          .flatMap(Function.identity())
+          .ifPresent(status::setDamage);
+      statuses.add(status.build());
     }
     return statuses;
+  }
+
+  private Optional<String> readDamage(TaskRecord task) {
+    TaskStorage storage = storages.getStorage(task.spec());
+    return new DamageReports(storage.store(), storage.getLayout()).describeDamage();
   }
 
   private static <T> Future<T> startRead(Callable<T> read) {

@@ -47,6 +47,11 @@ public record TaskMetrics(StatusMonitor monitor) implements MultiCollector {
         "The task's flush interval",
         labels,
         task.getFlushIntervalMillis() / 1000.0);
+    gauges.addPoint(
+        "tidemark_task_damaged",
+        "1 while a compactor reports damage in the backup",
+        labels,
+        task.hasDamage() ? 1 : 0);
     if (task.hasCheckpointTs()) {
       gauges.addPoint(
           "tidemark_task_checkpoint_timestamp_seconds",

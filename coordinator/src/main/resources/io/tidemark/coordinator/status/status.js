@@ -72,7 +72,10 @@ function renderTable(headers, rows) {
   );
 }
 
-function renderBadge({ state, blockers }) {
+function renderBadge({ state, blockers, damage }) {
+  if (damage) {
+    return createElement("span", { class: "badge critical" }, "damaged");
+  }
   const label = state === "running" && blockers.length > 0 ? "stalled" : state;
   const level = { running: "normal", stalled: "critical", failed: "critical" }[label] ?? "warning";
   return createElement("span", { class: `badge ${level}` }, label);
@@ -87,6 +90,7 @@ function renderSummary(status, earliestTs) {
     "Restorable window (UTC)": checkpoint_ts
       ? `${earliest} to ${formatTimestamp(checkpoint_ts)}`
       : absent,
+    Damage: status.damage,
     Owner: owner ? `${owner}, epoch ${status.owner_epoch}` : "none",
     "Base snapshot":
       snapshot && `${snapshot.completed_region_count} of ${snapshot.region_count} regions`,

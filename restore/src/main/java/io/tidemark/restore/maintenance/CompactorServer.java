@@ -27,7 +27,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,7 +79,7 @@ public final class CompactorServer implements ElectionListener {
         PeriodicTask.start(
             "build-snapshots",
             server.pollInterval,
-            () -> server.maintainBackups(server.schedule::runSnapshotStep));
+            () -> server.maintainBackups(MaintenanceStep.SNAPSHOT));
     return () -> {
       snapshotTask.close();
       candidate.close();
@@ -96,7 +95,7 @@ public final class CompactorServer implements ElectionListener {
         PeriodicTask.start(
             "delete-retired-objects",
             pollInterval,
-            () -> maintainBackups(schedule::runDeletionStep)));
+            () -> maintainBackups(MaintenanceStep.DELETION)));
     var cleaner = new RemovedTaskCleaner(schedule);
     termTasks.add(
         PeriodicTask.start(
@@ -116,7 +115,7 @@ public final class CompactorServer implements ElectionListener {
   private void compactLogs() {
     List<Backup> backups;
     do {
-      backups = maintainBackups(this::runLogStep);
+      backups = maintainBackups(MaintenanceStep.LOG);
       RegistryState state = registry.getCachedState();
       CompactorMetrics.removeTasks(task -> state.findTask(task).isEmpty());
     } while (backups.stream().anyMatch(schedule::isCompactionDue));
@@ -137,28 +136,20 @@ public final class CompactorServer implements ElectionListener {
     }
   }
 
-  private Backup runLogStep(Backup backup) {
-    // Also recorded first, so that the gauges rise while steps fail.
-    CompactorMetrics.recordBacklog(backup);
-    Backup current = schedule.runLogStep(backup);
-    CompactorMetrics.recordBacklog(current);
-    return current;
-  }
-
   /**
    * Applies {@code step} to every published backup, and returns the results of those that succeed.
    */
   @CanIgnoreReturnValue
-  private List<Backup> maintainBackups(UnaryOperator<Backup> step) {
+  private List<Backup> maintainBackups(MaintenanceStep step) {
     return registry.readState().tasks().stream()
         .filter(task -> task.intent() != TaskIntent.REMOVE)
         .flatMap(task -> maintainBackup(task.spec(), step).stream())
         .toList();
   }
 
-  private static Optional<Backup> maintainBackup(TaskSpec spec, UnaryOperator<Backup> step) {
+  private Optional<Backup> maintainBackup(TaskSpec spec, MaintenanceStep step) {
     try {
-      return TaskBackups.applyIfPublished(spec, step);
+      return TaskBackups.runStep(spec, schedule, step);
     } catch (RuntimeException e) {
       if (Thread.currentThread().isInterrupted()) {
         throw e;

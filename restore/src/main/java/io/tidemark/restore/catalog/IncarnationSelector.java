@@ -1,0 +1,111 @@
+package io.tidemark.restore.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Range;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.TaskName;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.CheckpointState;
+import io.tidemark.archive.storage.ObjectStore;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Selects the incarnation of a task for a command. It never chooses among several: each method
+ * throws {@link InvalidInputException} with a list of them instead. A damaged incarnation is always
+ * a candidate, so that damage never selects another one.
+ *
+ * @param requested the operator's choice, if any
+ */
+public record IncarnationSelector(
+    ObjectStore store, String storageUrl, TaskName task, Optional<IncarnationId> requested) {
+
+  /** As {@link #selectForPeriod}, for {@code timestamp}, or for all times if that is empty. */
+  public BackupLayout selectForTime(OptionalLong timestamp) {
+    return selectForPeriod(timestamp, timestamp);
+  }
+
+  /**
+   * Selects the only incarnation with a restorable time from {@code fromTs} to {@code toTs}. An
+   * empty bound is open. The caller checks that its window covers the whole period.
+   *
+   * <p>An incarnation of another cluster is a candidate from its start on, even after its
+   * checkpoint: that cluster may have gone on, and has a different state at the same time.
+   */
+  public BackupLayout selectForPeriod(OptionalLong fromTs, OptionalLong toTs) {
+    Range<Long> period =
+        Range.encloseAll(List.of(fromTs.orElse(Long.MIN_VALUE), toTs.orElse(Long.MAX_VALUE)));
+    return selectCandidate(
+        all -> {
+          Set<String> clusterIds =
+              all.stream()
+                  .filter(summary -> summary.canRestoreAny(period))
+                  .map(summary -> requireNonNull(summary.clusterId()))
+                  .collect(Collectors.toSet());
+          return summary ->
+              summary.canRestoreAny(period)
+                  || (!clusterIds.isEmpty()
+                      && !clusterIds.contains(summary.clusterId())
+                      && summary.hasStartedBy(period));
+        });
+  }
+
+  /** Selects the only incarnation that has not been removed. */
+  public BackupLayout selectActive() {
+    Predicate<BackupSummary> isActive = summary -> summary.state() != CheckpointState.REMOVED;
+    Predicate<BackupSummary> isPublished = isActive.and(summary -> summary.checkpointTs() != null);
+    // A start that fails after it has created its checkpoint leaves that object unpublished.
+    return selectCandidate(all -> all.stream().anyMatch(isPublished) ? isPublished : isActive);
+  }
+
+  private BackupLayout selectCandidate(
+      Function<List<BackupSummary>, Predicate<BackupSummary>> createFilter) {
+    var catalog = new BackupCatalog(store);
+    List<BackupLayout> layouts = catalog.listIncarnations(task);
+    if (layouts.isEmpty()) {
+      throw new InvalidInputException(
+          "storage '%s' has no backup of task '%s'".formatted(storageUrl, task));
+    }
+    if (requested.isEmpty() && layouts.size() == 1) {
+      return layouts.getFirst();
+    }
+    Optional<BackupLayout> choice = requested.map(id -> new BackupLayout(task, id));
+    if (choice.filter(layouts::contains).isPresent()) {
+      return choice.get();
+    }
+    List<BackupSummary> all = layouts.stream().map(catalog::summarizeBackup).toList();
+    Predicate<BackupSummary> isCandidate =
+        createFilter.apply(all).or(summary -> summary.damage() != null);
+    List<BackupSummary> candidates =
+        requested.isPresent() ? List.of() : all.stream().filter(isCandidate).toList();
+    if (candidates.size() == 1) {
+      return new BackupLayout(task, new IncarnationId(candidates.getFirst().incarnation()));
+    }
+    throw new InvalidInputException(
+        candidates.isEmpty()
+            ? "no incarnation of task '%s' matches the request; it has:%s"
+                .formatted(task, formatSummaries(all))
+            : "several incarnations of task '%s' could serve; choose one with --incarnation:%s"
+                .formatted(task, formatSummaries(candidates)));
+  }
+
+  private static String formatSummaries(List<BackupSummary> summaries) {
+    return summaries.stream()
+        .map(
+            summary ->
+                "\n  %s (%s%s): %s"
+                    .formatted(
+                        summary.incarnation(),
+                        summary.describeState(),
+                        summary.clusterId() == null ? "" : ", cluster " + summary.clusterId(),
+                        summary.describeWindow()))
+        .collect(Collectors.joining());
+  }
+}
