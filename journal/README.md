@@ -55,6 +55,8 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [A complete proof in bounded memory](proof-memory.md)
 - [Compaction and retention without locks](compaction-and-retention.md)
 - [A rolling snapshot of 40 TB a day](rolling-snapshots.md)
+- [One handle for a directory, and fencing without a lock](storage-handle.md)
+- [Keys, feeds, manifests and responses that were taken on trust](untrusted-inputs.md)
 
 ## Cost of a write
 
