@@ -9,6 +9,7 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [Moving a region between groups](region-move-protocol.md)
 - [How long a commit record must live](commit-record-lifetime.md)
 - [Ownership, publishing and acknowledging commands](checkpoint-ownership.md)
+- [The owner finds every object, in one state machine](found-objects.md)
 - [One znode for the task registry](metadata-registry.md)
 - [Rejoining with an empty or old disk](replica-rejoin.md)
 - [Losing more disks than a group tolerates](disk-rollback.md)

@@ -1,10 +1,12 @@
 package io.tidemark.agent;
 
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.feed.ChangeFeed;
 import io.tidemark.api.feed.SnapshotSource;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.runtime.config.BackupConfig;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * What an agent needs from the process that hosts it.
@@ -13,6 +15,7 @@ import java.util.function.Function;
  * @param storeFactory opens a task's storage URL
  * @param maxObjectBytes the approximate size at which a segment or snapshot file is sealed; one
  *     task uses a small multiple of it in heap
+ * @param activeVersion returns the cluster's protocol version without I/O
  */
 public record AgentEnvironment(
     String node,
@@ -20,4 +23,5 @@ public record AgentEnvironment(
     ChangeFeed feed,
     SnapshotSource snapshotSource,
     Function<String, ObjectStore> storeFactory,
-    int maxObjectBytes) {}
+    int maxObjectBytes,
+    Supplier<ProtocolVersion> activeVersion) {}

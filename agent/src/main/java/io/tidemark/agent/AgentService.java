@@ -6,6 +6,7 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.AcknowledgeUploadsResponse;
 import io.tidemark.api.proto.AgentGrpc;
 import io.tidemark.api.proto.AgentStatusMessage;
 import io.tidemark.api.proto.AgentUpdate;
@@ -16,6 +17,7 @@ import io.tidemark.api.proto.ProbeStorageResponse;
 import io.tidemark.api.proto.SnapshotRangesRequest;
 import io.tidemark.api.proto.SnapshotRangesResponse;
 import io.tidemark.api.proto.SubscribeRequest;
+import io.tidemark.api.proto.UploadFeedback;
 import io.tidemark.runtime.rpc.RpcErrors;
 import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
@@ -37,6 +39,20 @@ final class AgentService extends AgentGrpc.AgentImplBase {
   @Override
   public void subscribe(SubscribeRequest request, StreamObserver<AgentUpdate> observer) {
     startStream(request.getIncarnation(), observer, TaskAgent::serveSubscription);
+  }
+
+  @Override
+  public void acknowledgeUploads(
+      UploadFeedback feedback, StreamObserver<AcknowledgeUploadsResponse> observer) {
+    RpcErrors.respond(
+        observer,
+        () -> {
+          agentLookup
+              .apply(new IncarnationId(feedback.getIncarnation()))
+              .getFlushLoop()
+              .applyFeedback(feedback);
+          return AcknowledgeUploadsResponse.getDefaultInstance();
+        });
   }
 
   @Override

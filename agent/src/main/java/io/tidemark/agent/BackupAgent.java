@@ -82,7 +82,8 @@ public final class BackupAgent implements AutoCloseable {
             feed,
             snapshotSource,
             ObjectStores::open,
-            maxObjectBytes);
+            maxObjectBytes,
+            registry::getActiveVersion);
     var agent = new BackupAgent(environment, registry::getCachedState);
     context.getRpcServer().addService(agent.createService(), Role.NODE);
     feed.monitorUploads(agent::getUploadAges);

@@ -1,14 +1,12 @@
 package io.tidemark.agent;
 
 import io.grpc.stub.ServerCallStreamObserver;
-import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.proto.AgentStatusMessage;
 import io.tidemark.api.proto.AgentUpdate;
-import io.tidemark.api.proto.FlushReportMessage;
-import io.tidemark.coverage.ReportCodec;
+import io.tidemark.coverage.RunUploads;
+import io.tidemark.coverage.UploadCodec;
 import io.tidemark.runtime.config.BackupConfig;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -25,15 +23,15 @@ final class ReportPublisher {
 
   private final BackupConfig config;
   private final Set<Semaphore> subscriberSignals = ConcurrentHashMap.newKeySet();
-  private volatile @Nullable FlushReport newestReport;
+  private volatile @Nullable RunUploads newestUploads;
 
   ReportPublisher(BackupConfig config) {
     this.config = config;
   }
 
-  /** Replaces the newest report. Never blocks. */
-  void publishReport(FlushReport report) {
-    newestReport = report;
+  /** Replaces the newest state. Never blocks. */
+  void publishUploads(RunUploads uploads) {
+    newestUploads = uploads;
     subscriberSignals.forEach(Semaphore::release);
   }
 
@@ -47,33 +45,22 @@ final class ReportPublisher {
     var signal = new Semaphore(0);
     subscriberSignals.add(signal);
     try {
-      FlushReport sentReport = null;
+      RunUploads sentUploads = null;
       while (!subscriber.isCancelled()) {
         signal.drainPermits();
         if (subscriber.isReady()) {
-          FlushReport report = newestReport;
-          var update = AgentUpdate.newBuilder().setStatus(currentStatus.get());
-          encodeNewReport(report, sentReport).ifPresent(update::setReport);
-          subscriber.onNext(update.build());
-          sentReport = report;
+          RunUploads uploads = newestUploads;
+          AgentUpdate.Builder update =
+              uploads == null
+                  ? AgentUpdate.newBuilder()
+                  : UploadCodec.encodeUploads(uploads, sentUploads, config.deltaReports());
+          subscriber.onNext(update.setStatus(currentStatus.get()).build());
+          sentUploads = uploads;
         }
         var _ = signal.tryAcquire(HEARTBEAT_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
       }
     } finally {
       subscriberSignals.remove(signal);
     }
-  }
-
-  private Optional<FlushReportMessage> encodeNewReport(
-      @Nullable FlushReport report, @Nullable FlushReport sentReport) {
-    if (report == null) {
-      return Optional.empty();
-    }
-    FlushReport parent =
-        sentReport != null && sentReport.runId() == report.runId() ? sentReport : null;
-    if (parent != null && parent.sequence() == report.sequence()) {
-      return Optional.empty();
-    }
-    return Optional.of(ReportCodec.encodeReport(report, config.deltaReports() ? parent : null));
   }
 }

@@ -52,7 +52,13 @@ final class TaskAgent implements AutoCloseable {
             config.deltaReports() ? FlushRun.FULL_REPORT_INTERVAL : 1);
     flushLoop =
         new FlushLoop(
-            environment.feed(), task::get, settings, config, uploader, publisher::publishReport);
+            environment.feed(),
+            environment.activeVersion(),
+            config,
+            task::get,
+            settings,
+            uploader,
+            publisher::publishUploads);
   }
 
   /** Applies a newer record of the same incarnation. */

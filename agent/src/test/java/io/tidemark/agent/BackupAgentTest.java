@@ -21,6 +21,7 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.FlushReport;
@@ -30,15 +31,22 @@ import io.tidemark.api.proto.AgentGrpc;
 import io.tidemark.api.proto.AgentUpdate;
 import io.tidemark.api.proto.FlushNowRequest;
 import io.tidemark.api.proto.FlushReportMessage;
+import io.tidemark.api.proto.ProbeStorageRequest;
 import io.tidemark.api.proto.SnapshotRangesRequest;
 import io.tidemark.api.proto.SnapshotRangesResponse;
 import io.tidemark.api.proto.SubscribeRequest;
+import io.tidemark.api.proto.UploadFeedback;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.checkpoint.Owner;
+import io.tidemark.archive.checkpoint.TaskDescriptor;
+import io.tidemark.archive.checkpoint.Transition;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.Keysets;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.archive.storage.ObjectSummary;
 import io.tidemark.archive.storage.StorageAccessException;
 import io.tidemark.coverage.ReportCodec;
 import io.tidemark.metadata.task.RegistryState;
@@ -52,6 +60,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -82,6 +91,7 @@ class BackupAgentTest {
   private volatile BiConsumer<String, Runnable> uploadInterceptor = (_, upload) -> upload.run();
 
   private volatile SnapshotSource snapshotSource;
+  private volatile ProtocolVersion activeVersion = ProtocolVersion.V2;
   private String storageUrl;
   private ObjectStore store;
   private BackupAgent agent;
@@ -101,7 +111,8 @@ class BackupAgentTest {
             (group, ranges, snapshotTs, maxBytes) ->
                 snapshotSource.scanSnapshot(group, ranges, snapshotTs, maxBytes),
             _ -> createInterceptedStore(),
-            MAX_OBJECT_BYTES);
+            MAX_OBJECT_BYTES,
+            () -> activeVersion);
     agent = new BackupAgent(environment, registry::get);
     server =
         NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
@@ -158,9 +169,49 @@ class BackupAgentTest {
           .as("offset %d is stored", claimedOffset)
           .isTrue();
     }
+    awaitOffset(updates, GROUP, committed.size());
+    assertThat(feed.getCursor(GROUP, spec.incarnation())).as("without feedback").isZero();
+    sendFeedback(createFeedback(spec, committed.size()));
     await()
         .atMost(TIMEOUT)
         .until(() -> feed.getCursor(GROUP, spec.incarnation()) == committed.size());
+  }
+
+  @Test
+  void cursorFollowsUploadsWhileTheOwnerMayBeOfRelease040() {
+    activeVersion = ProtocolVersion.V1;
+    feed.commitWrite(GROUP, "key");
+
+    TaskSpec spec = startTask("ledger", SHORT_INTERVAL);
+
+    await().atMost(TIMEOUT).until(() -> feed.getCursor(GROUP, spec.incarnation()) == 1);
+  }
+
+  @Test
+  void rejectedRunIsUploadedAgainOnceTheLocationHasTheCheckpointOfTheOwner() {
+    feed.commitWrite(GROUP, "recorded");
+    Change missing = feed.commitWrite(GROUP, "missing");
+    TaskSpec spec = startTask("ledger", LONG_INTERVAL);
+    Iterator<AgentUpdate> updates = subscribeTo(spec);
+    long runId = awaitOffset(updates, GROUP, 2).getRunId();
+    store.deleteObjects(store.listObjects("").map(ObjectSummary::name).toList());
+    feed.commitCursor(GROUP, spec.incarnation(), 2);
+
+    sendFeedback(createFeedback(spec, 1).setRejectedRunId(runId).setOwnerEpoch(1));
+    awaitUploadError(updates, "has no ledger/");
+    var checkpoints = new CheckpointStore(store, createLayout(spec));
+    checkpoints.createCheckpoint(
+        new TaskDescriptor(spec.name(), spec.incarnation(), "test", 1, Optional.empty(), false));
+    awaitUploadError(updates, "outdated copy");
+    assertThat(stub.probeStorage(ProbeStorageRequest.getDefaultInstance()).getErrorsMap())
+        .containsOnlyKeys("ledger");
+    assertThat(readLog(spec)).isEmpty();
+
+    var _ =
+        checkpoints.applyTransition(
+            new Transition.Claim(spec.incarnation(), new Owner("coordinator-1", 1), "test"));
+    assertThat(awaitOffset(updates, GROUP, 2).getRunId()).isNotEqualTo(runId);
+    assertThat(readLog(spec)).containsExactly(missing);
   }
 
   @Test
@@ -371,7 +422,7 @@ class BackupAgentTest {
                 (String) arguments[0],
                 () -> putObject((String) arguments[0], (byte[]) arguments[1]));
           }
-          return null;
+          return method.getReturnType() == void.class ? null : method.invoke(store, arguments);
         });
   }
 
@@ -402,6 +453,23 @@ class BackupAgentTest {
   private Iterator<AgentUpdate> subscribeTo(TaskSpec spec) {
     return stub.subscribe(
         SubscribeRequest.newBuilder().setIncarnation(spec.incarnation().value()).build());
+  }
+
+  private static UploadFeedback.Builder createFeedback(TaskSpec spec, long recordedOffset) {
+    return UploadFeedback.newBuilder()
+        .setIncarnation(spec.incarnation().value())
+        .putRecordedOffsets(GROUP.value(), recordedOffset);
+  }
+
+  private void sendFeedback(UploadFeedback.Builder feedback) {
+    var _ = stub.acknowledgeUploads(feedback.build());
+  }
+
+  private static void awaitUploadError(Iterator<AgentUpdate> updates, String expectedText) {
+    assertThat(
+            Iterators.any(
+                updates, update -> update.getStatus().getUploadError().contains(expectedText)))
+        .isTrue();
   }
 
   private static FlushReportMessage awaitOffset(

@@ -60,8 +60,8 @@ public final class MetadataClient implements AutoCloseable {
     membership = new Membership(session);
     groupTable = new Document<>(session, "/groups", GroupTable.class, GroupTable.EMPTY);
     shutdownRecords = new ShutdownRecords(session);
-    taskRegistry = new TaskRegistry(session);
     clusterVersion = new ClusterVersion(identity, membership, getElection(MemberRole.COMPACTOR));
+    taskRegistry = new TaskRegistry(session, clusterVersion::getActiveVersion);
   }
 
   /** Connects a short-lived client, such as a command, which fails quickly if ZooKeeper is down. */

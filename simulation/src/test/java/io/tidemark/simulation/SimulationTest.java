@@ -67,6 +67,8 @@ class SimulationTest {
             "collected commit records",
             "move finishes",
             "abandoned runs",
+            "missing objects",
+            "rejected runs",
             "checkpoint writes running",
             "checkpoint writes paused",
             "checkpoint writes failed",

@@ -86,6 +86,19 @@ class TaskCommandsIT {
   }
 
   @Test
+  void forcedRemovalSucceedsOnlyOnceStorageRecordsIt(@TempDir Path directory) throws IOException {
+    JsonNode started =
+        cli.run("task", "start", "forced", "--storage=file://" + directory, "--json").readJson();
+
+    cli.run("task", "remove", "forced", "--force").assertSuccess();
+
+    assertThat(
+            directory.resolve("forced", started.get("incarnation").asString(), "checkpoint.json"))
+        .content()
+        .contains("\"state\":\"removed\"");
+  }
+
+  @Test
   void removesTaskWhoseStorageIsGoneOnlyByForce(@TempDir Path directory) throws IOException {
     JsonNode started =
         cli.run("task", "start", "orphan", "--storage=file://" + directory, "--json").readJson();
@@ -95,7 +108,8 @@ class TaskCommandsIT {
 
     cli.run("task", "remove", "orphan", "--timeout=5s")
         .assertFailure(ExitCode.FAILURE, "timed out");
-    cli.run("task", "remove", "orphan", "--force").assertSuccess();
+    cli.run("task", "remove", "orphan", "--force", "--timeout=2s")
+        .assertFailure(ExitCode.FAILURE, "storage has not confirmed the removal");
 
     assertThat(cli.run("task", "list", "--json").readJson().findValuesAsString("name"))
         .doesNotContain("orphan");

@@ -35,7 +35,7 @@ final class CursorCommitter implements AutoCloseable {
     commitTask = PeriodicTask.start("commit-cursors", RETRY_INTERVAL, this::commitCursors);
   }
 
-  /** Records offsets up to which the streams are in storage without a hole. Never blocks. */
+  /** Records offsets up to which an owner has found the streams in storage. Never blocks. */
   void raiseCursors(Map<GroupId, Long> cursors) {
     cursors.forEach((group, offset) -> storedOffsets.merge(group, offset, Math::max));
     commitTask.requestRun();

@@ -1,5 +1,7 @@
 package io.tidemark.agent.flush;
 
+import static java.util.stream.Collectors.toMap;
+
 import com.google.common.base.Throwables;
 import com.google.common.collect.Sets;
 import io.tidemark.agent.flush.WatermarkCollector.ClosedStream;
@@ -7,10 +9,12 @@ import io.tidemark.agent.metrics.AgentCounters;
 import io.tidemark.agent.metrics.FlushStage;
 import io.tidemark.agent.upload.Uploader;
 import io.tidemark.api.GroupId;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.feed.ChangeFeed;
-import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.proto.StreamStatusMessage;
+import io.tidemark.api.proto.UploadFeedback;
+import io.tidemark.coverage.RunUploads;
 import io.tidemark.metadata.task.TaskIntent;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskSpec;
@@ -35,6 +39,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Drives the {@link FlushRun} of one incarnation on its own thread. Public methods are thread-safe.
@@ -43,6 +49,7 @@ import org.jspecify.annotations.Nullable;
  * rest of the backlog stays in the changelog, so memory is bounded and the store is never blocked.
  */
 public final class FlushLoop implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(FlushLoop.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final int MAX_PARALLEL_UPLOADS = 4;
 
@@ -51,7 +58,8 @@ public final class FlushLoop implements AutoCloseable {
   private final FlushRun.Settings settings;
   private final FlushSchedule schedule;
   private final Uploader uploader;
-  private final Consumer<FlushReport> reportConsumer;
+  private final Consumer<RunUploads> uploadConsumer;
+  private final Supplier<ProtocolVersion> activeVersion;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
   /**
@@ -65,21 +73,27 @@ public final class FlushLoop implements AutoCloseable {
   private final WatermarkCollector collector;
   private final CursorCommitter cursorCommitter;
   private final PeriodicTask runTask;
+  private volatile UploadLedger ledger;
   private volatile @Nullable String runError;
 
-  /** Starts to flush. {@code reportConsumer} receives each report in order, and must not block. */
+  /**
+   * Starts to flush. {@code uploadConsumer} receives each new state in order, and must not block.
+   */
   public FlushLoop(
       ChangeFeed feed,
+      Supplier<ProtocolVersion> activeVersion,
+      BackupConfig config,
       Supplier<TaskRecord> currentTask,
       FlushRun.Settings settings,
-      BackupConfig config,
       Uploader uploader,
-      Consumer<FlushReport> reportConsumer) {
+      Consumer<RunUploads> uploadConsumer) {
     this.feed = feed;
+    this.activeVersion = activeVersion;
     this.currentTask = currentTask;
     this.settings = settings;
     this.uploader = uploader;
-    this.reportConsumer = reportConsumer;
+    this.uploadConsumer = uploadConsumer;
+    ledger = new UploadLedger(settings.node(), /* runId= */ 0, hasUncheckedCursors(), null);
     TaskSpec spec = currentTask.get().spec();
     schedule =
         config.staggeredFlushes()
@@ -101,6 +115,17 @@ public final class FlushLoop implements AutoCloseable {
     requestFlush();
   }
 
+  /** Commits the offsets that the owner has recorded, and ends a run that it rejects. */
+  public void applyFeedback(UploadFeedback feedback) {
+    uploader.getOwnerLocation().recordFeedback(feedback);
+    cursorCommitter.raiseCursors(
+        feedback.getRecordedOffsetsMap().entrySet().stream()
+            .collect(toMap(entry -> new GroupId(entry.getKey()), Map.Entry::getValue)));
+    if (ledger.applyFeedback(feedback)) {
+      requestFlush();
+    }
+  }
+
   /** Returns the backlog and the latest error of each led group. */
   public List<StreamStatusMessage> describeStreams() {
     return feed.listLedGroups().stream().sorted().map(this::describeStream).toList();
@@ -114,14 +139,22 @@ public final class FlushLoop implements AutoCloseable {
     cursorCommitter.close();
   }
 
-  /** Flushes until a failure or an interrupt. The next call starts a new run. */
+  /** Flushes until a failure, a rejection or an interrupt. The next call starts a new run. */
   private void executeRun() throws InterruptedException, ExecutionException {
-    var run = new FlushRun(settings, new SecureRandom().nextLong());
+    if (ledger.isRejected()) {
+      logger.warn(
+          "Uploading incarnation {} again, because the owner has not found all of its segments",
+          settings.incarnation());
+      uploader.awaitOwnerLocation();
+    }
+    long runId = new SecureRandom().nextLong();
+    var run = new FlushRun(settings, runId);
+    ledger = new UploadLedger(settings.node(), runId, hasUncheckedCursors(), ledger);
     collector.invalidateCursors();
     // Opening storage takes up to a second in a new process; no watermark should age meanwhile.
     uploader.awaitDestination();
     try {
-      while (!Thread.currentThread().isInterrupted()) {
+      while (!Thread.currentThread().isInterrupted() && ledger.acceptsFlush()) {
         flushAndAwaitNextFlush(run);
       }
     } catch (RuntimeException | ExecutionException e) {
@@ -137,13 +170,16 @@ public final class FlushLoop implements AutoCloseable {
     flushRequests.drainPermits();
     Set<GroupId> failedGroups = flushGroups(run, listActiveGroups());
     while (!failedGroups.isEmpty()
+        && ledger.acceptsFlush()
         && schedule.getDelay(System.nanoTime()).compareTo(RETRY_DELAY) > 0) {
       if (awaitFlushRequest(RETRY_DELAY)) {
         return;
       }
       failedGroups = flushGroups(run, failedGroups);
     }
-    var _ = awaitFlushRequest(schedule.getDelay(System.nanoTime()));
+    if (ledger.acceptsFlush()) {
+      var _ = awaitFlushRequest(schedule.getDelay(System.nanoTime()));
+    }
   }
 
   private boolean awaitFlushRequest(Duration timeout) throws InterruptedException {
@@ -165,7 +201,9 @@ public final class FlushLoop implements AutoCloseable {
       }
       streams.putAll(collector.closeStreams(Sets.difference(listActiveGroups(), dueGroups)));
     }
-    streams.forEach((group, stream) -> run.resumeStream(group, stream.storedOffsets()));
+    streams.forEach(
+        (group, stream) ->
+            run.resumeStream(group, ledger.limitStoredOffsets(group, stream.storedOffsets())));
     streams
         .values()
         .forEach(stream -> schedule.recordWatermark(startNanos - stream.lockLag().toNanos()));
@@ -182,7 +220,7 @@ public final class FlushLoop implements AutoCloseable {
   private void uploadSegments(FlushRun run) throws InterruptedException, ExecutionException {
     Deque<Future<Long>> uploads = new ArrayDeque<>();
     try {
-      while (run.isFlushing()) {
+      while (run.isFlushing() && !ledger.isRejected()) {
         Callable<Long> upload = sealExecutor.submit(() -> sealSegment(run)).get();
         // The last segment waits for the others, so that a report in storage is true by itself.
         int maxUploadCount = run.isFlushing() ? MAX_PARALLEL_UPLOADS - 1 : 0;
@@ -209,6 +247,7 @@ public final class FlushLoop implements AutoCloseable {
     }
     AgentCounters.RECORDS.inc(segment.changes().size());
     String name = segment.getObjectName(uploader.getLayout());
+    ledger.addSegment(segment, uploader.getLayout().toRelativeName(name));
     long sequence = segment.sequence();
     // The rest of a backlog is limited by throughput, which hedging would only reduce.
     Uploader.Mode mode =
@@ -227,11 +266,18 @@ public final class FlushLoop implements AutoCloseable {
       throws InterruptedException, ExecutionException {
     while (uploads.size() > maxRemainingCount) {
       for (FlushRun.Progress progress : run.acknowledgeUpload(uploads.element().get())) {
-        progress.report().ifPresent(reportConsumer);
-        cursorCommitter.raiseCursors(progress.cursors());
+        uploadConsumer.accept(ledger.recordUpload(progress));
+        if (hasUncheckedCursors()) {
+          cursorCommitter.raiseCursors(progress.cursors());
+        }
       }
       uploads.remove();
     }
+  }
+
+  /** Returns whether cursors must follow uploads, because an owner of 0.4.0 sends no feedback. */
+  private boolean hasUncheckedCursors() {
+    return !activeVersion.get().isAtLeast(ProtocolVersion.V2);
   }
 
   private StreamStatusMessage describeStream(GroupId group) {

@@ -62,6 +62,7 @@ public final class Uploader implements AutoCloseable {
   private final BackupConfig config;
   private final Function<String, ObjectStore> storeFactory;
   private final Supplier<Encryption> encryption;
+  private final OwnerLocation ownerLocation;
   private final RequestHedger hedger = new RequestHedger();
   private final Set<PendingOperation> pendingOperations = ConcurrentHashMap.newKeySet();
   private final RateLimiter failureLogLimiter = RateLimiter.create(FAILURE_LOGS_PER_SECOND);
@@ -73,6 +74,7 @@ public final class Uploader implements AutoCloseable {
     this.spec = spec;
     this.config = config;
     this.storeFactory = storeFactory;
+    ownerLocation = new OwnerLocation(spec);
     encryption = Suppliers.memoize(() -> Encryption.load(spec.findKeysetFile().orElse(null)));
   }
 
@@ -89,6 +91,17 @@ public final class Uploader implements AutoCloseable {
         });
   }
 
+  public OwnerLocation getOwnerLocation() {
+    return ownerLocation;
+  }
+
+  /**
+   * Blocks until the storage URL leads to the owner's location. That counts as a pending upload.
+   */
+  public void awaitOwnerLocation() {
+    retryOperation(() -> ownerLocation.checkStore(openStore(), getLayout()));
+  }
+
   /** Returns a writer for one object, with the task's encryption. */
   public BlockFileWriter createWriter() {
     return new BlockFileWriter(spec.incarnation(), encryption.get());
@@ -103,9 +116,13 @@ public final class Uploader implements AutoCloseable {
             : request::run);
   }
 
-  /** Makes one attempt to load the keyset and to write to storage, and throws if either fails. */
+  /**
+   * Makes one attempt to load the keyset and to write to the owner's location, and throws if either
+   * fails.
+   */
   public void probeDestination() {
     var _ = encryption.get();
+    ownerLocation.checkStore(openStore(), getLayout());
     UploadProbe.uploadProbe(openStore(), getLayout());
   }
 
@@ -132,9 +149,20 @@ public final class Uploader implements AutoCloseable {
     }
   }
 
-  private synchronized ObjectStore openStore() {
+  /** Returns the handle, which it replaces if the URL has come to lead to another location. */
+  private ObjectStore openStore() {
+    ObjectStore current = openStoreOtherThan(null);
+    // The test can block on a hung mount, so it holds no lock.
+    return current.isStale() ? openStoreOtherThan(current) : current;
+  }
+
+  private synchronized ObjectStore openStoreOtherThan(@Nullable ObjectStore staleStore) {
     if (closed) {
       throw new UnavailableException("task '%s' has ended".formatted(spec.name()));
+    }
+    if (store != null && store.equals(staleStore)) {
+      store.close();
+      store = null;
     }
     if (store == null) {
       store = storeFactory.apply(spec.storageUrl());

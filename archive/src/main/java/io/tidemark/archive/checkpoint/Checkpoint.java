@@ -1,6 +1,11 @@
 package io.tidemark.archive.checkpoint;
 
+import com.google.common.collect.ImmutableSortedMap;
+import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
+import io.tidemark.api.feed.OffsetRange;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -11,13 +16,27 @@ import java.util.OptionalLong;
  * @param revision rises with every write, so that neither a body nor its ETag ever repeats
  * @param owner the latest claimant; empty before the first claim
  * @param publication empty before the first publish
+ * @param streams the offsets that owners have found in storage; those of the publication, if any
  */
 public record Checkpoint(
     TaskDescriptor task,
     long revision,
     Optional<Owner> owner,
     Lifecycle lifecycle,
-    Optional<Publication> publication) {
+    Optional<Publication> publication,
+    Map<GroupId, OffsetRange> streams) {
+  public Checkpoint {
+    streams = ImmutableSortedMap.copyOf(publication.map(Publication::streams).orElse(streams));
+  }
+
+  public Checkpoint(
+      TaskDescriptor task,
+      long revision,
+      Optional<Owner> owner,
+      Lifecycle lifecycle,
+      Optional<Publication> publication) {
+    this(task, revision, owner, lifecycle, publication, Map.of());
+  }
 
   /** Returns the unclaimed, unpublished checkpoint of a new incarnation. */
   public static Checkpoint createInitial(TaskDescriptor task) {
@@ -43,14 +62,34 @@ public record Checkpoint(
   }
 
   Checkpoint withOwner(Owner newOwner) {
-    return new Checkpoint(task, revision + 1, Optional.of(newOwner), lifecycle, publication);
+    return new Checkpoint(
+        task, revision + 1, Optional.of(newOwner), lifecycle, publication, streams);
   }
 
   Checkpoint withLifecycle(Lifecycle newLifecycle) {
-    return new Checkpoint(task, revision + 1, owner, newLifecycle, publication);
+    return new Checkpoint(task, revision + 1, owner, newLifecycle, publication, streams);
   }
 
+  /** The streams of the result enclose those of this version and of {@code newPublication}. */
   Checkpoint withPublication(Publication newPublication) {
-    return new Checkpoint(task, revision + 1, owner, lifecycle, Optional.of(newPublication));
+    return extendStreams(Optional.of(newPublication), newPublication.streams());
+  }
+
+  /** The streams of the result enclose those of this version and {@code newStreams}. */
+  Checkpoint withStreams(Map<GroupId, OffsetRange> newStreams) {
+    return extendStreams(publication, newStreams);
+  }
+
+  private Checkpoint extendStreams(
+      Optional<Publication> newPublication, Map<GroupId, OffsetRange> newStreams) {
+    Map<GroupId, OffsetRange> extended = new HashMap<>(streams);
+    newStreams.forEach((group, offsets) -> extended.merge(group, offsets, OffsetRange::span));
+    return new Checkpoint(
+        task,
+        revision + 1,
+        owner,
+        lifecycle,
+        newPublication.map(published -> published.withStreams(extended)),
+        extended);
   }
 }

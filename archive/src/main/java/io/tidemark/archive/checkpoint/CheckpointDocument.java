@@ -46,9 +46,11 @@ record CheckpointDocument(
   /** {@code lineage} is a {@link LineageMessage} in base64. */
   record StreamEntry(
       int group, long first, long last, @JsonSetter(nulls = Nulls.SET) @Nullable String lineage) {
-    static List<StreamEntry> listEntries(Publication publication) {
+    static List<StreamEntry> listEntries(Checkpoint checkpoint) {
+      Map<GroupId, Lineage> lineages =
+          checkpoint.publication().map(Publication::lineages).orElse(Map.of());
       List<StreamEntry> entries = new ArrayList<>();
-      publication
+      checkpoint
           .streams()
           .forEach(
               (group, offsets) ->
@@ -57,7 +59,7 @@ record CheckpointDocument(
                           group.value(),
                           offsets.first(),
                           offsets.last(),
-                          encodeLineage(publication.lineages().get(group)))));
+                          encodeLineage(lineages.get(group)))));
       return entries;
     }
 
@@ -96,7 +98,7 @@ record CheckpointDocument(
         task.retention().map(Duration::toMillis).orElse(null),
         task.encrypted(),
         publication.map(Publication::snapshot).orElse(null),
-        publication.map(StreamEntry::listEntries).orElse(List.of()));
+        StreamEntry.listEntries(checkpoint));
   }
 
   Checkpoint toCheckpoint() {
@@ -109,7 +111,7 @@ record CheckpointDocument(
             Optional.ofNullable(retentionMillis).map(Duration::ofMillis),
             encrypted);
     var lifecycle = new Lifecycle(state, intentVersion, Optional.ofNullable(failureReason));
-    return new Checkpoint(descriptor, revision, toOwner(), lifecycle, toPublication());
+    return new Checkpoint(descriptor, revision, toOwner(), lifecycle, toPublication(), toOffsets());
   }
 
   private Optional<Owner> toOwner() {
@@ -130,17 +132,19 @@ record CheckpointDocument(
         "checkpoint_ts %s is below start_ts %s",
         checkpointTs.longValue(),
         startTs);
-    Map<GroupId, OffsetRange> offsets =
-        streams.stream()
-            .collect(
-                toImmutableMap(
-                    entry -> new GroupId(entry.group()),
-                    entry -> new OffsetRange(entry.first(), entry.last())));
     Map<GroupId, Lineage> lineages =
         streams.stream()
             .filter(entry -> entry.lineage() != null)
             .collect(
                 toImmutableMap(entry -> new GroupId(entry.group()), StreamEntry::decodeLineage));
-    return Optional.of(new Publication(checkpointTs, snapshot, offsets, lineages));
+    return Optional.of(new Publication(checkpointTs, snapshot, toOffsets(), lineages));
+  }
+
+  private Map<GroupId, OffsetRange> toOffsets() {
+    return streams.stream()
+        .collect(
+            toImmutableMap(
+                entry -> new GroupId(entry.group()),
+                entry -> new OffsetRange(entry.first(), entry.last())));
   }
 }

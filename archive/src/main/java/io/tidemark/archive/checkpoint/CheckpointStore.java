@@ -78,8 +78,13 @@ public final class CheckpointStore {
         case Decision.Write _ when failures.size() == MAX_WRITE_ATTEMPTS -> {
           return new TransitionResult.Unknown(failures.getLast());
         }
-        case Decision.Write(Checkpoint next) ->
-            writeVersion(next, current.etag()).ifPresent(failures::add);
+        case Decision.Write(Checkpoint next) -> {
+          Optional<Exception> failure = writeVersion(next, current.etag());
+          if (failure.isEmpty()) {
+            return new TransitionResult.Applied(next);
+          }
+          failures.add(failure.get());
+        }
       }
     }
   }

@@ -6,6 +6,7 @@ import io.tidemark.archive.checkpoint.Decision.Write;
 import io.tidemark.archive.checkpoint.Transition.ChangeLifecycle;
 import io.tidemark.archive.checkpoint.Transition.Claim;
 import io.tidemark.archive.checkpoint.Transition.Publish;
+import io.tidemark.archive.checkpoint.Transition.RecordOffsets;
 
 /**
  * The pure function that decides every change to a checkpoint.
@@ -39,6 +40,10 @@ public final class CheckpointTransitions {
     return switch (transition) {
       case Claim _ -> new AlreadyApplied();
       case Publish publish -> decidePublish(current, publish.publication());
+      case RecordOffsets offsets ->
+          current.getState() == CheckpointState.RUNNING
+              ? new Write(current.withStreams(offsets.streams()))
+              : new Reject(RejectionReason.ILLEGAL_STATE);
       case ChangeLifecycle change -> decideLifecycle(current, change.lifecycle());
     };
   }
@@ -61,7 +66,7 @@ public final class CheckpointTransitions {
     }
     Publication previous = current.publication().orElseThrow();
     return next.checkpointTs() > previous.checkpointTs()
-        ? new Write(current.withPublication(next.inheritStreams(previous)))
+        ? new Write(current.withPublication(next))
         : new AlreadyApplied();
   }
 

@@ -4,7 +4,6 @@ import com.google.common.collect.ImmutableSortedMap;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.feed.Lineage;
 import io.tidemark.api.feed.OffsetRange;
-import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -29,10 +28,7 @@ public record Publication(
     this(checkpointTs, snapshot, streams, Map.of());
   }
 
-  /** Returns this publication with its streams extended to enclose those of {@code previous}. */
-  Publication inheritStreams(Publication previous) {
-    Map<GroupId, OffsetRange> extended = new HashMap<>(previous.streams);
-    streams.forEach((group, offsets) -> extended.merge(group, offsets, OffsetRange::span));
-    return new Publication(checkpointTs, snapshot, extended, lineages);
+  Publication withStreams(Map<GroupId, OffsetRange> newStreams) {
+    return new Publication(checkpointTs, snapshot, newStreams, lineages);
   }
 }

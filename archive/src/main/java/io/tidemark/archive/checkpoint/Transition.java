@@ -1,6 +1,9 @@
 package io.tidemark.archive.checkpoint;
 
+import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
+import io.tidemark.api.feed.OffsetRange;
+import java.util.Map;
 
 /** A change that an owner asks to make to one incarnation's checkpoint. */
 public sealed interface Transition {
@@ -13,6 +16,13 @@ public sealed interface Transition {
 
   /** Raises the checkpoint and extends the stream list. */
   record Publish(IncarnationId incarnation, Owner owner, Publication publication)
+      implements Transition {}
+
+  /**
+   * Extends the stream list to offsets that the owner has found, and keeps the checkpoint, also an
+   * empty one. It raises the revision even if it extends nothing.
+   */
+  record RecordOffsets(IncarnationId incarnation, Owner owner, Map<GroupId, OffsetRange> streams)
       implements Transition {}
 
   /** Pauses, resumes, fails or removes the incarnation. */

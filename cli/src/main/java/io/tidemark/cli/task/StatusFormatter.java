@@ -87,6 +87,9 @@ final class StatusFormatter {
     if (progress.hasBacklog()) {
       fields.addRow("Backlog:", formatBacklog(progress.getBacklog()));
     }
+    for (TaskProgress.UploadFailure failure : progress.getUploadFailuresList()) {
+      fields.addRow("Cannot upload:", failure.getNode() + ": " + escapeText(failure.getDetail()));
+    }
     return task.getBlockersCount() == 0
         ? fields.toString()
         : fields + "\n\n" + formatBlockers(task.getBlockersList());

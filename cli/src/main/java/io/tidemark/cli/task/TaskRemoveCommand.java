@@ -18,7 +18,7 @@ final class TaskRemoveCommand extends TaskChangeCommand {
   @Option(
       names = "--force",
       description =
-          "Do not wait for the checkpoint object to record the removal. Use it only if the storage is permanently gone.")
+          "If storage has not recorded the removal within --timeout, delete the registration anyway and exit with status 1. Use it only if the storage is permanently gone.")
   private boolean force;
 
   TaskRemoveCommand() {

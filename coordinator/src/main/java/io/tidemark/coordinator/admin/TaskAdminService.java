@@ -3,6 +3,7 @@ package io.tidemark.coordinator.admin;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
@@ -11,10 +12,13 @@ import io.tidemark.api.proto.ChangeTaskResponse;
 import io.tidemark.api.proto.StartTaskRequest;
 import io.tidemark.api.proto.TaskAdminGrpc;
 import io.tidemark.api.proto.TaskReference;
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.CheckpointState;
+import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.Lifecycle;
 import io.tidemark.coordinator.context.CoordinatorContext;
-import io.tidemark.coordinator.owner.TaskLifecycles;
+import io.tidemark.coordinator.decision.TaskLifecycles;
 import io.tidemark.coordinator.status.TaskLookup;
 import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskIntent;
@@ -23,6 +27,7 @@ import io.tidemark.runtime.rpc.RpcErrors;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Starts, pauses, resumes and removes tasks. */
 public final class TaskAdminService extends TaskAdminGrpc.TaskAdminImplBase {
@@ -76,11 +81,44 @@ public final class TaskAdminService extends TaskAdminGrpc.TaskAdminImplBase {
               + (response.hasCheckpointTs()
                   ? " at checkpoint " + Timestamps.format(response.getCheckpointTs())
                   : " before the first checkpoint"));
+    } else {
+      readRemovedCheckpoint(request.getTask())
+          .findCheckpointTs()
+          .ifPresent(response::setCheckpointTs);
     }
     return response.build();
   }
 
-  /** Returns the updated record, or empty if the removal of the incarnation is finished. */
+  /**
+   * Returns the checkpoint of an unregistered incarnation, or throws unless it records the removal.
+   * A forced removal deletes the registration whatever storage holds.
+   */
+  private Checkpoint readRemovedCheckpoint(TaskReference task) {
+    var layout =
+        new BackupLayout(new TaskName(task.getName()), new IncarnationId(task.getIncarnation()));
+    Checkpoint checkpoint;
+    try {
+      checkpoint =
+          new CheckpointStore(context.storages().getStore(task.getStorageUrl()), layout)
+              .readCheckpoint();
+    } catch (UnavailableException e) {
+      throw new UnavailableException(describeUnconfirmedRemoval(task, e.getMessage()), e);
+    } catch (TidemarkException e) {
+      throw new TidemarkException(describeUnconfirmedRemoval(task, e.getMessage()), e);
+    }
+    if (checkpoint.getState() != CheckpointState.REMOVED) {
+      throw new TidemarkException(
+          describeUnconfirmedRemoval(task, "the checkpoint object is " + checkpoint.getState()));
+    }
+    return checkpoint;
+  }
+
+  private static String describeUnconfirmedRemoval(TaskReference task, @Nullable String cause) {
+    return "the registration of task '%s' is deleted, but storage has not confirmed the removal, so a publish of incarnation %s may still land: %s"
+        .formatted(task.getName(), task.getIncarnation(), cause);
+  }
+
+  /** Returns the updated record, or empty if the incarnation is no longer registered. */
   private Optional<TaskRecord> recordIntent(ChangeTaskRequest request) {
     TaskIntent intent =
         switch (request.getAction()) {

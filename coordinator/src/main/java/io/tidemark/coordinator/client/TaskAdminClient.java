@@ -111,12 +111,19 @@ public final class TaskAdminClient implements AutoCloseable {
   }
 
   /**
-   * Deletes the registration of a task whose storage is permanently gone. The checkpoint object is
-   * not fenced, so a publish that is in flight may still land.
+   * As {@link #removeTask}, for a task whose storage may be permanently gone. If storage has not
+   * recorded the removal within {@code timeout}, this method deletes the registration and still
+   * throws, because a publish that is in flight may land.
    */
   @CanIgnoreReturnValue
   public ChangeTaskResponse forceRemoveTask(TaskName name, Duration timeout) {
-    return changeTask(name, Action.FORCE_REMOVE, timeout);
+    Deadline deadline = createDeadline(timeout);
+    TaskReference task = resolveTask(name, deadline);
+    try {
+      return changeTask(task, Action.REMOVE, deadline);
+    } catch (UnavailableException _) {
+      return changeTask(task, Action.FORCE_REMOVE, createDeadline(ATTEMPT_TIMEOUT));
+    }
   }
 
   public TaskStatus getTaskStatus(TaskName name) {
@@ -171,11 +178,11 @@ public final class TaskAdminClient implements AutoCloseable {
 
   private ChangeTaskResponse changeTask(TaskName name, Action action, Duration timeout) {
     Deadline deadline = createDeadline(timeout);
-    var request =
-        ChangeTaskRequest.newBuilder()
-            .setTask(resolveTask(name, deadline))
-            .setAction(action)
-            .build();
+    return changeTask(resolveTask(name, deadline), action, deadline);
+  }
+
+  private ChangeTaskResponse changeTask(TaskReference task, Action action, Deadline deadline) {
+    var request = ChangeTaskRequest.newBuilder().setTask(task).setAction(action).build();
     return retryUntil(
         deadline, () -> createAdminStub(deadline, ATTEMPT_TIMEOUT).changeTask(request));
   }

@@ -31,7 +31,17 @@ public final class StorageCache implements AutoCloseable {
 
   /** Returns the storage of {@code spec}. The caller must not close its store. */
   public TaskStorage getStorage(TaskSpec spec) {
-    return new TaskStorage(spec, stores.computeIfAbsent(spec.storageUrl(), storeFactory));
+    return new TaskStorage(spec, getStore(spec.storageUrl()));
+  }
+
+  /** Returns the handle for {@code url}, or a new one if the URL has come to lead elsewhere. */
+  public ObjectStore getStore(String url) {
+    ObjectStore store = stores.computeIfAbsent(url, storeFactory);
+    if (!store.isStale()) {
+      return store;
+    }
+    stores.remove(url, store);
+    return stores.computeIfAbsent(url, storeFactory);
   }
 
   @Override

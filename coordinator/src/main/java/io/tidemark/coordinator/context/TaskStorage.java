@@ -33,6 +33,11 @@ public record TaskStorage(TaskSpec spec, ObjectStore store) {
     UploadProbe.uploadProbe(store, getLayout());
   }
 
+  /** Returns whether an object exists. {@code relativeName} omits the incarnation's prefix. */
+  public boolean containsObject(String relativeName) {
+    return store.containsObject(getLayout().getRootDirectory() + relativeName);
+  }
+
   /** Returns the earliest restorable time, which truncation raises. */
   public long readEarliestTs() {
     return StoredWindow.readWindow(store, getLayout())

@@ -6,6 +6,7 @@ import io.tidemark.api.proto.AgentStatusMessage;
 import io.tidemark.api.proto.StreamStatusMessage;
 import io.tidemark.api.proto.TaskBlocker;
 import io.tidemark.api.proto.TaskBlocker.Reason;
+import io.tidemark.api.proto.TaskProgress;
 import io.tidemark.coordinator.subscription.NodeCondition;
 import io.tidemark.coverage.Blocker;
 import java.time.Duration;
@@ -37,6 +38,22 @@ final class BlockerExplainer {
   /** Returns the node that now says it leads {@code group}, which may not have reported it yet. */
   Optional<String> findLeader(GroupId group) {
     return Optional.ofNullable(leaders.get(group));
+  }
+
+  /** Returns up to {@code limit} nodes whose upload has been failing or pending for a while. */
+  List<TaskProgress.UploadFailure> listUploadFailures(int limit) {
+    return conditions.keySet().stream()
+        .filter(
+            node -> getCondition(node).status().getPendingUploadMillis() > SLOW_UPLOAD.toMillis())
+        .sorted()
+        .limit(limit)
+        .map(
+            node ->
+                TaskProgress.UploadFailure.newBuilder()
+                    .setNode(node)
+                    .setDetail(findUploadProblem(node).orElseThrow())
+                    .build())
+        .toList();
   }
 
   TaskBlocker explainBlocker(Blocker blocker) {

@@ -9,9 +9,9 @@ import io.tidemark.api.proto.TaskBlocker;
 import io.tidemark.api.proto.TaskBlocker.Reason;
 import io.tidemark.api.proto.TaskProgress;
 import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.coordinator.decision.TaskCoverage;
 import io.tidemark.coordinator.snapshot.SnapshotProgress;
 import io.tidemark.coordinator.subscription.NodeCondition;
-import io.tidemark.coordinator.subscription.TaskCoverage;
 import io.tidemark.coverage.Advancer;
 import io.tidemark.coverage.Span;
 import io.tidemark.metadata.task.TaskSpec;
@@ -34,7 +34,7 @@ public final class ProgressReporter {
    * The owner's state at one moment.
    *
    * @param checkpoint the last version known to be in storage; empty before the claim
-   * @param writeError why the last attempt to write the checkpoint failed, if it did
+   * @param writeError why the owner's own storage requests fail, if they do
    * @param isHeldByRejoin whether a leaderless rejoin forbids the publish of a timestamp
    * @param snapshot present while the base snapshot is being written
    * @param conditions by node name
@@ -64,7 +64,8 @@ public final class ProgressReporter {
     var explainer = new BlockerExplainer(observation.conditions());
     var progress =
         TaskProgress.newBuilder()
-            .addAllSlowestNodes(listSlowestNodes(explainer, observation.time()));
+            .addAllSlowestNodes(listSlowestNodes(explainer, observation.time()))
+            .addAllUploadFailures(explainer.listUploadFailures(MAX_BLOCKER_COUNT));
     observation.checkpoint().ifPresent(checkpoint -> addCheckpoint(progress, checkpoint));
     if (stalled) {
       findPublishBlocker(observation, stallTs).ifPresent(progress::addBlockers);

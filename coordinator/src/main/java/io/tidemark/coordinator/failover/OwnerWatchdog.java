@@ -58,6 +58,26 @@ public final class OwnerWatchdog {
   }
 
   /**
+   * Resigns if more leaders upload to the storage location of a standby than to the owner's.
+   * Otherwise the nodes whose objects are missing hand off their groups.
+   */
+  public void resignIfInAnotherLocation(Term term, MissingObjects missing) {
+    if (missing.objectNames().size() <= missing.foundLeaderCount()) {
+      return;
+    }
+    for (Standby standby : Standby.listStandbys(context)) {
+      int objectCount = standby.countObjects(missing.incarnation(), missing.objectNames());
+      if (objectCount > missing.foundLeaderCount()) {
+        resignUnlessThrottled(
+            term,
+            "%s finds the uploads of %d nodes that this coordinator's storage location lacks"
+                .formatted(standby.name(), objectCount));
+        return;
+      }
+    }
+  }
+
+  /**
    * Resigns if a standby reaches a leader that is silent in {@code subscriptions}, and also every
    * leader and checkpoint that the owner reaches. A dead node therefore causes no failover, nor
    * does a node without groups or a standby that would stall elsewhere.

@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import io.grpc.Channel;
 import io.grpc.StatusRuntimeException;
 import io.tidemark.api.IncarnationId;
+import io.tidemark.api.proto.FindObjectsRequest;
 import io.tidemark.api.proto.LeaderProbeGrpc;
 import io.tidemark.api.proto.ListReachableLeadersRequest;
 import io.tidemark.api.proto.StorageProbeGrpc;
@@ -49,6 +50,22 @@ record Standby(String name, Channel channel) {
                 .withDeadlineAfter(CALL_TIMEOUT)
                 .listReachableLeaders(request)
                 .getNodesList());
+  }
+
+  int countObjects(IncarnationId incarnation, List<String> objectNames) {
+    var request =
+        FindObjectsRequest.newBuilder()
+            .setIncarnation(incarnation.value())
+            .addAllObjectNames(objectNames)
+            .build();
+    Set<String> foundNames =
+        callProbe(
+            () ->
+                StorageProbeGrpc.newBlockingStub(channel)
+                    .withDeadlineAfter(CALL_TIMEOUT)
+                    .findObjects(request)
+                    .getObjectNamesList());
+    return Math.toIntExact(objectNames.stream().filter(foundNames::contains).count());
   }
 
   private static Set<String> callProbe(Supplier<List<String>> call) {

@@ -2,12 +2,18 @@ package io.tidemark.coordinator.failover;
 
 import com.google.protobuf.Empty;
 import io.grpc.stub.StreamObserver;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.FindObjectsRequest;
+import io.tidemark.api.proto.FindObjectsResponse;
 import io.tidemark.api.proto.StorageProbeGrpc;
 import io.tidemark.api.proto.WritableTasks;
 import io.tidemark.coordinator.context.CoordinatorContext;
+import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.runtime.rpc.RpcErrors;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 
 /** Tests which tasks' checkpoints this coordinator can write. Thread-safe. */
@@ -22,6 +28,36 @@ public final class StorageProbeService extends StorageProbeGrpc.StorageProbeImpl
   @Override
   public void listWritableTasks(Empty request, StreamObserver<WritableTasks> observer) {
     RpcErrors.respond(observer, () -> probeTasks(context));
+  }
+
+  @Override
+  public void findObjects(
+      FindObjectsRequest request, StreamObserver<FindObjectsResponse> observer) {
+    RpcErrors.respond(
+        observer,
+        () -> {
+          TaskRecord task =
+              context
+                  .getRegistry()
+                  .getCachedState()
+                  .findTask(new IncarnationId(request.getIncarnation()))
+                  .orElseThrow(
+                      () ->
+                          new UnavailableException(
+                              "incarnation %s is not registered"
+                                  .formatted(request.getIncarnation())));
+          TaskStorage storage = context.storages().getStorage(task.spec());
+          List<Callable<Optional<String>>> probes =
+              request.getObjectNamesList().stream()
+                  .distinct()
+                  .<Callable<Optional<String>>>map(
+                      name -> () -> Optional.of(name).filter(storage::containsObject))
+                  .toList();
+          return FindObjectsResponse.newBuilder()
+              .addAllObjectNames(
+                  Probes.runProbes(probes).stream().flatMap(Optional::stream).toList())
+              .build();
+        });
   }
 
   /** Probes all tasks concurrently. One that fails or exceeds the timeout is not writable. */

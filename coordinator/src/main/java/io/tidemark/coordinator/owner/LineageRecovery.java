@@ -5,23 +5,18 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.Lineage;
 import io.tidemark.archive.BackupLayout;
-import io.tidemark.archive.checkpoint.Checkpoint;
-import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.SegmentFooters;
 import io.tidemark.archive.storage.ObjectSummary;
 import io.tidemark.coordinator.context.TaskStorage;
-import io.tidemark.coordinator.subscription.TaskCoverage;
-import io.tidemark.runtime.concurrent.Futures;
-import io.tidemark.runtime.concurrent.PeriodicTask;
+import io.tidemark.coordinator.decision.RejoinBarrier;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -31,63 +26,27 @@ import java.util.stream.Stream;
  * those that a node uploaded and did not report before it crashed. So the recovery is repeated for
  * each new {@link RejoinBarrier}.
  */
-final class LineageRecovery implements AutoCloseable {
+record LineageRecovery(TaskStorage storage) {
   /** A younger checkpoint is not worth a request per node, which would delay each failover. */
   private static final Duration MIN_STALL_DURATION = Duration.ofSeconds(30);
 
-  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_CONCURRENT_READS = 64;
 
-  private final TaskStorage storage;
-  private final TaskCoverage coverage;
-  private final CompletableFuture<RejoinBarrier> completion = new CompletableFuture<>();
-  private final PeriodicTask task;
-
-  /** Starts the recovery in the background, and repeats it until it succeeds. */
-  LineageRecovery(
-      TaskStorage storage,
-      Checkpoint checkpoint,
-      TaskCoverage coverage,
-      Supplier<RejoinBarrier> barrierReader) {
-    this.storage = storage;
-    this.coverage = coverage;
-    task =
-        PeriodicTask.start(
-            "recover-lineages",
-            RETRY_INTERVAL,
-            () -> recoverLineages(checkpoint, barrierReader.get()));
-    var _ = completion.thenRun(task::close);
-  }
-
-  /** Throws {@link io.tidemark.api.UnavailableException} unless the recovery ends shortly. */
-  RejoinBarrier awaitBarrier() {
-    return Futures.awaitResult(
-        completion.copy(), RETRY_INTERVAL, "the read of the segments after the checkpoint");
-  }
-
-  /** Returns whether the recovery has ended with a barrier that refuses {@code minimumTs}. */
-  boolean refusesTimestamp(long minimumTs) {
-    return completion.isDone() && !completion.resultNow().admitsTimestamp(minimumTs);
-  }
-
-  @Override
-  public void close() {
-    task.close();
-  }
-
-  private void recoverLineages(Checkpoint checkpoint, RejoinBarrier barrier) {
-    checkpoint.publication().map(Publication::lineages).ifPresent(coverage::inheritLineages);
-    Instant floorTime = Timestamps.toInstant(checkpoint.getFloorTs());
-    if (barrier.barrierTs().isPresent()
-        || floorTime.plus(MIN_STALL_DURATION).isBefore(Instant.now())) {
-      Encryption encryption = storage.loadEncryption();
-      listLastSegments(floorTime).stream()
-          .gather(
-              Gatherers.mapConcurrent(
-                  MAX_CONCURRENT_READS, segment -> readLineages(segment, encryption)))
-          .forEach(coverage::inheritLineages);
+  /**
+   * Returns the lineages of the last segments after {@code floorTs}. Read {@code barrier} first.
+   */
+  List<Map<GroupId, Lineage>> recoverLineages(long floorTs, RejoinBarrier barrier) {
+    Instant floorTime = Timestamps.toInstant(floorTs);
+    if (barrier.barrierTs().isEmpty()
+        && !floorTime.plus(MIN_STALL_DURATION).isBefore(Instant.now())) {
+      return List.of();
     }
-    completion.complete(barrier);
+    Encryption encryption = storage.loadEncryption();
+    return listLastSegments(floorTime).stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_CONCURRENT_READS, segment -> readLineages(segment, encryption)))
+        .toList();
   }
 
   /** Returns the last segment of each run that has sealed one since {@code startTime}. */

@@ -108,6 +108,7 @@ final class OwnerTerm implements AutoCloseable {
     drivers.forEach(
         (incarnation, driver) -> {
           if (registry.findTask(incarnation).isEmpty()
+              || driver.hasStaleHandle()
               || driver.isSuspended() != suspendedTasks.contains(incarnation)) {
             drivers.remove(incarnation);
             driver.close();
@@ -128,8 +129,11 @@ final class OwnerTerm implements AutoCloseable {
   }
 
   private void checkWriters() throws InterruptedException {
-    if (drivers.values().stream().anyMatch(TaskDriver::isWriterStalled)) {
+    if (drivers.values().stream().anyMatch(TaskDriver::isStorageStalled)) {
       watchdog.resignIfCutOffFromStorage(term);
+    }
+    for (TaskDriver driver : drivers.values()) {
+      watchdog.resignIfInAnotherLocation(term, driver.findMissingObjects());
     }
   }
 

@@ -1,20 +1,26 @@
 package io.tidemark.coordinator.owner;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.tidemark.api.proto.KeySpaceSummary;
 import io.tidemark.api.proto.TaskBlocker.Reason;
 import io.tidemark.api.proto.TaskProgress;
 import io.tidemark.archive.checkpoint.Checkpoint;
-import io.tidemark.archive.checkpoint.Lifecycle;
-import io.tidemark.archive.checkpoint.Publication;
+import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.coordinator.context.CoordinatorContext;
+import io.tidemark.coordinator.decision.RejoinBarrier;
+import io.tidemark.coordinator.decision.TaskEvent;
+import io.tidemark.coordinator.decision.TaskStateMachine;
 import io.tidemark.coordinator.diagnosis.ProgressReporter;
 import io.tidemark.coordinator.diagnosis.TaskBlockers;
-import io.tidemark.coordinator.snapshot.BaseSnapshotDriver;
+import io.tidemark.coordinator.failover.MissingObjects;
+import io.tidemark.coordinator.subscription.NodeCondition;
 import io.tidemark.coordinator.subscription.SubscriptionSet;
-import io.tidemark.coordinator.subscription.TaskCoverage;
-import io.tidemark.coverage.ForkDetector;
+import io.tidemark.coverage.RunUploads;
 import io.tidemark.metadata.election.Term;
 import io.tidemark.metadata.task.TaskIntent;
 import io.tidemark.metadata.task.TaskRecord;
@@ -23,85 +29,103 @@ import io.tidemark.metadata.topology.Member;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Everything that one term does for one incarnation. It is created empty and is never reused, so no
- * report, snapshot file or write can pass from one epoch or incarnation to another.
+ * Runs the {@link TaskStateMachine} of one term, incarnation and storage handle. It is never
+ * reused, so no report, found object or write can pass from one of those to another. Thread-safe.
  *
- * <p>One thread claims the checkpoint, makes it follow the registry's intent, and publishes. Tasks
- * share only the event loops, which never block, so a fault in one task's storage does not delay
- * another task.
+ * <p>The thread that produces an event runs the machine, which saves a handoff in each stage of the
+ * lag. Tasks share only the event loops, which never block, so a fault in one task's storage does
+ * not delay another task.
  */
 final class TaskDriver implements AutoCloseable {
-  private static final Duration WRITER_STALL_TIMEOUT = Duration.ofMillis(1500);
+  private static final Duration HANDLE_CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final String SUSPENSION_DETAIL =
       "the regions of all tasks do not fit in the owner's heap; remove a task or raise -Xmx on every coordinator";
   private static final Logger logger = LoggerFactory.getLogger(TaskDriver.class);
 
-  private final CoordinatorContext context;
   private final TaskSpec spec;
   private final boolean isSuspended;
-  private final TaskCoverage coverage;
+  private final Queue<TaskEvent> pendingEvents = new ConcurrentLinkedQueue<>();
+
+  /** Guarded by its own monitor. */
+  private final TaskStateMachine machine;
+
+  private final EffectExecutor executor;
   private final SubscriptionSet subscriptions;
-  private final CheckpointWriter writer;
-  private final PublishPacer pacer = new PublishPacer();
   private final ProgressReporter progressReporter;
-  private final PeriodicTask writerTask;
+  private final PeriodicTask ticker;
+  private final PeriodicTask handleChecker;
   private volatile TaskRecord task;
-  private volatile @Nullable BaseSnapshotDriver snapshotDriver;
-  private volatile @Nullable LineageRecovery lineageRecovery;
-  private volatile @Nullable String manifestName;
-  private volatile @Nullable String writeError;
-  private volatile long lastSuccessNanos = System.nanoTime();
+  private volatile Optional<Checkpoint> storedCheckpoint = Optional.empty();
+  private volatile boolean hasStaleHandle;
 
   /** A suspended driver follows task commands, but receives no reports and publishes nothing. */
   TaskDriver(CoordinatorContext context, Term term, TaskRecord task, boolean isSuspended) {
-    this.context = context;
     this.task = task;
     this.isSuspended = isSuspended;
     spec = task.spec();
     if (isSuspended && task.isLive()) {
       logger.warn("Suspending task {}: {}", spec.name(), SUSPENSION_DETAIL);
     }
-    coverage = new TaskCoverage(spec);
+    machine =
+        new TaskStateMachine(
+            task,
+            new Owner(context.name(), term.getEpoch()),
+            context.metadata().getClusterId(),
+            isSuspended,
+            System.nanoTime());
+    executor = new EffectExecutor(context, term, spec, machine.getCoverage(), this::handleEvent);
     subscriptions =
         new SubscriptionSet(
             context.channels(),
             spec.incarnation(),
             context.metadata().getTimestampBound()::readBound,
-            coverage::mergeReports);
-    writer = new CheckpointWriter(context, term, spec);
+            this::handleUploads);
     progressReporter =
-        new ProgressReporter(spec, coverage, context.config().store().maxBacklogBytes());
-    writerTask =
-        PeriodicTask.start("checkpoint-" + spec.name(), PublishPacer.THRESHOLD, this::runWriter);
-    coverage.setMinimumListener(writerTask::requestRun);
+        new ProgressReporter(
+            spec, machine.getCoverage(), context.config().store().maxBacklogBytes());
+    ticker =
+        PeriodicTask.start(
+            "checkpoint-" + spec.name(), TaskStateMachine.TICK_INTERVAL, this::runMachine);
+    // It has its own thread, because a hung mount blocks it.
+    handleChecker = PeriodicTask.start("check-handle", HANDLE_CHECK_INTERVAL, this::checkHandle);
   }
 
   /** Applies the latest registry record and node list. Never blocks. */
   void updateTask(TaskRecord newTask, Set<Member> nodes) {
     task = newTask;
-    writerTask.requestRun();
+    Set<String> names = nodes.stream().map(Member::name).collect(toSet());
+    pendingEvents.add(new TaskEvent.TaskUpdated(newTask, names));
+    ticker.requestRun();
     subscriptions.setNodes(newTask.isLive() && !isSuspended ? nodes : Set.of());
   }
 
-  /** Returns the highest checkpoint that this term has seen in storage. */
+  /** Returns the highest checkpoint that this driver has seen in storage. */
   OptionalLong findPublishedTs() {
-    return writer
-        .findStoredCheckpoint()
-        .map(Checkpoint::findCheckpointTs)
-        .orElse(OptionalLong.empty());
+    return storedCheckpoint.map(Checkpoint::findCheckpointTs).orElse(OptionalLong.empty());
   }
 
-  /** Returns whether a checkpoint write has been failing or pending for too long. */
-  boolean isWriterStalled() {
-    return System.nanoTime() - lastSuccessNanos > WRITER_STALL_TIMEOUT.toNanos();
+  /** Returns whether a storage request has been failing or pending for too long. */
+  boolean isStorageStalled() {
+    synchronized (machine) {
+      return machine.isStorageStalled(System.nanoTime());
+    }
+  }
+
+  /** Returns whether the task's URL now leads to another location, which needs a new driver. */
+  boolean hasStaleHandle() {
+    return hasStaleHandle;
   }
 
   /** Returns the subscriptions if the task is running and one of its nodes is silent. */
@@ -109,6 +133,14 @@ final class TaskDriver implements AutoCloseable {
     return task.intent() == TaskIntent.RUN && !subscriptions.listSilentNodes().isEmpty()
         ? Optional.of(subscriptions)
         : Optional.empty();
+  }
+
+  /** Returns one missing object of each leader that has one, and the number of other leaders. */
+  MissingObjects findMissingObjects() {
+    Map<String, String> objectsByNode = listMissingObjects();
+    Set<String> leaders = objectsByNode.isEmpty() ? Set.of() : subscriptions.listConnectedLeaders();
+    List<String> names = List.copyOf(Maps.filterKeys(objectsByNode, leaders::contains).values());
+    return new MissingObjects(spec.incarnation(), names, leaders.size() - names.size());
   }
 
   boolean isSuspended() {
@@ -121,14 +153,24 @@ final class TaskDriver implements AutoCloseable {
           .addBlockers(TaskBlockers.createTaskBlocker(spec, Reason.OWNER_HEAP, SUSPENSION_DETAIL))
           .build();
     }
-    return progressReporter.reportProgress(
-        new ProgressReporter.Observation(
-            Instant.now(),
-            writer.findStoredCheckpoint(),
-            Optional.ofNullable(writeError),
-            minimumTs -> lineageRecovery != null && lineageRecovery.refusesTimestamp(minimumTs),
-            Optional.ofNullable(snapshotDriver).flatMap(BaseSnapshotDriver::findProgress),
-            subscriptions.getConditions()));
+    Map<String, NodeCondition> conditions = new HashMap<>(subscriptions.getConditions());
+    listMissingObjects()
+        .forEach(
+            (node, name) ->
+                conditions.computeIfPresent(node, (_, known) -> known.withMissingObject(name)));
+    ProgressReporter.Observation observation;
+    synchronized (machine) {
+      Optional<RejoinBarrier> barrier = machine.findBarrier();
+      observation =
+          new ProgressReporter.Observation(
+              Instant.now(),
+              storedCheckpoint,
+              machine.findStorageError(System.nanoTime()),
+              minimumTs -> barrier.filter(known -> !known.admitsTimestamp(minimumTs)).isPresent(),
+              executor.findSnapshotProgress(),
+              conditions);
+    }
+    return progressReporter.reportProgress(observation);
   }
 
   KeySpaceSummary summarizeKeySpace() {
@@ -137,113 +179,38 @@ final class TaskDriver implements AutoCloseable {
 
   @Override
   public void close() {
+    executor.close();
     subscriptions.close();
-    writerTask.close();
-    Optional.ofNullable(lineageRecovery).ifPresent(LineageRecovery::close);
-    stopSnapshot();
+    ticker.close();
+    Thread.startVirtualThread(handleChecker::close);
   }
 
-  private void runWriter() {
-    try {
-      updateCheckpoint();
-      writeError = null;
-      lastSuccessNanos = System.nanoTime();
-    } catch (RuntimeException e) {
-      writeError = e.getMessage();
-      throw e;
+  private Map<String, String> listMissingObjects() {
+    synchronized (machine) {
+      return machine.listMissingObjects();
     }
   }
 
-  private void updateCheckpoint() {
-    Checkpoint checkpoint = writer.findStoredCheckpoint().orElseGet(this::claimCheckpoint);
-    coverage.raiseFloor(checkpoint.getFloorTs());
-    TaskLifecycles.recoverRegistry(context.getRegistry(), task, checkpoint.lifecycle());
-    Lifecycle intended = TaskLifecycles.getIntendedLifecycle(task);
-    if (!checkpoint.lifecycle().satisfiesRequest(intended)) {
-      checkpoint = writer.changeLifecycle(intended);
-      logger.info(
-          "Task {} (incarnation {}) is {}", spec.name(), spec.incarnation(), checkpoint.getState());
-    }
-    switch (checkpoint.getState()) {
-      case RUNNING -> advanceCheckpoint(checkpoint);
-      case PAUSED, FAILED -> stopSnapshot();
-      case REMOVED -> finishRemoval();
-    }
+  private void checkHandle() {
+    hasStaleHandle = executor.hasStaleHandle();
   }
 
-  private Checkpoint claimCheckpoint() {
-    Checkpoint checkpoint = writer.claimCheckpoint();
-    startLineageRecovery(checkpoint, /* followsRejoin= */ false);
-    return checkpoint;
+  private void handleUploads(List<RunUploads> batch) {
+    pendingEvents.addAll(Lists.transform(batch, TaskEvent.UploadsReported::new));
+    runMachine();
   }
 
-  private void startLineageRecovery(Checkpoint checkpoint, boolean followsRejoin) {
-    lineageRecovery =
-        new LineageRecovery(
-            context.storages().getStorage(spec),
-            checkpoint,
-            coverage,
-            () -> RejoinBarrier.read(context, checkpoint.getFloorTs(), followsRejoin));
+  private void handleEvent(TaskEvent event) {
+    pendingEvents.add(event);
+    runMachine();
   }
 
-  private void advanceCheckpoint(Checkpoint checkpoint) {
-    if (isSuspended) {
-      return;
+  /** Passes on all pending events, so those that arrive during one call form the next batch. */
+  private void runMachine() {
+    synchronized (machine) {
+      List<TaskEvent> events = ImmutableList.copyOf(Iterables.consumingIterable(pendingEvents));
+      machine.handleEvents(events, System.nanoTime()).forEach(executor::startEffect);
+      storedCheckpoint = machine.findStoredCheckpoint();
     }
-    RejoinBarrier barrier = requireNonNull(lineageRecovery).awaitBarrier();
-    Optional<ForkDetector.Fork> fork = coverage.findFork();
-    if (fork.isPresent()) {
-      context
-          .getRegistry()
-          .failTask(spec.incarnation(), fork.get().describeCause() + "; start a new task");
-      return;
-    }
-    String manifest = checkpoint.publication().map(Publication::snapshot).orElse(manifestName);
-    if (manifest == null) {
-      startSnapshot();
-      return;
-    }
-    stopSnapshot();
-    OptionalLong minimumTs = coverage.findMinimumTs();
-    if (minimumTs.isPresent()
-        && minimumTs.getAsLong() >= spec.startTs()
-        && pacer.shouldPublish(
-            checkpoint.findCheckpointTs(), minimumTs.getAsLong(), System.nanoTime())) {
-      TaskCoverage.Proof proof = coverage.findProof().orElseThrow();
-      if (barrier.admitsTimestamp(proof.minimumTs())) {
-        writer
-            .publishCheckpoint(
-                new Publication(proof.minimumTs(), manifest, proof.streams(), proof.lineages()),
-                () -> barrier.isCurrent(context))
-            .ifPresentOrElse(
-                published -> coverage.raiseFloor(published.getFloorTs()),
-                () -> startLineageRecovery(checkpoint, /* followsRejoin= */ true));
-      }
-    }
-  }
-
-  private void finishRemoval() {
-    if (task.intent() == TaskIntent.REMOVE) {
-      context.getRegistry().finishRemoval(spec.incarnation());
-    }
-  }
-
-  private void startSnapshot() {
-    if (snapshotDriver == null) {
-      snapshotDriver =
-          new BaseSnapshotDriver(
-              context,
-              spec,
-              coverage,
-              name -> {
-                manifestName = name;
-                writerTask.requestRun();
-              });
-    }
-  }
-
-  private void stopSnapshot() {
-    Optional.ofNullable(snapshotDriver).ifPresent(BaseSnapshotDriver::close);
-    snapshotDriver = null;
   }
 }

@@ -10,7 +10,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.TaskStorage;
-import io.tidemark.coordinator.subscription.TaskCoverage;
+import io.tidemark.coordinator.decision.TaskCoverage;
 import io.tidemark.coverage.Advancer;
 import io.tidemark.coverage.GroupReport;
 import io.tidemark.metadata.task.TaskSpec;
@@ -39,6 +39,7 @@ public final class BaseSnapshotDriver implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(BaseSnapshotDriver.class);
 
   private final CoordinatorContext context;
+  private final TaskStorage storage;
   private final TaskSpec spec;
   private final TaskCoverage coverage;
   private final Consumer<String> manifestListener;
@@ -52,15 +53,16 @@ public final class BaseSnapshotDriver implements AutoCloseable {
 
   /**
    * Starts the driver. {@code manifestListener} receives the manifest's relative name once it is
-   * stored.
+   * stored. Every file of the manifest has been read through {@code storage}.
    */
   public BaseSnapshotDriver(
       CoordinatorContext context,
-      TaskSpec spec,
+      TaskStorage storage,
       TaskCoverage coverage,
       Consumer<String> manifestListener) {
     this.context = context;
-    this.spec = spec;
+    this.storage = storage;
+    this.spec = storage.spec();
     this.coverage = coverage;
     this.manifestListener = manifestListener;
     this.roundTask = PeriodicTask.start("snapshot-" + spec.name(), ROUND_INTERVAL, this::runRound);
@@ -82,14 +84,14 @@ public final class BaseSnapshotDriver implements AutoCloseable {
       return;
     }
     try {
-      advanceSnapshot(context.storages().getStorage(spec));
+      advanceSnapshot();
     } catch (TidemarkException e) {
       progress = progress.withError(e.getMessage());
       throw e;
     }
   }
 
-  private void advanceSnapshot(TaskStorage storage) throws InterruptedException {
+  private void advanceSnapshot() throws InterruptedException {
     if (files == null) {
       files = SnapshotFileSet.loadFiles(storage);
     }

@@ -27,6 +27,7 @@ public record StatusDocument(
     @Nullable SnapshotDocument snapshot,
     @Nullable BacklogDocument backlog,
     List<NodeDocument> slowestNodes,
+    List<UploadFailureDocument> uploadFailures,
     String storageUrl,
     List<RangeDocument> ranges,
     Duration flushInterval,
@@ -73,6 +74,9 @@ public record StatusDocument(
   /** The age of a node's oldest flushed watermark. */
   public record NodeDocument(String node, double lagSeconds) {}
 
+  /** A node that cannot upload. */
+  public record UploadFailureDocument(String node, String detail) {}
+
   /** A half-open key range. */
   public record RangeDocument(String startKey, String endKey) {
     static RangeDocument of(KeyRangeMessage range) {
@@ -98,6 +102,9 @@ public record StatusDocument(
         progress.hasBacklog() ? BacklogDocument.of(progress.getBacklog()) : null,
         progress.getSlowestNodesList().stream()
             .map(node -> new NodeDocument(node.getNode(), node.getLagSeconds()))
+            .toList(),
+        progress.getUploadFailuresList().stream()
+            .map(failure -> new UploadFailureDocument(failure.getNode(), failure.getDetail()))
             .toList(),
         status.getStorageUrl(),
         status.getRangesList().stream().map(RangeDocument::of).toList(),

@@ -24,6 +24,7 @@ public final class TaskLookup {
         .setIncarnation(task.getIncarnation().value())
         .setStartTs(task.spec().startTs())
         .setIntentVersion(task.intentVersion())
+        .setStorageUrl(task.spec().storageUrl())
         .build();
   }
 }

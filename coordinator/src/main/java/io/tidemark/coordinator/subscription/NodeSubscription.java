@@ -9,12 +9,12 @@ import io.prometheus.metrics.core.metrics.Gauge;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.UnavailableException;
-import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.proto.AgentGrpc;
 import io.tidemark.api.proto.AgentStatusMessage;
 import io.tidemark.api.proto.AgentUpdate;
 import io.tidemark.api.proto.SubscribeRequest;
-import io.tidemark.coverage.ReportCodec;
+import io.tidemark.coverage.RunUploads;
+import io.tidemark.coverage.UploadCodec;
 import io.tidemark.runtime.rpc.RpcErrors;
 import java.time.Duration;
 import java.util.function.BiConsumer;
@@ -62,7 +62,7 @@ final class NodeSubscription implements StreamObserver<AgentUpdate> {
 
   private final Context.CancellableContext callContext = Context.ROOT.withCancellation();
   private final String node;
-  private final BiConsumer<NodeSubscription, FlushReport> reportConsumer;
+  private final BiConsumer<NodeSubscription, RunUploads> reportConsumer;
   private volatile NodeCondition condition = NodeCondition.ofError("not connected yet");
   private final long openNanos = System.nanoTime();
 
@@ -70,10 +70,10 @@ final class NodeSubscription implements StreamObserver<AgentUpdate> {
   private volatile long lastUpdateNanos = openNanos;
 
   /** The parent of the next delta. Only gRPC's callbacks use it, and they never overlap. */
-  private @Nullable FlushReport lastReport;
+  private @Nullable RunUploads lastUploads;
 
   /** {@code reportConsumer} must not block. */
-  NodeSubscription(String node, BiConsumer<NodeSubscription, FlushReport> reportConsumer) {
+  NodeSubscription(String node, BiConsumer<NodeSubscription, RunUploads> reportConsumer) {
     this.node = node;
     this.reportConsumer = reportConsumer;
   }
@@ -137,14 +137,17 @@ final class NodeSubscription implements StreamObserver<AgentUpdate> {
   @Override
   public void onNext(AgentUpdate update) {
     recordStatus(update.getStatus());
-    if (update.hasReport()) {
-      REPORT_BYTES.inc(update.getReport().getSerializedSize());
-      try {
-        lastReport = ReportCodec.decodeReport(update.getReport(), lastReport);
-        reportConsumer.accept(this, lastReport);
-      } catch (InvalidInputException e) {
-        failStream(e);
-      }
+    REPORT_BYTES.inc(
+        update.getReport().getSerializedSize() + update.getSegments().getSerializedSize());
+    try {
+      UploadCodec.decodeUploads(update, lastUploads)
+          .ifPresent(
+              uploads -> {
+                lastUploads = uploads;
+                reportConsumer.accept(this, uploads);
+              });
+    } catch (InvalidInputException e) {
+      failStream(e);
     }
   }
 

@@ -3,7 +3,7 @@ package io.tidemark.coordinator.subscription;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.UnavailableException;
-import io.tidemark.api.feed.FlushReport;
+import io.tidemark.coverage.RunUploads;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,18 +31,18 @@ final class ReportMerger implements AutoCloseable {
           .register();
 
   private final ReportValidator validator;
-  private final Consumer<List<FlushReport>> batchConsumer;
+  private final Consumer<List<RunUploads>> batchConsumer;
   private final PeriodicTask mergeTask;
-  private Map<NodeSubscription, FlushReport> pendingReports = new LinkedHashMap<>();
+  private Map<NodeSubscription, RunUploads> pendingReports = new LinkedHashMap<>();
 
-  ReportMerger(ReportValidator validator, Consumer<List<FlushReport>> batchConsumer) {
+  ReportMerger(ReportValidator validator, Consumer<List<RunUploads>> batchConsumer) {
     this.validator = validator;
     this.batchConsumer = batchConsumer;
     mergeTask = PeriodicTask.start("merge-reports", IDLE_INTERVAL, this::mergePendingReports);
   }
 
   /** Never blocks. */
-  void submitReport(NodeSubscription source, FlushReport report) {
+  void submitReport(NodeSubscription source, RunUploads report) {
     synchronized (this) {
       pendingReports.put(source, report);
     }
@@ -55,24 +55,24 @@ final class ReportMerger implements AutoCloseable {
   }
 
   private void mergePendingReports() {
-    Map<NodeSubscription, FlushReport> batch = takePendingReports();
+    Map<NodeSubscription, RunUploads> batch = takePendingReports();
     if (!batch.isEmpty()) {
       MERGE_SECONDS.time(() -> batchConsumer.accept(listValidReports(batch)));
     }
   }
 
-  private synchronized Map<NodeSubscription, FlushReport> takePendingReports() {
-    Map<NodeSubscription, FlushReport> batch = pendingReports;
+  private synchronized Map<NodeSubscription, RunUploads> takePendingReports() {
+    Map<NodeSubscription, RunUploads> batch = pendingReports;
     pendingReports = new LinkedHashMap<>();
     return batch;
   }
 
   /** Fails the stream of each report that it omits, so that the node sends its state again. */
-  private List<FlushReport> listValidReports(Map<NodeSubscription, FlushReport> batch) {
-    List<FlushReport> validReports = new ArrayList<>();
-    for (Map.Entry<NodeSubscription, FlushReport> entry : batch.entrySet()) {
+  private List<RunUploads> listValidReports(Map<NodeSubscription, RunUploads> batch) {
+    List<RunUploads> validReports = new ArrayList<>();
+    for (Map.Entry<NodeSubscription, RunUploads> entry : batch.entrySet()) {
       try {
-        validator.checkReport(entry.getValue());
+        entry.getValue().report().ifPresent(validator::checkReport);
         validReports.add(entry.getValue());
       } catch (InvalidInputException e) {
         entry.getKey().failStream(e);

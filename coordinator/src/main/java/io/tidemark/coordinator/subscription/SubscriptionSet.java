@@ -6,7 +6,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.UnavailableException;
-import io.tidemark.api.feed.FlushReport;
+import io.tidemark.coverage.RunUploads;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.rpc.ChannelPool;
@@ -47,7 +47,7 @@ public final class SubscriptionSet implements AutoCloseable {
       ChannelPool channels,
       IncarnationId incarnation,
       LongSupplier boundReader,
-      Consumer<List<FlushReport>> batchConsumer) {
+      Consumer<List<RunUploads>> batchConsumer) {
     this.channels = channels;
     this.incarnation = incarnation;
     merger = new ReportMerger(new ReportValidator(incarnation, boundReader), batchConsumer);

@@ -11,7 +11,7 @@ import io.tidemark.api.proto.TaskBlocker;
 import io.tidemark.api.proto.TaskBlocker.Reason;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
-import io.tidemark.coordinator.subscription.TaskCoverage;
+import io.tidemark.coordinator.decision.TaskCoverage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -3,23 +3,19 @@ package io.tidemark.coordinator.owner;
 import static io.tidemark.coordinator.Fixtures.SPEC;
 import static io.tidemark.coordinator.Fixtures.START_TS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Timestamps;
-import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.Lineage;
-import io.tidemark.archive.checkpoint.Checkpoint;
-import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.coordinator.context.TaskStorage;
-import io.tidemark.coordinator.subscription.TaskCoverage;
+import io.tidemark.coordinator.decision.RejoinBarrier;
+import io.tidemark.coordinator.decision.TaskCoverage;
 import io.tidemark.coverage.ForkDetector;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -50,29 +46,12 @@ class LineageRecoveryTest {
     storeSegment(storage, floorTs, /* runId= */ 1, /* index= */ 10);
     storeSegment(storage, floorTs, /* runId= */ 1, /* index= */ 20);
     storeSegment(storage, floorTs, /* runId= */ 2, /* index= */ 5);
-    var descriptor =
-        new TaskDescriptor(
-            SPEC.name(),
-            SPEC.incarnation(),
-            "cluster",
-            floorTs,
-            Optional.empty(),
-            /* encrypted= */ false);
     var coverage = new TaskCoverage(SPEC);
 
-    try (var recovery =
-        new LineageRecovery(
-            storage,
-            Checkpoint.createInitial(descriptor),
-            coverage,
-            () -> new RejoinBarrier(Optional.empty(), barrierTs))) {
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .ignoreException(UnavailableException.class)
-          .untilAsserted(() -> assertThat(recovery.awaitBarrier()).isNotNull());
-      assertThat(recovery.refusesTimestamp(barrierTs.orElse(floorTs)))
-          .isEqualTo(barrierTs.isPresent());
-    }
+    new LineageRecovery(storage)
+        .recoverLineages(floorTs, new RejoinBarrier(Optional.empty(), barrierTs))
+        .forEach(coverage::inheritLineages);
+
     assertThat(coverage.findFork()).isEmpty();
 
     coverage.inheritLineages(

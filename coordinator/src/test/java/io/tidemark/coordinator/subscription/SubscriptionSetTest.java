@@ -50,7 +50,7 @@ class SubscriptionSetTest {
             server.getChannelPool(),
             Fixtures.INCARNATION,
             () -> boundReader.getAsLong(),
-            mergedReports::addAll);
+            batch -> batch.forEach(uploads -> mergedReports.add(uploads.report().orElseThrow())));
     subscriptions.setNodes(
         Set.of(new Member("node-1", MemberRole.NODE, server.getAdvertisedAddress(), Map.of())));
   }

@@ -3,10 +3,12 @@ package io.tidemark.metadata.task;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Stores the {@link RegistryState} in one znode, which serializes all of its transitions. Each
@@ -14,9 +16,16 @@ import java.util.function.Consumer;
  */
 public final class TaskRegistry {
   private final Document<RegistryState> document;
+  private final Supplier<ProtocolVersion> activeVersion;
 
-  public TaskRegistry(ZooKeeperSession session) {
+  public TaskRegistry(ZooKeeperSession session, Supplier<ProtocolVersion> activeVersion) {
+    this.activeVersion = activeVersion;
     document = new Document<>(session, "/registry", RegistryState.class, RegistryState.EMPTY);
+  }
+
+  /** Returns the protocol version with which the tasks must run. Does no I/O. */
+  public ProtocolVersion getActiveVersion() {
+    return activeVersion.get();
   }
 
   public RegistryState readState() {

@@ -2,7 +2,8 @@ package io.tidemark.simulation.backup;
 
 import io.tidemark.agent.flush.Segment;
 import io.tidemark.api.IncarnationId;
-import io.tidemark.api.feed.FlushReport;
+import io.tidemark.api.proto.UploadFeedback;
+import io.tidemark.coverage.RunUploads;
 import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskIntent;
 import io.tidemark.metadata.task.TaskRecord;
@@ -30,6 +31,7 @@ public final class Agent {
   private final Map<IncarnationId, AgentRun> runs = new LinkedHashMap<>();
   private RegistryState registry = RegistryState.EMPTY;
   private long outageEndMillis;
+  private long wrongLocationEndMillis;
 
   public Agent(
       Environment environment,
@@ -46,6 +48,7 @@ public final class Agent {
   }
 
   public void scheduleWork() {
+    coordinators.registerAgent(this);
     environment.scheduleRepeatedly(1000, this::injectFaults);
     environment.scheduleRepeatedly(1500, () -> registry = tasks.getRegistry());
     environment.scheduleRepeatedly(1000, this::flushTasks);
@@ -60,20 +63,33 @@ public final class Agent {
     network.sendRequest(
         replySender -> {
           if (environment.getNowMillis() >= outageEndMillis) {
-            backup.storeSegment(segment);
+            if (environment.getNowMillis() >= wrongLocationEndMillis) {
+              backup.storeSegment(segment);
+            }
             replySender.accept(segment.sequence());
           }
         },
         callback);
   }
 
-  void sendReport(FlushReport report) {
-    coordinators.broadcastReport(report);
+  void sendUploads(IncarnationId incarnation, RunUploads uploads) {
+    coordinators.broadcastUploads(incarnation, uploads);
+  }
+
+  void applyFeedback(UploadFeedback feedback) {
+    AgentRun run = runs.get(new IncarnationId(feedback.getIncarnation()));
+    if (run != null) {
+      run.applyFeedback(feedback);
+    }
   }
 
   private void injectFaults() {
     if (environment.drawFault(Fault.AGENT_CRASH)) {
       runs.values().forEach(AgentRun::stopRun);
+      runs.clear();
+    }
+    if (environment.drawFault(Fault.WRONG_NODE_LOCATION)) {
+      wrongLocationEndMillis = environment.getNowMillis() + environment.drawInt(MAX_OUTAGE_MILLIS);
     }
     if (environment.drawFault(Fault.UPLOAD_OUTAGE)) {
       outageEndMillis = environment.getNowMillis() + environment.drawInt(MAX_OUTAGE_MILLIS);
@@ -81,16 +97,18 @@ public final class Agent {
   }
 
   private void flushTasks() {
-    runs.values().removeIf(AgentRun::isStopped);
     List<Replica> ledReplicas =
         cluster.listActingLeaders().stream()
             .filter(replica -> replica.getNode().equals(node))
             .toList();
     for (TaskRecord task : registry.listLiveTasks()) {
       if (task.intent() == TaskIntent.RUN) {
-        runs.computeIfAbsent(
+        runs.compute(
                 task.getIncarnation(),
-                _ -> new AgentRun(environment, cluster, this, tasks.getBackup(task)))
+                (_, run) ->
+                    run == null || run.isStopped()
+                        ? new AgentRun(environment, cluster, this, tasks.getBackup(task), run)
+                        : run)
             .startFlush(task, ledReplicas);
       }
     }

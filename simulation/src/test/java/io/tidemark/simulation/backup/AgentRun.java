@@ -2,10 +2,13 @@ package io.tidemark.simulation.backup;
 
 import io.tidemark.agent.flush.FlushRun;
 import io.tidemark.agent.flush.Segment;
+import io.tidemark.agent.flush.UploadLedger;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.feed.Watermark;
+import io.tidemark.api.proto.UploadFeedback;
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.simulation.cluster.Cluster;
@@ -21,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** The I/O around one {@link FlushRun}, until its process crashes or its task ends. */
@@ -30,6 +34,7 @@ final class AgentRun {
   private final Agent agent;
   private final Backup backup;
   private final FlushRun run;
+  private final UploadLedger ledger;
   private final Set<GroupId> openGroups = new HashSet<>();
   private final Map<GroupId, Replica> replicas = new HashMap<>();
   private final List<Watermark> watermarks = new ArrayList<>();
@@ -39,7 +44,9 @@ final class AgentRun {
 
   private boolean isStopped;
 
-  AgentRun(Environment environment, Cluster cluster, Agent agent, Backup backup) {
+  /** {@code predecessor} is the previous run of the same process, or null. */
+  AgentRun(
+      Environment environment, Cluster cluster, Agent agent, Backup backup, AgentRun predecessor) {
     this.environment = environment;
     this.cluster = cluster;
     this.agent = agent;
@@ -55,7 +62,14 @@ final class AgentRun {
             agent.getNode(),
             maxSegmentBytes,
             fullReportInterval);
-    run = new FlushRun(settings, /* runId= */ environment.drawInt(Integer.MAX_VALUE));
+    long runId = environment.drawInt(Integer.MAX_VALUE);
+    run = new FlushRun(settings, runId);
+    ledger =
+        new UploadLedger(
+            agent.getNode(),
+            runId,
+            /* hasUncheckedCursors= */ false,
+            predecessor == null ? null : predecessor.ledger);
   }
 
   void startFlush(TaskRecord task, List<Replica> ledReplicas) {
@@ -74,6 +88,15 @@ final class AgentRun {
       } else {
         openStream(task, replica);
       }
+    }
+  }
+
+  void applyFeedback(UploadFeedback feedback) {
+    new TreeMap<>(feedback.getRecordedOffsetsMap())
+        .forEach((group, offset) -> commitCursor(new GroupId(group), offset));
+    if (ledger.applyFeedback(feedback)) {
+      environment.incrementCounter("rejected runs");
+      stopRun();
     }
   }
 
@@ -98,7 +121,10 @@ final class AgentRun {
           GroupId group = replica.getGroup().getId();
           run.resumeStream(
               group,
-              new OffsetRange(result.getStream().getFirstOffset(), result.getStream().getCursor()));
+              ledger.limitStoredOffsets(
+                  group,
+                  new OffsetRange(
+                      result.getStream().getFirstOffset(), result.getStream().getCursor())));
           openGroups.add(group);
           closeTimestamp(replica);
         });
@@ -139,10 +165,13 @@ final class AgentRun {
     run.beginFlush(watermarks);
     while (run.isFlushing()) {
       pendingCount++;
-      uploadSegment(
+      Segment segment =
           run.sealSegment(
               (group, offsets, maxBytes) ->
-                  replicas.get(group).getMachine().readChanges(offsets, maxBytes)));
+                  replicas.get(group).getMachine().readChanges(offsets, maxBytes));
+      BackupLayout layout = backup.getLayout();
+      ledger.addSegment(segment, layout.toRelativeName(segment.getObjectName(layout)));
+      uploadSegment(segment);
     }
   }
 
@@ -158,12 +187,15 @@ final class AgentRun {
   private void acknowledgeUpload(long sequence) {
     pendingCount--;
     for (FlushRun.Progress progress : run.acknowledgeUpload(sequence)) {
-      progress.report().ifPresent(agent::sendReport);
-      progress.cursors().forEach(this::commitCursor);
+      agent.sendUploads(backup.getSpec().incarnation(), ledger.recordUpload(progress));
     }
   }
 
   private void commitCursor(GroupId group, long offset) {
+    if (!replicas.containsKey(group)) {
+      return;
+    }
+    backup.getChecker().checkCursor(group, offset, backup.getCheckpoint());
     var request =
         CommitCursor.newBuilder()
             .setIncarnation(backup.getSpec().incarnation().value())

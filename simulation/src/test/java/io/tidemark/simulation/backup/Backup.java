@@ -1,17 +1,12 @@
 package io.tidemark.simulation.backup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.tidemark.agent.flush.Segment;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.feed.SnapshotPage;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
-import io.tidemark.archive.checkpoint.CheckpointCodec;
 import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
-import io.tidemark.archive.storage.StoredObject;
-import io.tidemark.archive.storage.WriteResult;
 import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.simulation.check.BackupChecker;
 import io.tidemark.simulation.check.CommitHistory;
@@ -26,9 +21,9 @@ public final class Backup {
   private final TaskSpec spec;
   private final BackupLayout layout;
   private final BackupChecker checker;
+  private final StorageLocation location;
   private KeyRanges missingSnapshotRanges;
   private Checkpoint checkpoint;
-  private byte[] checkpointContent;
 
   Backup(Environment environment, TaskSpec spec, CommitHistory history) {
     this.environment = environment;
@@ -45,7 +40,7 @@ public final class Backup {
                 spec.startTs(),
                 Optional.empty(),
                 /* encrypted= */ false));
-    checkpointContent = CheckpointCodec.encodeCheckpoint(checkpoint);
+    location = new StorageLocation(checkpoint, this::recordWrite);
   }
 
   TaskSpec getSpec() {
@@ -70,6 +65,7 @@ public final class Backup {
 
   void storeSegment(Segment segment) {
     checker.recordSegment(segment.getObjectName(layout), segment);
+    location.addObject(layout.toRelativeName(segment.getObjectName(layout)));
   }
 
   void storeSnapshotPage(SnapshotPage page) {
@@ -77,26 +73,24 @@ public final class Backup {
     missingSnapshotRanges = missingSnapshotRanges.subtract(page.coveredRanges());
   }
 
-  /** Returns the checkpoint object. As in S3, equal contents have equal ETags. */
-  StoredObject readCheckpointObject() {
-    return new StoredObject(checkpointContent, new String(checkpointContent, UTF_8));
+  /** Returns the original location, whose objects the checker sees. */
+  StorageLocation getLocation() {
+    return location;
   }
 
-  WriteResult replaceCheckpointObject(byte[] content, String expectedEtag, Owner writer) {
-    if (!readCheckpointObject().etag().equals(expectedEtag)) {
-      environment.incrementCounter("rejected checkpoint writes");
-      return new WriteResult.Rejected();
-    }
-    Checkpoint next = CheckpointCodec.decodeCheckpoint(layout.getCheckpointName(), content);
+  /** Returns another location that has a copy of the current checkpoint object, and no log. */
+  StorageLocation copyCheckpoint() {
+    return new StorageLocation(checkpoint, (_, _) -> {});
+  }
+
+  private void recordWrite(Checkpoint next, Owner writer) {
     checker.checkCheckpointWrite(checkpoint, next, writer);
     environment.incrementCounter("checkpoint writes " + next.getState());
     checkpoint = next;
-    checkpointContent = content;
     // The source cluster can be lost at any publish. The proof is slow, so only some are tried.
     if (environment.drawChance(0.05)) {
       checkRestorable();
     }
-    return new WriteResult.Accepted(readCheckpointObject().etag());
   }
 
   public void checkRestorable() {

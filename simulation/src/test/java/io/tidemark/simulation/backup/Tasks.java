@@ -1,11 +1,14 @@
 package io.tidemark.simulation.backup;
 
+import static io.tidemark.simulation.check.Violations.checkProperty;
+
 import com.google.common.collect.Maps;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
+import io.tidemark.coordinator.decision.TaskEffect;
 import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskIntent;
 import io.tidemark.metadata.task.TaskRecord;
@@ -57,8 +60,21 @@ public final class Tasks {
     isOperatorActive = false;
   }
 
-  void finishRemoval(TaskRecord task) {
-    registry = registry.finishRemoval(task.getIncarnation());
+  void updateRegistry(IncarnationId incarnation, TaskEffect.RegistryUpdate update) {
+    registry =
+        switch (update) {
+          case TaskEffect.FailTask(String reason) -> {
+            checkProperty(
+                registry.findTask(incarnation).filter(TaskRecord::isLive).isEmpty(),
+                "an owner failed the live task %s: %s",
+                incarnation,
+                reason);
+            yield registry;
+          }
+          case TaskEffect.RecoverIntent(TaskIntent intent, long intentVersion) ->
+              registry.recoverIntent(incarnation, intent, intentVersion);
+          case TaskEffect.FinishRemoval _ -> registry.finishRemoval(incarnation);
+        };
   }
 
   private void operateOn(TaskName name) {

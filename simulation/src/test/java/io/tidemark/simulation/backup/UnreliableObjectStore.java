@@ -18,14 +18,14 @@ import java.util.stream.Stream;
 /**
  * One owner's connection to a checkpoint object. A write can land late, or land and seem to fail.
  */
-record UnreliableObjectStore(Environment environment, Backup backup, Owner owner)
+record UnreliableObjectStore(Environment environment, StorageLocation location, Owner owner)
     implements ObjectStore {
   @Override
   public Optional<StoredObject> getObject(String name) {
     if (environment.drawFault(Fault.STORAGE_READ_FAILURE)) {
       throw new UnavailableException("the read of " + name + " timed out");
     }
-    return Optional.of(backup.readCheckpointObject());
+    return Optional.of(location.readCheckpointObject());
   }
 
   @Override
@@ -33,10 +33,13 @@ record UnreliableObjectStore(Environment environment, Backup backup, Owner owner
     if (environment.drawFault(Fault.LATE_STORAGE_WRITE)) {
       environment.scheduleWithin(
           Network.MAX_DELAY_MILLIS,
-          () -> backup.replaceCheckpointObject(content, expectedEtag, owner));
+          () -> location.replaceCheckpointObject(content, expectedEtag, owner));
       return createTimeout(name);
     }
-    WriteResult result = backup.replaceCheckpointObject(content, expectedEtag, owner);
+    WriteResult result = location.replaceCheckpointObject(content, expectedEtag, owner);
+    if (result instanceof WriteResult.Rejected) {
+      environment.incrementCounter("rejected checkpoint writes");
+    }
     if (!environment.drawFault(Fault.LOST_STORAGE_REPLY)) {
       return result;
     }

@@ -6,8 +6,10 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.tidemark.agent.flush.Segment;
 import io.tidemark.api.Change;
+import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.feed.SnapshotPage;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
@@ -17,6 +19,7 @@ import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.restore.proof.LogProof;
+import io.tidemark.restore.proof.StoredOffsets;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -34,6 +37,7 @@ public final class BackupChecker {
   private final CommitHistory history;
   private final Set<Change> storedChanges = new HashSet<>();
   private final SortedMap<String, SegmentFooter> footersByName = new TreeMap<>();
+  private final StoredOffsets storedOffsets = new StoredOffsets();
   private final Set<Key> snapshotKeys = new HashSet<>();
   private final Map<Key, Long> verifiedTsByKey = new HashMap<>();
 
@@ -49,6 +53,7 @@ public final class BackupChecker {
     }
     storedChanges.addAll(segment.changes());
     footersByName.put(name, segment.footer());
+    segment.footer().getIntervalsList().forEach(storedOffsets::addInterval);
   }
 
   public void recordSnapshotPage(SnapshotPage page) {
@@ -91,7 +96,17 @@ public final class BackupChecker {
         "%s wrote after the claim of %s",
         writer,
         previous.owner());
-    if (next.publication().equals(previous.publication())) {
+    next.streams()
+        .forEach(
+            (group, offsets) ->
+                checkProperty(
+                    storedOffsets.findHole(group, offsets).isEmpty(),
+                    "%s recorded offsets %s of group %s, which are not all in storage",
+                    writer,
+                    offsets,
+                    group));
+    if (next.publication().equals(previous.publication())
+        && next.streams().equals(previous.streams())) {
       return;
     }
     checkProperty(
@@ -101,6 +116,9 @@ public final class BackupChecker {
         "%s published in state %s",
         writer,
         previous.getState());
+    if (next.publication().isEmpty() && previous.publication().isEmpty()) {
+      return;
+    }
     long checkpointTs = next.findCheckpointTs().orElse(0);
     checkProperty(
         checkpointTs >= previous.getFloorTs(),
@@ -111,6 +129,17 @@ public final class BackupChecker {
       checkProperty(snapshotKeys.contains(key), "the base snapshot lacks key %s", key);
     }
     spec.ranges().forEach(range -> checkLogComplete(range, checkpointTs));
+  }
+
+  /** Checks that a cursor passes no offset of a stream that {@code stored} does not record. */
+  public void checkCursor(GroupId group, long offset, Checkpoint stored) {
+    OffsetRange recorded = stored.streams().get(group);
+    checkProperty(
+        recorded == null || offset <= recorded.last(),
+        "the cursor of group %s moves to %d, but the checkpoint object records %s",
+        group,
+        offset,
+        recorded);
   }
 
   /** Checks that a restore, given the segments stored so far, would accept the checkpoint. */

@@ -13,6 +13,9 @@ public enum Fault {
   STALE_COMMIT_TIMESTAMP(0.5),
   AGENT_CRASH(0.1),
   UPLOAD_OUTAGE(0.1),
+  /** The uploads of one node succeed in a location that no owner reads. */
+  WRONG_NODE_LOCATION(0.1),
+  WRONG_OWNER_LOCATION(0.3),
   MISROUTED_REPORT(0.3),
   OWNER_CHANGE(0.3),
   LATE_STORAGE_WRITE(0.3),

@@ -62,7 +62,8 @@ final class FaultPlanner {
       case EMPTY_DISK, OLD_DISK, CLOCK_SKEW -> role != OBJECT_STORE;
       case FULL_DISK -> role == NODE || role == METADATA;
       case NEW_PORT, ISOLATE, ONE_WAY_PARTITION -> role != OBJECT_STORE && role != METADATA;
-      case ISOLATE_FROM_PEERS, SILENT_STREAM, NODE_UPLOADS_BLOCKED -> role == NODE;
+      case ISOLATE_FROM_PEERS, SILENT_STREAM, NODE_WRONG_LOCATION, NODE_UPLOADS_BLOCKED ->
+          role == NODE;
       case STORAGE_SLOW,
           STORAGE_DOWN,
           STORAGE_ERRORS,

@@ -88,6 +88,9 @@ public record FaultInjector(FaultCluster faultCluster, Fault fault) {
       case STORAGE_SHORT_PAGES ->
           failRequests(
               StorageRequest::isList, _ -> new StorageFault.ShortPage(random.nextInt(1, 4)));
+      case NODE_WRONG_LOCATION ->
+          failRequests(
+              request -> request.source().equals(target), _ -> new StorageFault.WrongLocation());
       case NODE_UPLOADS_BLOCKED ->
           failRequests(
               request -> request.source().equals(target), _ -> StorageFault.Reject.SLOW_DOWN);

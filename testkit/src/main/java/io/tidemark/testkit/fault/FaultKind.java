@@ -25,6 +25,7 @@ public enum FaultKind {
   STORAGE_LOST_REPLIES(Layer.STORAGE),
   STORAGE_LATE_WRITES(Layer.STORAGE),
   STORAGE_SHORT_PAGES(Layer.STORAGE),
+  NODE_WRONG_LOCATION(Layer.STORAGE),
   NODE_UPLOADS_BLOCKED(Layer.STORAGE);
 
   /** What a fault acts on. Faults of different layers may be injected at the same time. */

@@ -26,6 +26,14 @@ public sealed interface StorageFault {
   /** Closes the connection, then forwards the request after {@code delay}. */
   record ApplyLate(Duration delay) implements StorageFault {}
 
+  /**
+   * Forwards the request to another location, as a wrong endpoint does: the same key below {@link
+   * #DIRECTORY}. Listings are empty there, and listeners do not hear of its writes.
+   */
+  record WrongLocation() implements StorageFault {
+    public static final String DIRECTORY = "wrong-location/";
+  }
+
   /** Limits a list request to {@code maxKeys} results. */
   record ShortPage(int maxKeys) implements StorageFault {}
 }

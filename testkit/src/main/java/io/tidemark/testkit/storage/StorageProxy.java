@@ -106,6 +106,10 @@ public final class StorageProxy implements AutoCloseable {
           Thread.sleep(delay);
           forwardRequest(request);
         }
+        case StorageFault.WrongLocation() ->
+            relayResponse(
+                exchange,
+                upstream.sendRequest(request.moveBelow(StorageFault.WrongLocation.DIRECTORY)));
         case StorageFault.ShortPage(var maxKeys) ->
             relayResponse(exchange, forwardRequest(request.withMaxKeys(maxKeys)));
       }

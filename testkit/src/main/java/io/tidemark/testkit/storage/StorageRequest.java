@@ -45,6 +45,15 @@ public record StorageRequest(String source, String method, URI uri, Headers head
     return Objects.toString(uri.getRawQuery()).contains("list-type=2");
   }
 
+  /** Returns this request for a key below {@code directory}, or for an empty listing. */
+  StorageRequest moveBelow(String directory) {
+    String target =
+        isList()
+            ? uri.toString().replaceFirst("prefix=", "prefix=absent")
+            : uri.toString().replaceFirst("^/[^/]+/", "$0" + directory);
+    return new StorageRequest(source, method, URI.create(target), headers, body);
+  }
+
   StorageRequest withMaxKeys(int maxKeys) {
     String query = Objects.toString(uri.getRawQuery()).replaceAll("&?max-keys=\\d+", "");
     return new StorageRequest(

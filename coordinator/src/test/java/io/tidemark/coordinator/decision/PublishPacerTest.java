@@ -1,4 +1,4 @@
-package io.tidemark.coordinator.owner;
+package io.tidemark.coordinator.decision;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;

@@ -1,4 +1,4 @@
-package io.tidemark.coordinator.owner;
+package io.tidemark.coordinator.decision;
 
 import io.tidemark.api.Timestamps;
 import java.time.Duration;

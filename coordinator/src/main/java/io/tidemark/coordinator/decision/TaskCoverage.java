@@ -1,9 +1,9 @@
-package io.tidemark.coordinator.subscription;
+package io.tidemark.coordinator.decision;
 
 import io.tidemark.api.GroupId;
 import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.feed.Lineage;
-import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.api.feed.StreamFlush;
 import io.tidemark.coverage.Advancer;
 import io.tidemark.coverage.Blocker;
 import io.tidemark.coverage.ForkDetector;
@@ -19,15 +19,7 @@ import java.util.function.Function;
  * never held across I/O.
  */
 public final class TaskCoverage {
-  /**
-   * A timestamp that reports prove, and the stream offsets and lineages on which the proof depends.
-   */
-  public record Proof(
-      long minimumTs, Map<GroupId, OffsetRange> streams, Map<GroupId, Lineage> lineages) {}
-
   private final Advancer advancer;
-
-  private volatile Runnable minimumListener = () -> {};
 
   /** Until the first {@link #raiseFloor}, the advancer's floor is only the task's start time. */
   private boolean isFloorKnown;
@@ -36,19 +28,20 @@ public final class TaskCoverage {
     advancer = new Advancer(spec.incarnation(), spec.ranges(), spec.startTs());
   }
 
-  /** Runs {@code listener}, which must not block, whenever the minimum appears or rises. */
-  public void setMinimumListener(Runnable listener) {
-    minimumListener = listener;
+  public synchronized void mergeReports(List<FlushReport> reports) {
+    advancer.mergeReports(reports);
   }
 
-  public void mergeReports(List<FlushReport> reports) {
-    updateAdvancer(() -> advancer.mergeReports(reports));
+  synchronized void recordLineages(FlushReport report) {
+    for (StreamFlush stream : report.streams()) {
+      advancer.getForkDetector().recordLineage(stream.getGroup(), stream.watermark().lineage());
+    }
   }
 
   /** Records that storage holds a checkpoint at {@code floorTs}, which can release gated spans. */
   public synchronized void raiseFloor(long floorTs) {
     isFloorKnown = true;
-    updateAdvancer(() -> advancer.raiseFloor(floorTs));
+    advancer.raiseFloor(floorTs);
   }
 
   /** Records lineages that were read from storage. */
@@ -64,14 +57,8 @@ public final class TaskCoverage {
     return advancer.findMinimumTs();
   }
 
-  /** Returns what may be published, or empty while any range is unknown. */
-  public synchronized Optional<Proof> findProof() {
-    return findMinimumTs().stream()
-        .mapToObj(
-            minimumTs ->
-                new Proof(
-                    minimumTs, advancer.getStreams(), advancer.getForkDetector().exportLineages()))
-        .findFirst();
+  synchronized Map<GroupId, Lineage> exportLineages() {
+    return advancer.getForkDetector().exportLineages();
   }
 
   /**
@@ -88,13 +75,5 @@ public final class TaskCoverage {
   /** Runs {@code query} under the lock. It must neither block nor modify the advancer. */
   public synchronized <T> T queryAdvancer(Function<Advancer, T> query) {
     return query.apply(advancer);
-  }
-
-  private synchronized void updateAdvancer(Runnable update) {
-    OptionalLong previousMinimumTs = advancer.findMinimumTs();
-    update.run();
-    if (!advancer.findMinimumTs().equals(previousMinimumTs)) {
-      minimumListener.run();
-    }
   }
 }

@@ -1,0 +1,59 @@
+package io.tidemark.coordinator.decision;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.api.feed.StreamFlush;
+import io.tidemark.api.proto.StreamOffsetsMessage;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The offsets of each stream that the owner has found, or that the checkpoint object records. */
+final class FoundOffsets {
+  /** The offsets from the start of each stream to its first hole. */
+  private final SortedMap<GroupId, OffsetRange> prefixes = new TreeMap<>();
+
+  /** The last offset of each interval that does not adjoin its prefix yet, by first offset. */
+  private final Map<GroupId, NavigableMap<Long, Long>> detachedIntervals = new HashMap<>();
+
+  /** Records the first offset of a stream, and that it has no hole within {@code offsets}. */
+  void addPrefix(GroupId group, OffsetRange offsets) {
+    prefixes.merge(group, offsets, OffsetRange::span);
+    extendPrefix(group);
+  }
+
+  void addInterval(StreamOffsetsMessage interval) {
+    var group = new GroupId(interval.getGroup());
+    detachedIntervals
+        .computeIfAbsent(group, _ -> new TreeMap<>())
+        .merge(interval.getFirstOffset(), interval.getLastOffset(), Math::max);
+    extendPrefix(group);
+  }
+
+  /** Returns whether {@code stream} has no hole up to the offset of its watermark. */
+  boolean containsStream(StreamFlush stream) {
+    OffsetRange prefix = prefixes.get(stream.getGroup());
+    return prefix != null && prefix.last() >= stream.watermark().offset();
+  }
+
+  /** Returns a live view of the prefixes. */
+  SortedMap<GroupId, OffsetRange> getPrefixes() {
+    return Collections.unmodifiableSortedMap(prefixes);
+  }
+
+  private void extendPrefix(GroupId group) {
+    OffsetRange prefix = prefixes.get(group);
+    NavigableMap<Long, Long> intervals = detachedIntervals.get(group);
+    if (prefix == null || intervals == null) {
+      return;
+    }
+    long lastOffset = prefix.last();
+    while (!intervals.isEmpty() && intervals.firstKey() <= lastOffset) {
+      lastOffset = Math.max(lastOffset, intervals.pollFirstEntry().getValue());
+    }
+    prefixes.put(group, new OffsetRange(prefix.first(), lastOffset));
+  }
+}

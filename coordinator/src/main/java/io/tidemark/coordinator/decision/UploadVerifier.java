@@ -1,0 +1,206 @@
+package io.tidemark.coordinator.decision;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.api.feed.FlushReport;
+import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.api.feed.StreamFlush;
+import io.tidemark.api.proto.SegmentReference;
+import io.tidemark.api.proto.UploadFeedback;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.coverage.RunUploads;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Withholds each report until the owner has found every object that it relies on. A storage URL can
+ * lead to another location on each machine, so a node's successful upload proves nothing.
+ *
+ * <p>Invariant: a report is released only if the segments that encode it have been found, and each
+ * of its streams has been found or recorded without a hole up to its watermark.
+ */
+final class UploadVerifier {
+  /** Past this count a run's newest report replaces the previous one. */
+  private static final int MAX_PENDING_REPORT_COUNT = 8;
+
+  /** The latest run of one node. */
+  private static final class Run {
+    final long runId;
+    final boolean hasUncheckedCursors;
+    final Set<GroupId> groups = new HashSet<>();
+    final NavigableSet<Long> uncheckedSequences = new TreeSet<>();
+    final Deque<FlushReport> pendingReports = new ArrayDeque<>();
+    long nextSequence;
+    boolean isRejected;
+    Optional<String> missingObject = Optional.empty();
+
+    Run(RunUploads uploads) {
+      runId = uploads.runId();
+      hasUncheckedCursors = uploads.hasUncheckedCursors();
+    }
+
+    boolean hasCheckedReport() {
+      return !pendingReports.isEmpty()
+          && uncheckedSequences.floor(pendingReports.element().sequence()) == null;
+    }
+  }
+
+  private final ObjectChecks checks;
+  private final FoundOffsets foundOffsets = new FoundOffsets();
+  private final Map<String, Run> runsByNode = new HashMap<>();
+  private final Set<Run> changedRuns = new LinkedHashSet<>();
+  private Set<GroupId> recordedGroups = Set.of();
+  private int rejectionCount;
+
+  UploadVerifier(ObjectChecks checks) {
+    this.checks = checks;
+  }
+
+  void addUploads(RunUploads uploads) {
+    Run run =
+        runsByNode.compute(
+            uploads.node(),
+            (_, known) ->
+                known != null && known.runId == uploads.runId() ? known : new Run(uploads));
+    long firstSequence = run.nextSequence;
+    if (run.isRejected || uploads.getLastSequence() < firstSequence) {
+      return;
+    }
+    run.nextSequence = uploads.getLastSequence() + 1;
+    uploads.listSegmentsFrom(firstSequence).forEach(segment -> checkSegment(run, segment));
+    uploads
+        .report()
+        .filter(report -> report.sequence() >= firstSequence)
+        .ifPresent(report -> addReport(run, report, /* isTrusted= */ uploads.segments().isEmpty()));
+  }
+
+  /** Adds the offsets that the checkpoint object lists, which an owner has found before. */
+  void addRecordedStreams(Map<GroupId, OffsetRange> streams) {
+    streams.forEach(foundOffsets::addPrefix);
+    recordedGroups = streams.keySet();
+  }
+
+  /**
+   * Removes and returns the reports whose objects have been found, and rejects each run that has a
+   * hole although all its segments have been checked. Call {@link #addRecordedStreams} first.
+   */
+  List<FlushReport> releaseReports() {
+    List<FlushReport> reports = new ArrayList<>();
+    for (Run run : changedRuns) {
+      while (!run.isRejected && run.hasCheckedReport()) {
+        FlushReport report = run.pendingReports.remove();
+        if (run.hasUncheckedCursors) {
+          trustUnrecordedStreams(report);
+        }
+        if (report.streams().stream().allMatch(foundOffsets::containsStream)) {
+          reports.add(report);
+        } else {
+          rejectRun(run);
+        }
+      }
+    }
+    changedRuns.clear();
+    return reports;
+  }
+
+  void retainNodes(Set<String> nodes) {
+    runsByNode.keySet().retainAll(nodes);
+  }
+
+  /** Returns a live view of the offsets that have been found without a hole. */
+  Map<GroupId, OffsetRange> getFoundStreams() {
+    return foundOffsets.getPrefixes();
+  }
+
+  int getRejectionCount() {
+    return rejectionCount;
+  }
+
+  /** Returns, by node, an object of its latest run that storage lacks. */
+  Map<String, String> listMissingObjects() {
+    Map<String, String> objects = new TreeMap<>();
+    runsByNode.forEach((node, run) -> run.missingObject.ifPresent(name -> objects.put(node, name)));
+    return objects;
+  }
+
+  /** Returns the offsets of the node's groups that {@code stored} records, and any rejection. */
+  UploadFeedback createFeedback(String node, Checkpoint stored) {
+    var feedback =
+        UploadFeedback.newBuilder()
+            .setIncarnation(stored.getIncarnation().value())
+            .setOwnerEpoch(stored.owner().orElseThrow().epoch())
+            .setCheckpointRevision(stored.revision());
+    Run run = runsByNode.get(node);
+    if (run != null) {
+      for (GroupId group : run.groups) {
+        OffsetRange recorded = stored.streams().get(group);
+        feedback.putRecordedOffsets(group.value(), recorded == null ? 0 : recorded.last());
+      }
+      if (run.isRejected) {
+        feedback.setRejectedRunId(run.runId);
+      }
+    }
+    return feedback.build();
+  }
+
+  private void checkSegment(Run run, SegmentReference segment) {
+    segment
+        .getIntervalsList()
+        .forEach(interval -> run.groups.add(new GroupId(interval.getGroup())));
+    run.uncheckedSequences.add(segment.getSequence());
+    checks.requestCheck(
+        segment.getObjectName(),
+        isFound -> {
+          if (isFound) {
+            segment.getIntervalsList().forEach(foundOffsets::addInterval);
+            run.uncheckedSequences.remove(segment.getSequence());
+            changedRuns.add(run);
+          } else {
+            run.missingObject = Optional.of(segment.getObjectName());
+            rejectRun(run);
+          }
+        });
+  }
+
+  /** An agent of release 0.4.0 names no objects, so its report is trusted during an upgrade. */
+  private void addReport(Run run, FlushReport report, boolean isTrusted) {
+    for (StreamFlush stream : report.streams()) {
+      run.groups.add(stream.getGroup());
+      long lastOffset = isTrusted ? stream.watermark().offset() : stream.firstOffset();
+      foundOffsets.addPrefix(stream.getGroup(), new OffsetRange(stream.firstOffset(), lastOffset));
+    }
+    if (run.pendingReports.size() == MAX_PENDING_REPORT_COUNT) {
+      run.pendingReports.removeLast();
+    }
+    run.pendingReports.add(report);
+    changedRuns.add(run);
+  }
+
+  /**
+   * Release 0.4.0 records no offsets during the base snapshot, and its cursors let the store
+   * truncate the start of a stream meanwhile. That part cannot be uploaded again.
+   */
+  private void trustUnrecordedStreams(FlushReport report) {
+    report.streams().stream()
+        .filter(stream -> !recordedGroups.contains(stream.getGroup()))
+        .forEach(stream -> foundOffsets.addPrefix(stream.getGroup(), stream.getOffsets()));
+  }
+
+  private void rejectRun(Run run) {
+    if (!run.isRejected) {
+      run.isRejected = true;
+      run.pendingReports.clear();
+      rejectionCount++;
+    }
+  }
+}

@@ -1,0 +1,201 @@
+package io.tidemark.coordinator.owner;
+
+import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.RateLimiter;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.AgentGrpc;
+import io.tidemark.api.proto.UploadFeedback;
+import io.tidemark.coordinator.context.CoordinatorContext;
+import io.tidemark.coordinator.context.TaskStorage;
+import io.tidemark.coordinator.decision.RejoinBarrier;
+import io.tidemark.coordinator.decision.TaskCoverage;
+import io.tidemark.coordinator.decision.TaskEffect;
+import io.tidemark.coordinator.decision.TaskEvent;
+import io.tidemark.coordinator.snapshot.BaseSnapshotDriver;
+import io.tidemark.coordinator.snapshot.SnapshotProgress;
+import io.tidemark.metadata.election.Term;
+import io.tidemark.metadata.task.TaskIntent;
+import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.metadata.topology.RejoinMarker;
+import io.tidemark.runtime.LatencyHistograms;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Performs the I/O of one {@link TaskStateMachine}, through one storage handle, and reports each
+ * result as an event. Thread-safe.
+ */
+final class EffectExecutor implements AutoCloseable {
+  private static final Duration FEEDBACK_TIMEOUT = Duration.ofSeconds(2);
+  private static final double FAILURE_LOGS_PER_SECOND = 0.2;
+  private static final Logger logger = LoggerFactory.getLogger(EffectExecutor.class);
+  private static final Histogram CHECK_SECONDS =
+      LatencyHistograms.createBuilder("tidemark_coordinator_object_check_seconds")
+          .help("Duration of the owner's check that a reported object exists")
+          .register();
+
+  private final CoordinatorContext context;
+  private final Term term;
+  private final TaskSpec spec;
+  private final TaskCoverage coverage;
+  private final Consumer<TaskEvent> eventConsumer;
+  private final Supplier<TaskStorage> storage;
+  private final CheckpointWriter writer;
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final RateLimiter failureLogLimiter = RateLimiter.create(FAILURE_LOGS_PER_SECOND);
+  private volatile @Nullable BaseSnapshotDriver snapshotDriver;
+
+  EffectExecutor(
+      CoordinatorContext context,
+      Term term,
+      TaskSpec spec,
+      TaskCoverage coverage,
+      Consumer<TaskEvent> eventConsumer) {
+    this.context = context;
+    this.term = term;
+    this.spec = spec;
+    this.coverage = coverage;
+    this.eventConsumer = eventConsumer;
+    // Opening can fail, which must stall this task only and be retried like a failed write.
+    storage = Suppliers.memoize(() -> context.storages().getStorage(spec));
+    writer = new CheckpointWriter(term, storage);
+  }
+
+  /** Starts {@code effect}, or drops it after {@link #close}. Never blocks. */
+  synchronized void startEffect(TaskEffect effect) {
+    if (executor.isShutdown()) {
+      return;
+    }
+    switch (effect) {
+      case TaskEffect.WriteCheckpoint write ->
+          runAsync(() -> writeCheckpoint(write), TaskEvent.WriteFailed::new);
+      case TaskEffect.FindObject(String name) ->
+          runAsync(() -> findObject(name), error -> new TaskEvent.ObjectCheckFailed(name, error));
+      case TaskEffect.RecoverLineages recovery ->
+          runAsync(() -> recoverLineages(recovery), TaskEvent.RecoveryFailed::new);
+      case TaskEffect.RegistryUpdate update ->
+          runAsync(() -> updateRegistry(update), _ -> new TaskEvent.RegistryUpdateEnded());
+      case TaskEffect.SendFeedback(String node, UploadFeedback feedback) ->
+          sendFeedback(node, feedback);
+      case TaskEffect.StartSnapshot _ ->
+          snapshotDriver =
+              new BaseSnapshotDriver(
+                  context,
+                  storage.get(),
+                  coverage,
+                  name -> eventConsumer.accept(new TaskEvent.SnapshotCompleted(name)));
+      case TaskEffect.StopSnapshot _ -> stopSnapshot();
+      case TaskEffect.Resign _ -> executor.execute(term::resignLeadership);
+    }
+  }
+
+  Optional<SnapshotProgress> findSnapshotProgress() {
+    return Optional.ofNullable(snapshotDriver).flatMap(BaseSnapshotDriver::findProgress);
+  }
+
+  /** Returns whether the task's URL has come to lead to another location. May block. */
+  boolean hasStaleHandle() {
+    return !storage.get().store().equals(context.storages().getStorage(spec).store());
+  }
+
+  @Override
+  public synchronized void close() {
+    executor.shutdownNow();
+    stopSnapshot();
+  }
+
+  private void runAsync(Supplier<TaskEvent> operation, Function<String, TaskEvent> failureEvent) {
+    executor.execute(
+        () -> {
+          TaskEvent event;
+          try {
+            event = operation.get();
+          } catch (RuntimeException e) {
+            logFailure(e);
+            event = failureEvent.apply(String.valueOf(e.getMessage()));
+          }
+          eventConsumer.accept(event);
+        });
+  }
+
+  private void logFailure(RuntimeException failure) {
+    if (!executor.isShutdown() && failureLogLimiter.tryAcquire()) {
+      logger
+          .atWarn()
+          .setCause(failure instanceof TidemarkException ? null : failure)
+          .log("Retrying a request of task {}: {}", spec.name(), failure.getMessage());
+    }
+  }
+
+  private TaskEvent writeCheckpoint(TaskEffect.WriteCheckpoint write) {
+    return writer.writeCheckpoint(
+        write.transition(), () -> write.barrier().map(this::isCurrent).orElse(true));
+  }
+
+  private boolean isCurrent(RejoinBarrier barrier) {
+    return context.metadata().getRejoinMarker().readVersion().equals(barrier.markerVersion());
+  }
+
+  private TaskEvent findObject(String name) {
+    try (var _ = CHECK_SECONDS.startTimer()) {
+      return new TaskEvent.ObjectChecked(name, storage.get().containsObject(name));
+    }
+  }
+
+  private TaskEvent recoverLineages(TaskEffect.RecoverLineages recovery) {
+    Optional<RejoinMarker.Version> version = context.metadata().getRejoinMarker().readVersion();
+    var barrier =
+        new RejoinBarrier(
+            version,
+            recovery.followsRejoin() || RejoinBarrier.isRequired(version, recovery.floorTs())
+                ? OptionalLong.of(context.sourceStore().fetchTimestamp())
+                : OptionalLong.empty());
+    return new TaskEvent.LineagesRecovered(
+        barrier, new LineageRecovery(storage.get()).recoverLineages(recovery.floorTs(), barrier));
+  }
+
+  private TaskEvent updateRegistry(TaskEffect.RegistryUpdate update) {
+    TaskRegistry registry = context.getRegistry();
+    switch (update) {
+      case TaskEffect.FailTask(String reason) -> registry.failTask(spec.incarnation(), reason);
+      case TaskEffect.RecoverIntent(TaskIntent intent, long intentVersion) ->
+          registry.recoverIntent(spec.incarnation(), intent, intentVersion);
+      case TaskEffect.FinishRemoval _ -> registry.finishRemoval(spec.incarnation());
+    }
+    return new TaskEvent.RegistryUpdateEnded();
+  }
+
+  /** A failed call needs no handling, because the next feedback replaces this one. */
+  private void sendFeedback(String node, UploadFeedback feedback) {
+    context
+        .metadata()
+        .getMembership()
+        .findCachedMember(node)
+        .ifPresent(
+            member -> {
+              var _ =
+                  AgentGrpc.newFutureStub(
+                          context.channels().getChannel(member.name(), member.address()))
+                      .withDeadlineAfter(FEEDBACK_TIMEOUT)
+                      .acknowledgeUploads(feedback);
+            });
+  }
+
+  /** Closes on another thread, because the driver's own thread may be waiting for this one. */
+  private void stopSnapshot() {
+    Optional.ofNullable(snapshotDriver)
+        .ifPresent(driver -> Thread.startVirtualThread(driver::close));
+    snapshotDriver = null;
+  }
+}

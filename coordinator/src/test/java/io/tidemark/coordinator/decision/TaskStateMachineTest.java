@@ -1,0 +1,377 @@
+package io.tidemark.coordinator.decision;
+
+import static io.tidemark.coordinator.Fixtures.INCARNATION;
+import static io.tidemark.coordinator.Fixtures.SPEC;
+import static io.tidemark.coordinator.Fixtures.START_TS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.RegionSet;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.FlushReport;
+import io.tidemark.api.feed.Lineage;
+import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.api.feed.StreamFlush;
+import io.tidemark.api.feed.Watermark;
+import io.tidemark.api.proto.SegmentReference;
+import io.tidemark.api.proto.StreamOffsetsMessage;
+import io.tidemark.api.proto.UploadFeedback;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.CheckpointCodec;
+import io.tidemark.archive.checkpoint.CheckpointState;
+import io.tidemark.archive.checkpoint.CheckpointTransitions;
+import io.tidemark.archive.checkpoint.Decision;
+import io.tidemark.archive.checkpoint.Owner;
+import io.tidemark.archive.checkpoint.Publication;
+import io.tidemark.archive.checkpoint.TaskDescriptor;
+import io.tidemark.archive.checkpoint.Transition;
+import io.tidemark.coordinator.decision.TaskEffect.FindObject;
+import io.tidemark.coordinator.decision.TaskEffect.RecoverLineages;
+import io.tidemark.coordinator.decision.TaskEffect.SendFeedback;
+import io.tidemark.coordinator.decision.TaskEffect.WriteCheckpoint;
+import io.tidemark.coordinator.decision.TaskEvent.LineagesRecovered;
+import io.tidemark.coordinator.decision.TaskEvent.ObjectChecked;
+import io.tidemark.coordinator.decision.TaskEvent.TaskUpdated;
+import io.tidemark.coordinator.decision.TaskEvent.UploadsReported;
+import io.tidemark.coverage.RunUploads;
+import io.tidemark.metadata.task.RegistryState;
+import io.tidemark.metadata.task.TaskIntent;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class TaskStateMachineTest {
+  private static final Owner OWNER = new Owner("coordinator-1", 5);
+  private static final String CLUSTER_ID = "cluster";
+  private static final String NODE = "node-1";
+  private static final String MANIFEST = "snapshot/manifest";
+  private static final long RUN_ID = 7;
+  private static final GroupId GROUP = new GroupId(1);
+  private static final long FLUSH_TS = Timestamps.plus(START_TS, Duration.ofSeconds(1));
+  private static final RejoinBarrier NO_BARRIER =
+      new RejoinBarrier(Optional.empty(), OptionalLong.empty());
+  private static final Lineage.Epoch FIRST_EPOCH = new Lineage.Epoch(1, 1);
+
+  private RegistryState registry = RegistryState.EMPTY.registerTask(SPEC);
+  private Checkpoint stored =
+      Checkpoint.createInitial(
+          new TaskDescriptor(
+              SPEC.name(), INCARNATION, CLUSTER_ID, START_TS, Optional.empty(), false));
+  private long nowNanos;
+  private TaskStateMachine machine = createMachine(/* isSuspended= */ false);
+
+  @Test
+  void claimsFirstAndRetriesAfterADelay() {
+    var claim =
+        new WriteCheckpoint(new Transition.Claim(INCARNATION, OWNER, CLUSTER_ID), Optional.empty());
+    assertThat(handleEvents()).containsExactly(claim);
+    assertThat(handleEvents()).as("while the claim is pending").isEmpty();
+
+    assertThat(handleEvents(new TaskEvent.WriteFailed("503"))).isEmpty();
+    assertThat(machine.findStorageError(nowNanos)).hasValue("503");
+    assertThat(advanceTime(Duration.ofSeconds(2))).containsExactly(claim);
+    assertThat(machine.isStorageStalled(nowNanos)).isTrue();
+  }
+
+  @Test
+  void claimsAboveAHigherStoredEpochButResignsIfDeposedLater() {
+    var _ = handleEvents();
+    var _ = handleEvents(new TaskEvent.HigherEpochFound(new Owner("coordinator-2", 90)));
+    var _ = completeWrite(advanceTime(Duration.ofSeconds(1)));
+    assertThat(stored.owner()).hasValue(new Owner(OWNER.name(), 91));
+
+    var _ = setIntent(TaskIntent.PAUSE);
+    assertThat(handleEvents(new TaskEvent.HigherEpochFound(new Owner("coordinator-2", 92))))
+        .containsExactly(new TaskEffect.Resign());
+  }
+
+  @Test
+  void publishesOnlyAfterFindingEverySegmentOfAReport() {
+    startRunning(NO_BARRIER);
+
+    assertThat(reportSegments(createSegment(0, 0, 4), createSegment(1, 4, 9)))
+        .containsExactly(new FindObject("log/0"), new FindObject("log/1"));
+    assertThat(findObject("log/1")).isEmpty();
+
+    var publication = new Publication(FLUSH_TS, MANIFEST, Map.of(GROUP, new OffsetRange(0, 9)));
+    assertThat(findObject("log/0"))
+        .containsExactly(
+            new WriteCheckpoint(
+                new Transition.Publish(INCARNATION, OWNER, publication), Optional.of(NO_BARRIER)));
+  }
+
+  @Test
+  void waitsForTheFooterOfAReportThatAddsNoOffsets() {
+    startRunning(NO_BARRIER);
+
+    assertThat(reportSegments(createSegment(0, 0, 0))).containsExactly(new FindObject("log/0"));
+    assertThat(handleEvents()).isEmpty();
+  }
+
+  @Test
+  void asksOnceForAnObjectThatSeveralSegmentsShare() {
+    startRunning(NO_BARRIER);
+    SegmentReference shared = createSegment(0, 0, 4);
+
+    assertThat(handleEvents(createBacklog("node-2", shared), createBacklog("node-3", shared)))
+        .containsExactly(new FindObject("log/0"));
+    assertThat(findObject("log/0")).isEmpty();
+    assertThat(reportSegments(shared)).hasOnlyElementsOfType(WriteCheckpoint.class).hasSize(1);
+  }
+
+  @Test
+  void rejectsTheRunOfAMissingObjectAndRecordsOnlyTheFoundOffsets() {
+    startRunning(NO_BARRIER);
+    var _ = reportSegments(createSegment(0, 0, 4), createSegment(1, 4, 6), createSegment(2, 6, 9));
+
+    var _ =
+        completeWrite(
+            handleEvents(
+                new ObjectChecked("log/0", true),
+                new ObjectChecked("log/1", false),
+                new ObjectChecked("log/2", true)));
+
+    assertThat(stored.publication()).isEmpty();
+    assertThat(stored.streams()).isEqualTo(Map.of(GROUP, new OffsetRange(0, 4)));
+    assertThat(machine.listMissingObjects()).isEqualTo(Map.of(NODE, "log/1"));
+    assertThat(advanceTime(Duration.ofSeconds(1)))
+        .containsExactly(
+            new SendFeedback(NODE, createFeedback(4).setRejectedRunId(RUN_ID).build()));
+  }
+
+  @Test
+  void rejectsARunThatResumedAboveTheRecordedOffset() {
+    startRunning(NO_BARRIER);
+    var _ = reportSegments(createSegment(0, 4, 9));
+
+    var _ = completeWrite(findObject("log/0"));
+
+    assertThat(stored.publication()).isEmpty();
+    assertThat(advanceTime(Duration.ofSeconds(1)))
+        .containsExactly(
+            new SendFeedback(NODE, createFeedback(0).setRejectedRunId(RUN_ID).build()));
+  }
+
+  @Test
+  void retriesAFailedCheckAndReportsTheStall() {
+    startRunning(NO_BARRIER);
+    var _ = reportSegments(createSegment(0, 0, 4));
+
+    assertThat(handleEvents(new TaskEvent.ObjectCheckFailed("log/0", "503"))).isEmpty();
+
+    assertThat(advanceTime(Duration.ofSeconds(2))).contains(new FindObject("log/0"));
+    assertThat(machine.findStorageError(nowNanos)).hasValue("the owner cannot check log/0: 503");
+    assertThat(machine.isStorageStalled(nowNanos)).isTrue();
+  }
+
+  @Test
+  void recordsOffsetsDuringTheBaseSnapshotAndAcknowledgesThemOnlyOnceStored() {
+    assertThat(completeWrite(updateTask()))
+        .containsExactly(new TaskEffect.StartSnapshot(), new RecoverLineages(START_TS, false));
+    var _ = handleEvents(new LineagesRecovered(NO_BARRIER, List.of()));
+    var _ = reportSegments(createSegment(0, 0, 4));
+    assertThat(findObject("log/0")).isEmpty();
+
+    List<TaskEffect> effects = advanceTime(Duration.ofSeconds(3));
+    assertThat(effects).contains(new SendFeedback(NODE, createFeedback(0).build()));
+    var _ = completeWrite(effects);
+
+    assertThat(CheckpointCodec.decodeCheckpoint("", CheckpointCodec.encodeCheckpoint(stored)))
+        .isEqualTo(stored);
+    assertThat(stored.publication()).isEmpty();
+    assertThat(advanceTime(Duration.ofSeconds(3)))
+        .containsExactly(new SendFeedback(NODE, createFeedback(4).build()));
+  }
+
+  @Test
+  void trustsTheReportOfAnAgentOfRelease040() {
+    startRunning(NO_BARRIER);
+
+    var _ = completeWrite(handleEvents(createUploads(List.of(), 9, Lineage.UNTRACKED, true)));
+
+    assertThat(stored.findCheckpointTs()).hasValue(FLUSH_TS);
+  }
+
+  @Test
+  void trustsTheCursorOfRelease040InAStreamThatWasNeverRecorded() {
+    startRunning(NO_BARRIER);
+    var _ =
+        handleEvents(createUploads(List.of(createSegment(0, 4, 9)), 9, Lineage.UNTRACKED, true));
+
+    var _ = completeWrite(findObject("log/0"));
+
+    assertThat(stored.findCheckpointTs()).hasValue(FLUSH_TS);
+  }
+
+  @Test
+  void publishesNothingUpToTheBarrier() {
+    startRunning(new RejoinBarrier(Optional.empty(), OptionalLong.of(FLUSH_TS)));
+    var _ = reportSegments(createSegment(0, 0, 4));
+
+    assertThat(findObject("log/0")).isEmpty();
+  }
+
+  @Test
+  void recoversLineagesAgainAfterAnotherRejoin() {
+    startRunning(NO_BARRIER);
+    var _ = reportSegments(createSegment(0, 0, 4));
+    var _ = findObject("log/0");
+
+    assertThat(handleEvents(new TaskEvent.BarrierOutdated()))
+        .containsExactly(new RecoverLineages(START_TS, true));
+  }
+
+  @Test
+  void failsTheTaskInsteadOfPublishingAfterAFork() {
+    var storedLineage = new Lineage(20, FLUSH_TS - 1, List.of(FIRST_EPOCH));
+    startRunning(NO_BARRIER, List.of(Map.of(GROUP, storedLineage)));
+    var forked = new Lineage(30, FLUSH_TS, List.of(FIRST_EPOCH, new Lineage.Epoch(2, 15)));
+
+    assertThat(handleEvents(createUploads(List.of(createSegment(0, 0, 4)), 4, forked, false)))
+        .hasExactlyElementsOfTypes(TaskEffect.FailTask.class, FindObject.class);
+    assertThat(findObject("log/0")).isEmpty();
+  }
+
+  @Test
+  void publishesNothingWhilePausedAndFinishesARemovalOnlyOnceItIsStored() {
+    startRunning(NO_BARRIER);
+    assertThat(completeWrite(setIntent(TaskIntent.PAUSE))).isEmpty();
+    var _ = reportSegments(createSegment(0, 0, 4));
+    assertThat(findObject("log/0")).isEmpty();
+
+    List<TaskEffect> effects = setIntent(TaskIntent.REMOVE);
+
+    assertThat(effects).hasExactlyElementsOfTypes(WriteCheckpoint.class);
+    assertThat(completeWrite(effects)).containsExactly(new TaskEffect.FinishRemoval());
+    assertThat(stored.getState()).isEqualTo(CheckpointState.REMOVED);
+  }
+
+  @Test
+  void restoresAPauseThatTheRegistryHasLost() {
+    startRunning(NO_BARRIER);
+    RegistryState oldRegistry = registry;
+    var _ = completeWrite(setIntent(TaskIntent.PAUSE));
+    registry = oldRegistry;
+
+    assertThat(updateTask())
+        .containsExactly(
+            new TaskEffect.RecoverIntent(TaskIntent.PAUSE, stored.lifecycle().intentVersion()));
+  }
+
+  @Test
+  void suspendedMachineOnlyFollowsCommands() {
+    machine = createMachine(/* isSuspended= */ true);
+
+    assertThat(completeWrite(updateTask())).isEmpty();
+    assertThat(advanceTime(Duration.ofMinutes(1))).isEmpty();
+    assertThat(completeWrite(setIntent(TaskIntent.PAUSE))).isEmpty();
+    assertThat(stored.getState()).isEqualTo(CheckpointState.PAUSED);
+  }
+
+  private TaskStateMachine createMachine(boolean isSuspended) {
+    return new TaskStateMachine(
+        registry.tasks().getFirst(), OWNER, CLUSTER_ID, isSuspended, nowNanos);
+  }
+
+  private void startRunning(RejoinBarrier barrier) {
+    startRunning(barrier, List.of());
+  }
+
+  private void startRunning(RejoinBarrier barrier, List<Map<GroupId, Lineage>> lineages) {
+    var _ = completeWrite(updateTask());
+    assertThat(
+            handleEvents(
+                new LineagesRecovered(barrier, lineages),
+                new TaskEvent.SnapshotCompleted(MANIFEST)))
+        .containsExactly(new TaskEffect.StopSnapshot());
+  }
+
+  private List<TaskEffect> handleEvents(TaskEvent... events) {
+    return machine.handleEvents(List.of(events), nowNanos);
+  }
+
+  private List<TaskEffect> advanceTime(Duration duration) {
+    nowNanos += duration.toNanos();
+    return handleEvents();
+  }
+
+  private List<TaskEffect> setIntent(TaskIntent intent) {
+    registry = registry.setIntent(INCARNATION, intent);
+    return updateTask();
+  }
+
+  private List<TaskEffect> updateTask() {
+    return handleEvents(new TaskUpdated(registry.tasks().getFirst(), Set.of(NODE)));
+  }
+
+  private List<TaskEffect> findObject(String name) {
+    return handleEvents(new ObjectChecked(name, true));
+  }
+
+  /** Applies the only write of {@code effects} to the stored checkpoint. */
+  private List<TaskEffect> completeWrite(List<TaskEffect> effects) {
+    WriteCheckpoint write =
+        Iterables.getOnlyElement(Iterables.filter(effects, WriteCheckpoint.class));
+    stored =
+        ((Decision.Write) CheckpointTransitions.decideTransition(stored, write.transition()))
+            .next();
+    return handleEvents(new TaskEvent.WriteCompleted(stored));
+  }
+
+  private List<TaskEffect> reportSegments(SegmentReference... segments) {
+    long offset = segments[segments.length - 1].getIntervals(0).getLastOffset();
+    return handleEvents(createUploads(List.of(segments), offset, Lineage.UNTRACKED, false));
+  }
+
+  private UploadFeedback.Builder createFeedback(long recordedOffset) {
+    return UploadFeedback.newBuilder()
+        .setIncarnation(INCARNATION.value())
+        .setOwnerEpoch(OWNER.epoch())
+        .setCheckpointRevision(stored.revision())
+        .putRecordedOffsets(GROUP.value(), recordedOffset);
+  }
+
+  private static UploadsReported createBacklog(String node, SegmentReference segment) {
+    return new UploadsReported(
+        new RunUploads(node, RUN_ID, List.of(segment), Optional.empty(), false));
+  }
+
+  private static UploadsReported createUploads(
+      List<SegmentReference> segments, long offset, Lineage lineage, boolean hasUncheckedCursors) {
+    var watermark =
+        new Watermark(
+            GROUP,
+            offset,
+            FLUSH_TS,
+            /* retentionTs= */ 0,
+            RegionSet.of(KeyRange.ALL),
+            List.of(),
+            List.of(),
+            List.of(),
+            lineage);
+    long sequence = Math.max(0, segments.size() - 1);
+    var report =
+        new FlushReport(
+            INCARNATION, NODE, RUN_ID, sequence, List.of(new StreamFlush(0, watermark)));
+    return new UploadsReported(
+        new RunUploads(NODE, RUN_ID, segments, Optional.of(report), hasUncheckedCursors));
+  }
+
+  private static SegmentReference createSegment(long sequence, long firstOffset, long lastOffset) {
+    return SegmentReference.newBuilder()
+        .setSequence(sequence)
+        .setObjectName("log/" + sequence)
+        .addIntervals(
+            StreamOffsetsMessage.newBuilder()
+                .setGroup(GROUP.value())
+                .setFirstOffset(firstOffset)
+                .setLastOffset(lastOffset))
+        .build();
+  }
+}

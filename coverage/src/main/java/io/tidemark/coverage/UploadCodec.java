@@ -1,0 +1,94 @@
+package io.tidemark.coverage;
+
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.feed.FlushReport;
+import io.tidemark.api.proto.AgentUpdate;
+import io.tidemark.api.proto.SegmentListMessage;
+import io.tidemark.api.proto.SegmentReference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes {@link RunUploads} relative to the previous update of the same subscription. */
+public final class UploadCodec {
+  private UploadCodec() {}
+
+  /**
+   * Encodes what {@code uploads} adds to {@code previous}, which is null at first.
+   *
+   * @param usesDeltas whether a report may be a delta from the report of {@code previous}
+   */
+  public static AgentUpdate.Builder encodeUploads(
+      RunUploads uploads, @Nullable RunUploads previous, boolean usesDeltas) {
+    RunUploads parent = findParent(previous, uploads.runId()).orElse(null);
+    var update = AgentUpdate.newBuilder();
+    List<SegmentReference> added =
+        uploads.listSegmentsFrom(parent == null ? 0 : parent.getLastSequence() + 1);
+    if (added.isEmpty()) {
+      return update;
+    }
+    update
+        .getSegmentsBuilder()
+        .setNode(uploads.node())
+        .setRunId(uploads.runId())
+        .setFirstSequence(uploads.segments().getFirst().getSequence())
+        .addAllAddedSegments(added)
+        .setHasUncheckedCursors(uploads.hasUncheckedCursors());
+    FlushReport parentReport = parent == null ? null : parent.report().orElse(null);
+    uploads
+        .report()
+        .filter(report -> parentReport == null || report.sequence() != parentReport.sequence())
+        .map(report -> ReportCodec.encodeReport(report, usesDeltas ? parentReport : null))
+        .ifPresent(update::setReport);
+    return update;
+  }
+
+  /**
+   * Decodes {@code update}, or returns empty if it is a heartbeat.
+   *
+   * @throws InvalidInputException if the update is malformed or does not follow {@code previous}
+   */
+  public static Optional<RunUploads> decodeUploads(
+      AgentUpdate update, @Nullable RunUploads previous) {
+    Optional<FlushReport> report =
+        update.hasReport()
+            ? Optional.of(
+                ReportCodec.decodeReport(
+                    update.getReport(), previous == null ? null : previous.report().orElse(null)))
+            : Optional.empty();
+    if (!update.hasSegments()) {
+      return report.map(
+          sole ->
+              new RunUploads(
+                  sole.node(), sole.runId(), List.of(), report, /* hasUncheckedCursors= */ true));
+    }
+    SegmentListMessage list = update.getSegments();
+    Optional<RunUploads> parent = findParent(previous, list.getRunId());
+    List<SegmentReference> segments = new ArrayList<>();
+    parent.ifPresent(known -> segments.addAll(known.listSegmentsFrom(list.getFirstSequence())));
+    segments.addAll(list.getAddedSegmentsList());
+    checkSequences(list, segments);
+    return Optional.of(
+        new RunUploads(
+            list.getNode(),
+            list.getRunId(),
+            segments,
+            report.or(() -> parent.flatMap(RunUploads::report)),
+            list.getHasUncheckedCursors()));
+  }
+
+  private static Optional<RunUploads> findParent(@Nullable RunUploads previous, long runId) {
+    return Optional.ofNullable(previous).filter(uploads -> uploads.runId() == runId);
+  }
+
+  private static void checkSequences(SegmentListMessage list, List<SegmentReference> segments) {
+    for (int index = 0; index < Math.max(1, segments.size()); index++) {
+      long expectedSequence = list.getFirstSequence() + index;
+      if (segments.isEmpty() || segments.get(index).getSequence() != expectedSequence) {
+        throw new InvalidInputException(
+            "the update of node '%s' omits segment %d".formatted(list.getNode(), expectedSequence));
+      }
+    }
+  }
+}

@@ -1,0 +1,58 @@
+# The owner finds every object, in one state machine
+
+## Problem
+
+A node was restarted with an empty directory at the path of a `file://` task, as after a missing mount. Its uploads
+succeeded, so it reported them and committed its cursors. The checkpoint advanced, status was clean, and `export --to
+latest` failed for good. The owner took "my PUT succeeded" to mean "a restore will find it".
+
+The class that made this decision, `TaskDriver`, mixed it with I/O. It had no unit test, and the simulation ran a
+second owner of its own.
+
+## Options
+
+| Option | Result |
+|---|---|
+| The node checks a marker object | A copy of the backup has the marker |
+| The node reads the newest checkpoint around each PUT | The reads and the PUT can reach different locations |
+| The owner checks only each node's newest object | An earlier one can be elsewhere |
+| The owner checks every object, and cursors follow the PUT | Safe, but the store discards what must be uploaded again |
+| The owner checks every object, records the offsets, and cursors follow that record | Chosen |
+
+An exhaustive model with two locations has a counterexample for each of the first four.
+
+## Decisions
+
+**A report relies on footers too.** A restore decodes a delta from the footers back to the last full report. An idle
+run adds no offsets, so a check of offsets alone would accept a report whose parent is elsewhere. The agent therefore
+lists that chain as well. A new owner checks up to 30 objects a node. Forcing a full report for each new subscription
+would cost fewer requests but one more flush in every failover; objects that combine many nodes make the chain cheap.
+
+**Each update decodes to the whole list.** The first design sent only new names and let the owner accumulate them. An
+owner that dropped a run's state would then have judged a later report on a part of its objects.
+
+**A hole is uploaded again, even below the cursor.** Release 0.4.0, or an owner in a current copy, moves cursors past
+what this location records. Listing the log would find those segments, at a cost that grows with the stall, and not
+those that are only in the copy. The changelog is also held by the published checkpoint, so the node can resume below
+its cursor. That fails if the store has truncated records that the task does not need. The common case is a base
+snapshot that began under 0.4.0, so a run that began before protocol version 2 is trusted in a stream that was never
+recorded. In any other such case the task stalls.
+
+**A rejected node waits before it uploads again.** Otherwise a wrong owner would make all nodes repeat a growing
+backlog. The node compares its copy of `checkpoint.json` with the owner's epoch and revision, and the owner raises the
+revision after each rejection. This check decides only liveness. The wait counts as a pending upload, so the existing
+status and handoff needed no new detector.
+
+**The location with more leaders wins.** "Resign if a standby finds a missing object" would hand the task to a standby
+on the host of the one wrong node.
+
+**Feedback is a call about once a second, not one for each publish.** At 300 nodes and 10 publishes a second the latter
+is 3,000 calls a second. The cost is that a new leader uploads about one more second of records again.
+
+## What failed
+
+The write that only records offsets raises the revision even if it adds nothing. `CheckpointStore` ended its loop only
+when a transition was already applied, so this one never ended. The first run of the simulation hung on it.
+
+The state machine never attempts an illegal write, unlike the simulation's former owner. Several planted bugs in
+`CheckpointTransitions` and the agent are now masked by that second guard, and name a unit test as their check.
