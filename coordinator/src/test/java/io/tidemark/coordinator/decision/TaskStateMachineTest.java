@@ -83,7 +83,7 @@ class TaskStateMachineTest {
   void claimsAboveAHigherStoredEpochButResignsIfDeposedLater() {
     var _ = handleEvents();
     var _ = handleEvents(new TaskEvent.HigherEpochFound(new Owner("coordinator-2", 90)));
-    var _ = completeWrite(advanceTime(Duration.ofSeconds(1)));
+    var _ = completeWrite(completeWrite(advanceTime(Duration.ofSeconds(1))));
     assertThat(stored.owner()).hasValue(new Owner(OWNER.name(), 91));
 
     var _ = setIntent(TaskIntent.PAUSE);
@@ -172,7 +172,7 @@ class TaskStateMachineTest {
 
   @Test
   void recordsOffsetsDuringTheBaseSnapshotAndAcknowledgesThemOnlyOnceStored() {
-    assertThat(completeWrite(updateTask()))
+    assertThat(claimCheckpoint())
         .containsExactly(new TaskEffect.StartSnapshot(), new RecoverLineages(START_TS, false));
     var _ = handleEvents(new LineagesRecovered(NO_BARRIER, List.of()));
     var _ = reportSegments(createSegment(0, 0, 4));
@@ -268,7 +268,7 @@ class TaskStateMachineTest {
   void suspendedMachineOnlyFollowsCommands() {
     machine = createMachine(/* isSuspended= */ true);
 
-    assertThat(completeWrite(updateTask())).isEmpty();
+    assertThat(claimCheckpoint()).isEmpty();
     assertThat(advanceTime(Duration.ofMinutes(1))).isEmpty();
     assertThat(completeWrite(setIntent(TaskIntent.PAUSE))).isEmpty();
     assertThat(stored.getState()).isEqualTo(CheckpointState.PAUSED);
@@ -279,12 +279,17 @@ class TaskStateMachineTest {
         registry.tasks().getFirst(), OWNER, CLUSTER_ID, isSuspended, nowNanos);
   }
 
+  /** Completes the claim, and the write of the registration's intent version that follows it. */
+  private List<TaskEffect> claimCheckpoint() {
+    return completeWrite(completeWrite(updateTask()));
+  }
+
   private void startRunning(RejoinBarrier barrier) {
     startRunning(barrier, List.of());
   }
 
   private void startRunning(RejoinBarrier barrier, List<Map<GroupId, Lineage>> lineages) {
-    var _ = completeWrite(updateTask());
+    var _ = claimCheckpoint();
     assertThat(
             handleEvents(
                 new LineagesRecovered(barrier, lineages),
