@@ -13,7 +13,6 @@ import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.NodeOptions;
-import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
@@ -24,18 +23,20 @@ import com.alipay.sofa.jraft.rpc.RpcResponseClosure;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
-import com.alipay.sofa.jraft.storage.impl.LocalRaftMetaStorage;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.Message;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.replication.log.AttachmentFiles;
 import io.tidemark.replication.log.FileLogStorage;
+import io.tidemark.replication.log.TermStorage;
 import io.tidemark.replication.proto.MemberState;
 import io.tidemark.replication.rejoin.RejoinGate;
 import io.tidemark.replication.rejoin.RejoinSurvey;
+import io.tidemark.replication.snapshot.CheckedSnapshotStorage;
 import io.tidemark.replication.transport.PeerCaller;
 import io.tidemark.replication.transport.TransportNodeOptions;
+import io.tidemark.runtime.config.ScrubSchedule;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -43,6 +44,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A SOFAJRaft node on Tidemark's storage, with the operations that the rejoin rule needs. */
 final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
@@ -54,7 +56,8 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
   private final Supplier<LogId> snapshotLogId;
   private final RaftOptions protocolOptions;
   private final FileLogStorage log;
-  private final RaftMetaStorage termStorage;
+  private final TermStorage termStorage;
+  private volatile @Nullable CheckedSnapshotStorage snapshotStorage;
 
   /** Incomplete while {@link #changePeers} runs. */
   private volatile CompletableFuture<?> changeStart = CompletableFuture.completedFuture(null);
@@ -80,13 +83,16 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
             directory.getLogPath(),
             host.config().snapshotLogBytes() / SEGMENTS_PER_SNAPSHOT,
             attachments);
-    termStorage = createTermStorage();
+    termStorage = new TermStorage(directory.path(), this::onError);
   }
 
   /** Recovers from disk and starts the timers. */
   void startNode(List<String> members, StateMachineDriver<?> driver, PeerCaller caller)
       throws IOException {
-    openStorage();
+    CheckedSnapshotStorage snapshots =
+        driver.createSnapshotStorage(directory.getSnapshotPath(), caller);
+    snapshotStorage = snapshots;
+    openStorage(snapshots);
     NodeOptions options = new TransportNodeOptions(deferResponses(caller), host.executor());
     RaftSettings.configureNode(options, host.config());
     options.setRaftOptions(protocolOptions);
@@ -102,7 +108,7 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
 
           @Override
           public SnapshotStorage createSnapshotStorage(NodeOptions nodeOptions) {
-            return new DeferredSyncSnapshotStorage(nodeOptions);
+            return snapshots;
           }
 
           @Override
@@ -113,6 +119,7 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
     if (!init(options)) {
       throw new IOException("its snapshot is unreadable or does not match its log");
     }
+    snapshots.startScrubbing(new ScrubSchedule(host.config().scrubPeriod()));
   }
 
   /** Stops the node and waits for its threads, also after a failed start. */
@@ -125,6 +132,7 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
       stopped.join();
     }
     log.shutdown();
+    Optional.ofNullable(snapshotStorage).ifPresent(CheckedSnapshotStorage::shutdown);
   }
 
   /** See {@link Replica#findShutdownState}. */
@@ -146,14 +154,10 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
   }
 
   /** Runs before {@link #init}, because a node that fails to open these cannot be shut down. */
-  private void openStorage() throws IOException {
+  private void openStorage(CheckedSnapshotStorage snapshots) throws IOException {
     directory.createDirectories();
-    log.recoverSegments();
-    var options = new RaftMetaStorageOptions();
-    options.setNode(this);
-    if (!createTermStorage().init(options)) {
-      throw new IOException("its file raft_meta is unreadable");
-    }
+    termStorage.recoverTerm();
+    log.recoverSegments(snapshots.recoverSnapshot(), gate.getRecordedIndex());
   }
 
   /** Returns whether the node runs and at most {@code maxUnappliedCount} entries are unapplied. */
@@ -320,10 +324,6 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
         .setPeerId(PeerIds.toPeerId(candidate).toString())
         .setTerm(term)
         .build();
-  }
-
-  private RaftMetaStorage createTermStorage() {
-    return new LocalRaftMetaStorage(directory.path().toString(), protocolOptions);
   }
 
   private ConfigurationEntry getLastConfiguration() {

@@ -120,6 +120,32 @@ public final class RaftReplicaHost implements ReplicaHost {
   }
 
   @Override
+  public boolean canRebuildReplica(
+      GroupId group, List<String> members, long recordedIndex, int minVoterCount) {
+    return RebuildSurvey.askMembers(context, group, members)
+        .canRebuild(recordedIndex, minVoterCount);
+  }
+
+  @Override
+  public synchronized void setAsideReplica(GroupId group) {
+    checkState(!replicas.containsKey(group), "group %s is still running", group);
+    try {
+      ReplicaDirectory.of(directory, group).setAsideFiles();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot set aside group " + group + " in " + directory, e);
+    }
+  }
+
+  @Override
+  public synchronized void deleteDamagedFiles(GroupId group) {
+    try {
+      ReplicaDirectory.of(directory, group).deleteDamagedFiles();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot delete the damaged files of group " + group, e);
+    }
+  }
+
+  @Override
   public void transferAllLeaderships(Duration timeout) {
     CompletableFuture.allOf(
             replicas.values().stream()

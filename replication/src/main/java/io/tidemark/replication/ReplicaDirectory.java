@@ -1,14 +1,14 @@
 package io.tidemark.replication;
 
-import static com.google.common.io.RecursiveDeleteOption.ALLOW_INSECURE;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
-import com.alipay.sofa.jraft.util.Utils;
 import com.google.common.io.MoreFiles;
 import io.tidemark.api.GroupId;
+import io.tidemark.runtime.file.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -45,19 +45,48 @@ record ReplicaDirectory(Path path) {
     Files.createDirectories(getLogPath());
     Files.createDirectories(getSnapshotPath());
     for (String ancestor : new String[] {".", "..", "../.."}) {
-      Utils.fsync(path.resolve(ancestor).toFile());
+      LocalFiles.syncPath(path.resolve(ancestor).normalize());
     }
   }
 
-  /** Renames first, so that a crash cannot leave a log without the snapshot that precedes it. */
+  /** Deletes the files, including those that were set aside. */
   void deleteFiles() throws IOException {
-    Path deletedPath = path.resolveSibling("deleted");
-    if (Files.exists(deletedPath)) {
-      MoreFiles.deleteRecursively(deletedPath, ALLOW_INSECURE);
+    deleteDamagedFiles();
+    deleteAtomically();
+  }
+
+  /**
+   * Moves the files to a directory of their own, so that the replica starts empty. If an earlier
+   * rebuild has not finished, its directory stays, and the newer, incomplete files are deleted.
+   */
+  void setAsideFiles() throws IOException {
+    if (Files.exists(getDamagedPath())) {
+      deleteAtomically();
+    } else {
+      moveFiles(getDamagedPath());
     }
+  }
+
+  void deleteDamagedFiles() throws IOException {
+    LocalFiles.deleteTree(getDamagedPath());
+  }
+
+  private Path getDamagedPath() {
+    return path.resolveSibling(path.getFileName() + ".damaged");
+  }
+
+  /** Renames first, so that a crash cannot leave a log without the snapshot that precedes it. */
+  private void deleteAtomically() throws IOException {
+    Path deletedPath = path.resolveSibling("deleted");
+    LocalFiles.deleteTree(deletedPath);
+    moveFiles(deletedPath);
+    LocalFiles.deleteTree(deletedPath);
+  }
+
+  private void moveFiles(Path target) throws IOException {
     if (Files.exists(path)) {
-      Utils.atomicMoveFile(path.toFile(), deletedPath.toFile(), /* sync= */ true);
-      MoreFiles.deleteRecursively(deletedPath, ALLOW_INSECURE);
+      Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
+      LocalFiles.syncPath(path.resolve("..").normalize());
     }
   }
 }

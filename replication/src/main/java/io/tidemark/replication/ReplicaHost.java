@@ -38,6 +38,25 @@ public interface ReplicaHost extends AutoCloseable {
   /** Deletes the log and snapshots of {@code group}, whose replica must not be running. */
   void deleteReplica(GroupId group);
 
+  /**
+   * Asks {@code members} whether they can rebuild this node's replica of {@code group} from an
+   * empty directory. It blocks for up to an election timeout.
+   *
+   * @param recordedIndex a committed entry that this replica has stored, or 0
+   * @param minVoterCount the number of other voters that the group must have
+   */
+  boolean canRebuildReplica(
+      GroupId group, List<String> members, long recordedIndex, int minVoterCount);
+
+  /**
+   * Keeps the files of a stopped replica until {@link #deleteDamagedFiles} or {@link
+   * #deleteReplica}, and makes it start empty.
+   */
+  void setAsideReplica(GroupId group);
+
+  /** Deletes the files of {@code group} that were set aside, if there are any. */
+  void deleteDamagedFiles(GroupId group);
+
   /** Hands each led group to a caught-up follower, as far as possible within {@code timeout}. */
   void transferAllLeaderships(Duration timeout);
 

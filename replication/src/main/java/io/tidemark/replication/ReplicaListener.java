@@ -20,4 +20,7 @@ public interface ReplicaListener {
    * log also calls this.
    */
   void onFailure(Throwable cause);
+
+  /** A stored file is damaged, and the replica still runs. Any thread may call this. */
+  void onDamage(Throwable cause);
 }

@@ -2,6 +2,7 @@ package io.tidemark.replication;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.replication.log.AttachmentFiles;
+import io.tidemark.replication.snapshot.EmbeddedChecksums;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -17,7 +18,7 @@ import java.util.Optional;
  *
  * @param <R> the result of applying one entry
  */
-public interface ReplicatedStateMachine<R> {
+public interface ReplicatedStateMachine<R> extends EmbeddedChecksums {
   /** Applies a committed entry. On the proposer, the result completes the proposal's future. */
   R applyEntry(CommittedEntry entry);
 

@@ -14,9 +14,12 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tidemark.api.DamagedFileException;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.replication.log.AttachmentFiles;
+import io.tidemark.replication.snapshot.CheckedSnapshotStorage;
+import io.tidemark.replication.transport.PeerCaller;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -91,6 +94,17 @@ final class StateMachineDriver<R> implements StateMachine {
     return snapshotLogId;
   }
 
+  /** Returns the storage for the snapshots that this driver saves and loads. */
+  CheckedSnapshotStorage createSnapshotStorage(Path directory, PeerCaller caller) {
+    return new CheckedSnapshotStorage(
+        directory,
+        PeerIds.toPeerId(host.localNode()).getEndpoint(),
+        stateMachine,
+        listener::onDamage,
+        caller,
+        host.executor());
+  }
+
   /** Shortens the stall of the next snapshot. Any thread but the apply thread may call it. */
   void prepareSnapshot() {
     try {
@@ -138,10 +152,12 @@ final class StateMachineDriver<R> implements StateMachine {
 
   @Override
   public boolean onSnapshotLoad(SnapshotReader reader) {
-    try {
+    // SOFAJRaft never closes the reader of a downloaded snapshot, which would keep its files.
+    try (reader) {
       stateMachine.loadSnapshot(Path.of(reader.getPath()));
     } catch (IOException | RuntimeException e) {
       logger.error("Group {} cannot load the snapshot in {}", group, reader.getPath(), e);
+      reportIfDamaged(e);
       return false;
     }
     snapshotLogId = getLastLogId(reader.load());
@@ -202,10 +218,16 @@ final class StateMachineDriver<R> implements StateMachine {
   private CompletableFuture<Void> startSnapshot(SnapshotWriter writer) {
     try {
       return CompletableFuture.runAsync(
-              stateMachine.startSnapshot(Path.of(writer.getPath())), host.executor())
-          .thenRunAsync(() -> SnapshotFiles.syncAndRegisterFiles(writer), host.executor());
+          stateMachine.startSnapshot(Path.of(writer.getPath())), host.executor());
     } catch (IOException | RuntimeException e) {
       return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** SOFAJRaft reports a failure of the state machine without its cause. */
+  private void reportIfDamaged(Throwable failure) {
+    if (DamagedFileException.isCauseOf(failure)) {
+      listener.onDamage(failure);
     }
   }
 

@@ -58,6 +58,11 @@ final class ListStateMachine implements ReplicatedStateMachine<Integer>, Replica
   }
 
   @Override
+  public void onDamage(Throwable cause) {
+    events.add("damaged");
+  }
+
+  @Override
   public void onFailure(Throwable cause) {
     events.add("failed");
   }

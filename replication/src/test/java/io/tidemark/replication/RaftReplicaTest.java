@@ -173,6 +173,14 @@ class RaftReplicaTest extends RaftGroupTestBase {
 
     group.awaitConvergence();
     assertThat(group.getState("c").getEvents()).contains("loaded");
+    awaitCondition()
+        .ignoreExceptions()
+        .untilAsserted(
+            () -> {
+              group.getReplica("c").saveSnapshot().join();
+              assertThat(MoreFiles.listFiles(group.getDisk("c").resolve("group-7/snapshots")))
+                  .hasSize(1);
+            });
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.tidemark.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.tidemark.api.DamagedFileException;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
@@ -37,6 +38,7 @@ import io.tidemark.store.storage.StorageSnapshot;
 import io.tidemark.store.storage.Table;
 import io.tidemark.store.transaction.OutcomeStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -67,6 +69,8 @@ public final class GroupStateMachine implements AutoCloseable {
 
   /** Null after {@link #close}, and after a failure that may have left an update half done. */
   private @Nullable GroupState currentState;
+
+  private volatile Optional<Throwable> damage = Optional.empty();
 
   /** Creates an empty group on {@code storage}, which must be empty, and takes ownership of it. */
   public GroupStateMachine(GroupId group, Storage storage) {
@@ -260,6 +264,11 @@ public final class GroupStateMachine implements AutoCloseable {
     }
   }
 
+  /** Returns the last read or write that failed on a damaged file. Never blocks or throws. */
+  public Optional<Throwable> findDamage() {
+    return damage;
+  }
+
   /** Shortens the next {@link #startSnapshot}, without delaying the apply thread. */
   public void flushMemtables() {
     storage.flushMemtables();
@@ -284,6 +293,8 @@ public final class GroupStateMachine implements AutoCloseable {
       update.accept(state);
       storage.commitWrites();
       currentState = state;
+    } catch (UncheckedIOException e) {
+      throw recordIfDamaged(e);
     } finally {
       lock.writeLock().unlock();
     }
@@ -293,6 +304,8 @@ public final class GroupStateMachine implements AutoCloseable {
     lock.readLock().lock();
     try {
       return reader.apply(getState());
+    } catch (UncheckedIOException e) {
+      throw recordIfDamaged(e);
     } finally {
       lock.readLock().unlock();
     }
@@ -303,7 +316,19 @@ public final class GroupStateMachine implements AutoCloseable {
         readState(state -> Map.entry(preparer.apply(state), storage.openSnapshot()));
     try (StorageSnapshot snapshot = prepared.getValue()) {
       return prepared.getKey().readFrom(snapshot);
+    } catch (UncheckedIOException e) {
+      throw recordIfDamaged(e);
     }
+  }
+
+  /** Returns the exception to throw. After damage, the caller can try another replica. */
+  private RuntimeException recordIfDamaged(UncheckedIOException failure) {
+    if (!DamagedFileException.isCauseOf(failure)) {
+      return failure;
+    }
+    damage = Optional.of(failure);
+    return new UnavailableException(
+        "the replica of group %s is damaged: %s".formatted(group, failure.getMessage()), failure);
   }
 
   /** Withdraws the state from readers. If the caller fails before it puts one back, it stays so. */

@@ -1,6 +1,7 @@
 package io.tidemark.store;
 
 import com.google.common.primitives.Ints;
+import io.tidemark.api.DamagedFileException;
 import io.tidemark.api.GroupId;
 import io.tidemark.store.proto.GroupSnapshot;
 import java.io.IOException;
@@ -37,7 +38,7 @@ final class SnapshotFile {
     var checksum = new CRC32C();
     checksum.update(contents, 0, Math.max(length, 0));
     if (length < 0 || ByteBuffer.wrap(contents).getInt(length) != (int) checksum.getValue()) {
-      throw new IOException(file + " does not match its checksum");
+      throw new DamagedFileException(file + " does not match its checksum");
     }
     GroupSnapshot snapshot = GroupSnapshot.parser().parseFrom(contents, 0, length);
     if (snapshot.getFormatVersion() != FORMAT_VERSION || snapshot.getGroup() != group.value()) {

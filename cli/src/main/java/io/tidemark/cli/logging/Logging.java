@@ -15,6 +15,8 @@ import org.slf4j.bridge.SLF4JBridgeHandler;
  * TIDEMARK_LOG_LEVEL} and {@code TIDEMARK_LIBRARY_LOG_LEVEL} override the default levels.
  */
 public final class Logging extends ContextAwareBase implements Configurator {
+  private static final int FATAL_EXIT_STATUS = 1;
+
   /** Applies the settings for commands, which report a library's failure as their own error. */
   @Override
   public ExecutionStatus configure(LoggerContext loggerContext) {
@@ -26,11 +28,14 @@ public final class Logging extends ContextAwareBase implements Configurator {
 
   /** Replaces the settings for commands with those for servers. */
   public static void configureServer(LogFormat format) {
-    applySettings(
-        (LoggerContext) LoggerFactory.getILoggerFactory(), format, Level.INFO, Level.WARN);
-    Thread.setDefaultUncaughtExceptionHandler(
-        (_, failure) ->
-            LoggerFactory.getLogger(Logging.class).error("Uncaught exception", failure));
+    var loggerContext = (LoggerContext) LoggerFactory.getILoggerFactory();
+    applySettings(loggerContext, format, Level.INFO, Level.WARN);
+    // An orderly stop would need new threads, and the thread that was lost.
+    var handler = new FatalErrorHandler(() -> Runtime.getRuntime().halt(FATAL_EXIT_STATUS));
+    handler.setContext(loggerContext);
+    handler.start();
+    loggerContext.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(handler);
+    Thread.setDefaultUncaughtExceptionHandler(handler);
   }
 
   private static void applySettings(

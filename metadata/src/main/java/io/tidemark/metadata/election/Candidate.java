@@ -2,6 +2,7 @@ package io.tidemark.metadata.election;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
+import io.tidemark.runtime.concurrent.ThreadLostError;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
@@ -36,7 +37,8 @@ public final class Candidate implements AutoCloseable {
     this.electionPath = electionPath;
     this.processName = processName;
     this.listener = listener;
-    thread = Thread.ofVirtual().name("election").unstarted(this::runTerms);
+    thread =
+        Thread.ofVirtual().name("election").unstarted(ThreadLostError.guardLoop(this::runTerms));
   }
 
   static Candidate start(

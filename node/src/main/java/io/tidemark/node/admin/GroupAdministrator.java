@@ -95,6 +95,7 @@ public final class GroupAdministrator {
   PingNodeResponse describeNode(PingNodeRequest request) {
     var response = PingNodeResponse.newBuilder();
     groups.findReplicaFailure().ifPresent(response::setReplicaFailure);
+    groups.findDiskFailure().ifPresent(response::setDiskFailure);
     slowness.findDescription().ifPresent(response::setSlowness);
     if (request.hasOfferedGroup() && response.getSlowness().isEmpty()) {
       var group = new GroupId(request.getOfferedGroup());

@@ -1,5 +1,6 @@
 package io.tidemark.node.group;
 
+import com.google.common.base.Ticker;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.replication.NotLeaderException;
@@ -19,6 +20,7 @@ public final class HostedGroups {
 
   private final Map<GroupId, HostedGroup> groups = new ConcurrentHashMap<>();
   private final Map<GroupId, String> failures = new ConcurrentHashMap<>();
+  private final DiskHealth diskHealth = new DiskHealth(Ticker.systemTicker());
   private final List<Runnable> leadershipListeners = new CopyOnWriteArrayList<>();
 
   public Optional<HostedGroup> findGroup(GroupId id) {
@@ -46,6 +48,11 @@ public final class HostedGroups {
     return failures.values().stream().findFirst();
   }
 
+  /** Describes why this node's disk cannot hold replicas at present, if it cannot. */
+  public Optional<String> findDiskFailure() {
+    return diskHealth.findFailure();
+  }
+
   /** Returns the heap that the locks of one replica may take: all replicas share half of it. */
   public long getLockBudgetBytes() {
     return MAX_HEAP_BYTES / 2 / Math.max(1, groups.size());
@@ -69,6 +76,10 @@ public final class HostedGroups {
   /** Runs {@code listener}, which must not block, whenever this node starts to lead a group. */
   public void addLeadershipListener(Runnable listener) {
     leadershipListeners.add(listener);
+  }
+
+  DiskHealth getDiskHealth() {
+    return diskHealth;
   }
 
   void notifyLeadershipGained() {

@@ -2,8 +2,6 @@ package io.tidemark.node.group;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Ints;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.tidemark.api.GroupId;
@@ -14,12 +12,12 @@ import io.tidemark.replication.ReplicaHost;
 import io.tidemark.replication.ReplicaListener;
 import io.tidemark.replication.rejoin.RejoinRecords;
 import io.tidemark.runtime.config.StoreConfig;
+import io.tidemark.runtime.file.LocalFiles;
 import io.tidemark.store.GroupStateMachine;
 import io.tidemark.store.StoreResources;
 import io.tidemark.store.proto.CommandResult;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -67,9 +65,7 @@ final class ReplicaFactory implements AutoCloseable {
 
   /** Deletes every file of a stopped replica. The Raft files go last, so a crash repeats this. */
   void deleteReplica(GroupId id) throws IOException {
-    if (Files.exists(getWorkingDirectory(id))) {
-      MoreFiles.deleteRecursively(getWorkingDirectory(id), RecursiveDeleteOption.ALLOW_INSECURE);
-    }
+    LocalFiles.deleteTree(getWorkingDirectory(id));
     replicaHost.deleteReplica(id);
   }
 

@@ -1,7 +1,9 @@
 package io.tidemark.node.group;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import io.prometheus.metrics.core.metrics.Counter;
+import io.tidemark.api.DamagedFileException;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.metadata.MetadataClient;
@@ -24,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the node's replicas in line with the group table: starts the assigned ones, restarts failed
- * ones, and deletes those that have been assigned elsewhere.
+ * ones, rebuilds damaged ones, and deletes those that have been assigned elsewhere.
  */
 public final class ReplicaSupervisor implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ReplicaSupervisor.class);
@@ -56,6 +58,8 @@ public final class ReplicaSupervisor implements AutoCloseable {
   private final ShutdownRecorder shutdownRecorder;
   private final PeriodicTask reconcileTask;
   private final PeriodicTask progressTask;
+  private final PeriodicTask diskProbeTask;
+  private final ReplicaRepairer repairer;
   private volatile boolean hasRecovered;
   private boolean isClosed;
 
@@ -74,6 +78,13 @@ public final class ReplicaSupervisor implements AutoCloseable {
     rejoinMarker = metadata.getRejoinMarker();
     progress = new ProgressRecorder(nodeName, metadata.getMembership(), PROGRESS_INTERVAL);
     shutdownRecorder = new ShutdownRecorder(nodeName, metadata);
+    repairer = new ReplicaRepairer(nodeName, replicaHost, groups, this::stopReplica);
+    // A virtual thread that waits for a stalled disk would occupy its carrier.
+    diskProbeTask =
+        PeriodicTask.start(
+            Thread.ofPlatform().name("disk-probe").daemon(),
+            DiskHealth.PROBE_INTERVAL,
+            () -> groups.getDiskHealth().probeDisk(storeDirectory));
     progressTask =
         PeriodicTask.start(
             "replica-progress",
@@ -108,6 +119,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
 
   @Override
   public void close() {
+    diskProbeTask.close();
     progressTask.close();
     synchronized (this) {
       isClosed = true;
@@ -123,19 +135,21 @@ public final class ReplicaSupervisor implements AutoCloseable {
     if (isClosed) {
       return;
     }
+    for (HostedGroup group : groups.listGroups()) {
+      group.getStore().findDamage().ifPresent(cause -> reportDamage(group.getId(), cause));
+    }
     for (GroupId id : Set.copyOf(failedGroups)) {
       stopReplica(id);
       failedGroups.remove(id);
     }
     GroupTable table = groupTable.getCachedValue();
     for (GroupAssignment assignment : table.listGroupsOn(nodeName)) {
-      if (groups.findGroup(assignment.group()).isEmpty()) {
-        startReplica(assignment);
-      }
+      maintainReplica(assignment);
     }
+    repairer.retainGroups(Lists.transform(table.listGroupsOn(nodeName), GroupAssignment::group));
     groups.retainFailures(
         table.listGroupsOn(nodeName).stream()
-            .filter(assignment -> !isCaughtUp(assignment))
+            .filter(assignment -> !isHealthy(assignment))
             .map(GroupAssignment::group)
             .toList());
     for (GroupId id : replicaHost.listStoredGroups()) {
@@ -147,6 +161,10 @@ public final class ReplicaSupervisor implements AutoCloseable {
         logger.info("Deleted the replica of group {}, which is assigned to other nodes", id);
       }
     }
+  }
+
+  private boolean isHealthy(GroupAssignment assignment) {
+    return isCaughtUp(assignment) && !repairer.isDamaged(assignment.group());
   }
 
   private boolean isCaughtUp(GroupAssignment assignment) {
@@ -161,14 +179,22 @@ public final class ReplicaSupervisor implements AutoCloseable {
     return table.findGroup(id).filter(group -> !group.replicas().contains(nodeName)).isPresent();
   }
 
-  private void startReplica(GroupAssignment assignment) {
+  /** Repairs and starts a replica as needed. Its failure does not affect the other replicas. */
+  private void maintainReplica(GroupAssignment assignment) {
     try {
       GroupId id = assignment.group();
-      groups.addGroup(
-          factory.startReplica(
-              assignment,
-              shutdownRecorder.takeRecords(id, progress.readRecordedIndex(id)),
-              new Listener(id)));
+      if (repairer.isDamaged(id)) {
+        repairer.repairReplica(assignment, progress.readRecordedIndex(id));
+      }
+      if (groups.findGroup(id).isEmpty()) {
+        groups.addGroup(
+            factory.startReplica(
+                assignment,
+                shutdownRecorder.takeRecords(id, progress.readRecordedIndex(id)),
+                new Listener(id)));
+      } else if (isHealthy(assignment)) {
+        replicaHost.deleteDamagedFiles(id);
+      }
     } catch (IOException | RuntimeException e) {
       reportFailure(assignment.group(), e);
     }
@@ -186,6 +212,23 @@ public final class ReplicaSupervisor implements AutoCloseable {
     FAILURES.inc();
     groups.recordFailure(id, description);
     logger.error("Restarting a replica: {}", description, cause);
+    // A start also fails while ZooKeeper is unreachable, which says nothing about the disk.
+    if (!(cause instanceof UnavailableException)) {
+      groups.getDiskHealth().recordReplicaFailure(id, description);
+    }
+    if (DamagedFileException.isCauseOf(cause)) {
+      reportDamage(id, cause);
+    }
+  }
+
+  private void reportDamage(GroupId id, Throwable cause) {
+    String description =
+        "the replica of group %s on %s is damaged: %s"
+            .formatted(id, nodeName, Throwables.getRootCause(cause).getMessage());
+    if (repairer.recordDamage(id)) {
+      logger.error("A replica will be rebuilt once the others are intact: {}", description);
+    }
+    groups.recordFailure(id, description);
   }
 
   private void stopReplica(GroupId id) {
@@ -207,6 +250,11 @@ public final class ReplicaSupervisor implements AutoCloseable {
     @Override
     public void onLeadershipGained(long term) {
       groups.notifyLeadershipGained();
+    }
+
+    @Override
+    public void onDamage(Throwable cause) {
+      reportDamage(id, cause);
     }
 
     @Override

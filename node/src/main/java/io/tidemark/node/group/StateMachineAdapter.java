@@ -13,6 +13,7 @@ import io.tidemark.runtime.LatencyHistograms;
 import io.tidemark.store.GroupStateMachine;
 import io.tidemark.store.proto.CommandBatch;
 import io.tidemark.store.proto.CommandResult;
+import io.tidemark.store.storage.SstFiles;
 import io.tidemark.store.transaction.LockUsage;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -87,6 +88,16 @@ final class StateMachineAdapter implements ReplicatedStateMachine<List<CommandRe
             .equals(contents.asReadOnlyByteBuffer())
         ? Optional.of(new AttachmentFiles.Extent(offset, contents.size()))
         : Optional.empty();
+  }
+
+  @Override
+  public boolean hasEmbeddedChecksums(String name) {
+    return SstFiles.isSstFile(name);
+  }
+
+  @Override
+  public void verifyEmbeddedChecksums(Path file) throws IOException {
+    SstFiles.verifyChecksums(file);
   }
 
   @Override

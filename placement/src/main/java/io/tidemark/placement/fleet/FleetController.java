@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class FleetController implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(FleetController.class);
   private static final Duration PLANNING_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration DISK_PROBE_INTERVAL = Duration.ofSeconds(5);
   private static final Duration STEP_DELAY = Duration.ofMillis(10);
 
   private final MetadataClient metadata;
@@ -42,6 +43,7 @@ public final class FleetController implements AutoCloseable {
   private final int groupsPerNode;
   private final PeriodicTask planningTask;
   private final PeriodicTask distributionTask;
+  private final PeriodicTask diskProbeTask;
 
   public FleetController(
       MetadataClient metadata,
@@ -56,6 +58,8 @@ public final class FleetController implements AutoCloseable {
     probe = new NodeProbe(context.getChannelPool());
     groupsPerNode = config.groupsPerNode();
     var distributor = new RegionDistributor(groupTable, routingTable, admin);
+    diskProbeTask =
+        PeriodicTask.start("disk-probes", DISK_PROBE_INTERVAL, () -> observer.probeDisks(probe));
     planningTask = startTask("fleet-planning", this::applyNextStep);
     distributionTask =
         startTask("region-distribution", () -> !isRestoring() && distributor.distributeRegions());
@@ -117,6 +121,7 @@ public final class FleetController implements AutoCloseable {
 
   @Override
   public void close() {
+    diskProbeTask.close();
     planningTask.close();
     distributionTask.close();
   }

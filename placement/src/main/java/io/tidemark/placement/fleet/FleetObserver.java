@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.tidemark.api.GroupId;
+import io.tidemark.api.proto.PingNodeResponse;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
@@ -11,10 +12,14 @@ import io.tidemark.metadata.topology.Membership;
 import io.tidemark.placement.routing.RoutingTable;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
-/** Collects a {@link FleetView}, and times how long each node has been down. Thread-safe. */
+/**
+ * Collects a {@link FleetView}, and times how long each node has been down or had a faulty disk.
+ * Thread-safe.
+ */
 final class FleetObserver {
   private final Membership membership;
   private final DrainList drainList;
@@ -23,6 +28,8 @@ final class FleetObserver {
 
   /** Starts empty in each term, so a placement failover can only postpone a replacement. */
   private final Map<String, Stopwatch> downtimes = new HashMap<>();
+
+  private final Set<String> faultyDiskNodes = new HashSet<>();
 
   FleetObserver(
       MetadataClient metadata,
@@ -35,11 +42,28 @@ final class FleetObserver {
     this.replacementDelay = replacementDelay;
   }
 
+  /** Asks every node about its disk. A node that does not answer keeps its last state. */
+  void probeDisks(NodeProbe probe) {
+    probe
+        .pingNodes(membership.getCachedMembers(MemberRole.NODE))
+        .forEach((node, answer) -> answer.ifPresent(response -> recordDiskState(node, response)));
+  }
+
+  private synchronized void recordDiskState(String node, PingNodeResponse response) {
+    if (response.getDiskFailure().isEmpty()) {
+      faultyDiskNodes.remove(node);
+    } else {
+      faultyDiskNodes.add(node);
+    }
+  }
+
   synchronized FleetView readView() {
     Map<String, Member> nodes =
         Maps.uniqueIndex(membership.getCachedMembers(MemberRole.NODE), Member::name);
     Set<String> liveNodes = membership.readLiveNames();
-    Set<String> downNodes = Sets.difference(nodes.keySet(), liveNodes);
+    faultyDiskNodes.retainAll(liveNodes);
+    Set<String> downNodes =
+        Sets.difference(nodes.keySet(), Sets.difference(liveNodes, faultyDiskNodes));
     downtimes.keySet().retainAll(downNodes);
     downNodes.forEach(node -> downtimes.computeIfAbsent(node, _ -> Stopwatch.createStarted()));
     Set<String> failedNodes =
@@ -48,6 +72,7 @@ final class FleetObserver {
     return new FleetView(
         nodes,
         liveNodes,
+        Set.copyOf(faultyDiskNodes),
         Set.copyOf(failedNodes),
         drainList.readNodes(),
         Maps.uniqueIndex(routingTable.listLedGroups(), route -> new GroupId(route.getGroup())));

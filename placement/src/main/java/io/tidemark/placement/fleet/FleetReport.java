@@ -31,7 +31,7 @@ record FleetReport(GroupTable table, FleetView view) {
       status.addNodes(
           describeNode(node)
               .setState(classifyNode(node.name(), answer.isPresent()))
-              .setReplicaFailure(answer.map(PingNodeResponse::getReplicaFailure).orElse(""))
+              .setReplicaFailure(answer.map(FleetReport::describeFailure).orElse(""))
               .setSlowness(answer.map(PingNodeResponse::getSlowness).orElse("")));
     }
     for (GroupAssignment group : plannedTable.groups()) {
@@ -98,5 +98,11 @@ record FleetReport(GroupTable table, FleetView view) {
       return Optional.of("changing its preferred leader to " + group.preferredLeader());
     }
     return group.needsRegions() ? Optional.of("receiving regions") : Optional.empty();
+  }
+
+  private static String describeFailure(PingNodeResponse answer) {
+    return answer.getReplicaFailure().isEmpty()
+        ? answer.getDiskFailure()
+        : answer.getReplicaFailure();
   }
 }

@@ -14,12 +14,14 @@ import java.util.Set;
  *
  * @param nodes every registered node, by name
  * @param liveNodes the nodes that have a session with the metadata servers
- * @param failedNodes the nodes that have not been live for the replacement delay
+ * @param faultyDiskNodes the live nodes whose disks cannot hold replicas
+ * @param failedNodes the nodes that have been down or had a faulty disk for the replacement delay
  * @param ledGroups the groups whose leader has reported in the last few seconds
  */
 record FleetView(
     Map<String, Member> nodes,
     Set<String> liveNodes,
+    Set<String> faultyDiskNodes,
     Set<String> failedNodes,
     Set<String> drainingNodes,
     Map<GroupId, GroupRoute> ledGroups) {
@@ -30,7 +32,10 @@ record FleetView(
   }
 
   boolean isEligible(String node) {
-    return nodes.containsKey(node) && liveNodes.contains(node) && !needsEvacuation(node);
+    return nodes.containsKey(node)
+        && liveNodes.contains(node)
+        && !faultyDiskNodes.contains(node)
+        && !needsEvacuation(node);
   }
 
   boolean needsEvacuation(String node) {

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 class FleetPlannerTest {
   private final Map<String, Member> nodes = new HashMap<>();
   private final Set<String> downNodes = new HashSet<>();
+  private final Set<String> faultyDiskNodes = new HashSet<>();
   private final Set<String> failedNodes = new HashSet<>();
   private final Set<String> drainingNodes = new HashSet<>();
   private GroupTable table = GroupTable.EMPTY;
@@ -62,6 +63,18 @@ class FleetPlannerTest {
 
     assertThat(table.listGroupsOn("a1")).isEmpty();
     assertGroupsSpanZones(3);
+  }
+
+  @Test
+  void liveNodeWithAFaultyDiskGetsNoReplica() {
+    addNodes("a2");
+    faultyDiskNodes.add("a2");
+    assertThat(planStep()).isEqualTo(table);
+
+    faultyDiskNodes.clear();
+    runUntilSettled();
+
+    assertThat(table.listGroupsOn("a2")).isNotEmpty();
   }
 
   @Test
@@ -164,7 +177,7 @@ class FleetPlannerTest {
             group.group(), GroupRoute.newBuilder().addAllCaughtUpMembers(liveReplicas).build());
       }
     }
-    return new FleetView(nodes, liveNodes, failedNodes, drainingNodes, ledGroups);
+    return new FleetView(nodes, liveNodes, faultyDiskNodes, failedNodes, drainingNodes, ledGroups);
   }
 
   private void assertGroupsSpanZones(long expectedZoneCount) {

@@ -1,11 +1,11 @@
 package io.tidemark.replication.log;
 
 import com.alipay.sofa.jraft.entity.LogId;
-import com.alipay.sofa.jraft.util.Utils;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.runtime.file.LocalFiles;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -150,9 +150,9 @@ public final class AttachmentFiles {
               data.array(),
               data.arrayOffset() + data.position() + extent.offset(),
               extent.length());
-          output.getFD().sync();
         }
-        Utils.fsync(directory.toFile());
+        LocalFiles.syncPath(path);
+        LocalFiles.syncPath(directory);
         durableFiles.add(path);
       }
       return path;

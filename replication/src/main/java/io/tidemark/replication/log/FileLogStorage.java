@@ -10,10 +10,11 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
-import com.alipay.sofa.jraft.util.Utils;
 import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
+import io.tidemark.api.DamagedFileException;
 import io.tidemark.replication.log.LogSegment.PreparedEntry;
+import io.tidemark.runtime.file.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,8 +28,9 @@ import org.slf4j.LoggerFactory;
 /**
  * A Raft log in append-only segment files: each byte is written once, and a batch costs one sync.
  *
- * <p>Recovery keeps the longest intact prefix. Dropping damaged entries that were acknowledged is
- * safe, because the rejoin rule treats every restarted replica as one with an old disk.
+ * <p>Recovery cuts off a last append that a crash may have torn. That is safe even if it was
+ * acknowledged, because the rejoin rule treats every restarted replica as one with an old disk.
+ * Damage to any other entry after the snapshot fails the recovery, and deletes none of them.
  *
  * <p>SOFAJRaft's disk thread makes all modifications; any thread may read. As that library expects,
  * an I/O error is logged and reported through the return value, and stops the replica.
@@ -60,8 +62,15 @@ public final class FileLogStorage implements LogStorage {
     this.segmentBytes = segmentBytes;
   }
 
-  /** Opens the files. Call it once, before SOFAJRaft calls {@link #init}. */
-  public synchronized void recoverSegments() throws IOException {
+  /**
+   * Opens the files. Call it once, before SOFAJRaft calls {@link #init}.
+   *
+   * @param snapshotIndex the last entry in the replica's snapshot, or 0
+   * @param recordedIndex an entry that is known to have been synced, or 0
+   * @throws DamagedFileException if an entry after {@code snapshotIndex} was synced and is lost
+   */
+  public synchronized void recoverSegments(long snapshotIndex, long recordedIndex)
+      throws IOException {
     Files.createDirectories(directory);
     List<Path> paths =
         MoreFiles.listFiles(directory).stream()
@@ -69,13 +78,23 @@ public final class FileLogStorage implements LogStorage {
             .sorted()
             .toList();
     for (Path path : paths) {
-      if (segments.isEmpty()
-          || segments.getLast().getNextIndex() == LogSegment.parseFirstIndex(path)) {
-        segments.add(LogSegment.recoverSegment(path, attachments, this::recoverEntry));
-      } else {
-        logger.warn("Discarding {}: entry {} is missing", path, segments.getLast().getNextIndex());
-        Files.delete(path);
+      long firstIndex = LogSegment.parseFirstIndex(path);
+      if (segments.isEmpty() || segments.getLast().getNextIndex() != firstIndex) {
+        if (firstIndex > snapshotIndex + 1) {
+          throw new DamagedFileException(
+              "the Raft log in %s lacks entry %d, or it is damaged"
+                  .formatted(
+                      directory,
+                      segments.isEmpty() ? snapshotIndex + 1 : segments.getLast().getNextIndex()));
+        }
+        // The snapshot contains the entries before this segment, and those that are lost.
+        removeEntriesAfter(0);
+        recoveredConfigurations.clear();
       }
+      segments.add(LogSegment.recoverSegment(path, attachments, this::recoverEntry));
+    }
+    if (!segments.isEmpty()) {
+      segments.getLast().discardTornAppend(recordedIndex);
     }
     syncDirectory();
     removeEntriesAfter(getLastLogIndex());
@@ -265,7 +284,7 @@ public final class FileLogStorage implements LogStorage {
   }
 
   private void syncDirectory() throws IOException {
-    Utils.fsync(directory.toFile());
+    LocalFiles.syncPath(directory);
   }
 
   private boolean tryOperation(String verb, FileOperation operation) {

@@ -2,6 +2,7 @@ package io.tidemark.replication.log;
 
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.google.common.primitives.Longs;
+import io.tidemark.api.DamagedFileException;
 import io.tidemark.replication.log.LogRecords.DecodedRecord;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -43,6 +44,7 @@ final class LogSegment implements Closeable {
   private final long firstIndex;
   private final AttachmentFiles attachments;
   private final RandomAccessFile file;
+  private final FileOutputStream fileOutput;
   private final BufferedOutputStream output;
 
   /** The file offset of each record, followed by the end of the last one. */
@@ -53,6 +55,8 @@ final class LogSegment implements Closeable {
   /** Includes the attachments of truncated entries, whose files remain. */
   private long attachedBytes;
 
+  private boolean hasHeader;
+
   /** An entry, with the result of {@link AttachmentFiles#detachAttachment} for it. */
   record PreparedEntry(LogEntry entry, Optional<ByteBuffer> detachedPayload) {}
 
@@ -61,7 +65,8 @@ final class LogSegment implements Closeable {
     this.path = path;
     this.firstIndex = parseFirstIndex(path);
     this.file = new RandomAccessFile(path.toFile(), "rw");
-    this.output = new BufferedOutputStream(new FileOutputStream(path.toFile(), /* append= */ true));
+    this.fileOutput = new FileOutputStream(path.toFile(), /* append= */ true);
+    this.output = new BufferedOutputStream(fileOutput);
   }
 
   static LogSegment createSegment(Path directory, long firstIndex, AttachmentFiles attachments)
@@ -73,7 +78,7 @@ final class LogSegment implements Closeable {
     return segment;
   }
 
-  /** Opens a segment, passes each intact entry to {@code visitor} and cuts off what follows. */
+  /** Opens a segment, and passes each entry before the first damaged one to {@code visitor}. */
   static LogSegment recoverSegment(
       Path path, AttachmentFiles attachments, Consumer<LogEntry> visitor) throws IOException {
     var segment = new LogSegment(path, attachments);
@@ -125,7 +130,7 @@ final class LogSegment implements Closeable {
   }
 
   void syncFile() throws IOException {
-    file.getFD().sync();
+    fileOutput.getChannel().force(/* metaData= */ true);
   }
 
   LogEntry readEntry(long index) throws IOException {
@@ -155,12 +160,34 @@ final class LogSegment implements Closeable {
     }
   }
 
+  /**
+   * Cuts off what follows the intact entries of a recovered segment, which is the last of its log.
+   *
+   * @throws DamagedFileException if that starts at or before entry {@code syncedIndex}
+   */
+  void discardTornAppend(long syncedIndex) throws IOException {
+    long tornBytes = file.length() - getByteCount();
+    if (tornBytes > 0) {
+      if (getNextIndex() <= syncedIndex) {
+        throw new DamagedFileException("entry %d in %s is damaged".formatted(getNextIndex(), path));
+      }
+      logger.warn(
+          "Discarding {} incomplete bytes from entry {} in {}", tornBytes, getNextIndex(), path);
+    }
+    if (!hasHeader) {
+      writeHeader(INITIAL_VERSION);
+    }
+    // This also syncs records that a killed process wrote but had not synced yet.
+    truncateEntries(getNextIndex());
+  }
+
   private void scanRecords(Consumer<LogEntry> visitor) throws IOException {
     long fileBytes = file.length();
     try (var input =
         new DataInputStream(
             new BufferedInputStream(new FileInputStream(path.toFile()), READ_BUFFER_BYTES))) {
-      if (fileBytes >= HEADER_BYTES && input.readInt() == MAGIC) {
+      hasHeader = fileBytes >= HEADER_BYTES && input.readInt() == MAGIC;
+      if (hasHeader) {
         checkVersion(input.readInt());
         while (true) {
           Optional<DecodedRecord> record =
@@ -172,24 +199,13 @@ final class LogSegment implements Closeable {
           visitor.accept(record.get().entry());
           addRecord(record.get().entry(), record.get().byteCount());
         }
-      } else {
-        writeHeader(INITIAL_VERSION);
       }
     }
-    if (fileBytes > getByteCount()) {
-      logger.warn(
-          "Discarding {} incomplete or damaged bytes from entry {} in {}",
-          fileBytes - getByteCount(),
-          getNextIndex(),
-          path);
-    }
-    // This also syncs records that a killed process wrote but had not synced yet.
-    truncateEntries(getNextIndex());
   }
 
   private void checkVersion(int version) throws IOException {
     if (version != INITIAL_VERSION && version != ATTACHMENT_VERSION) {
-      throw new IOException(
+      throw new DamagedFileException(
           "%s has format version %d, but this release reads versions up to %d"
               .formatted(path, version, ATTACHMENT_VERSION));
     }

@@ -1,5 +1,6 @@
 package io.tidemark.replication.log;
 
+import static io.tidemark.replication.FileSyncs.recordSyncs;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +12,7 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.google.common.io.MoreFiles;
+import io.tidemark.api.DamagedFileException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FileLogStorageTest {
+  private static final String FIRST_NAME = "00000000000000000001.log";
   private static final int SEGMENT_BYTES = 100;
   private static final int FILE_HEADER_BYTES = 8;
   private static final int RECORD_BYTES = 33;
@@ -35,12 +38,14 @@ class FileLogStorageTest {
   private Path firstSegment;
   private AttachmentFiles attachments;
   private FileLogStorage log;
+  private long snapshotIndex;
+  private long recordedIndex;
   private final List<Boolean> monitorHeldByLocatorCalls = new ArrayList<>();
   private final List<Exception> failures = new ArrayList<>();
 
   @BeforeEach
   void createLog() throws IOException {
-    firstSegment = directory.resolve("00000000000000000001.log");
+    firstSegment = directory.resolve(FIRST_NAME);
     openLog();
   }
 
@@ -61,6 +66,7 @@ class FileLogStorageTest {
           long firstIndexKept = random.nextLong(firstIndex, nextIndex + 3);
           assertThat(log.truncatePrefix(firstIndexKept)).isTrue();
           expected.headMap(firstIndexKept).clear();
+          snapshotIndex = Math.max(snapshotIndex, firstIndexKept - 1);
           nextIndex = Math.max(nextIndex, firstIndexKept);
         }
         case 1 -> {
@@ -95,15 +101,81 @@ class FileLogStorageTest {
   }
 
   @Test
-  void neverReturnsADamagedEntryAndRecoversThePrefixBeforeIt() throws IOException {
-    for (int index = 1; index <= 9; index++) {
-      appendEntry(index, 1);
-    }
+  void neverReturnsADamagedEntryAndKeepsTheFilesAfterIt() throws IOException {
+    appendEntries(9);
     flipBit(FILE_HEADER_BYTES + 2 * RECORD_BYTES - 1);
+    List<Path> files = MoreFiles.listFiles(directory);
 
     assertThat(log.getEntry(2)).isNull();
+    assertThatThrownBy(this::reopenLog)
+        .isInstanceOf(DamagedFileException.class)
+        .hasMessageContaining("entry 2");
+    assertThat(MoreFiles.listFiles(directory)).hasSameElementsAs(files);
+    assertThat(firstSegment).hasSize(FILE_HEADER_BYTES + 3 * RECORD_BYTES);
+  }
+
+  @Test
+  void ignoresDamageToEntriesThatTheSnapshotContains() throws IOException {
+    appendEntries(9);
+    flipBit(FILE_HEADER_BYTES + 2 * RECORD_BYTES - 1);
+    snapshotIndex = 3;
+
+    reopenLog();
+
+    assertThat(List.of(log.getFirstLogIndex(), log.getLastLogIndex())).containsExactly(4L, 9L);
+  }
+
+  @Test
+  void refusesALogWithoutItsFirstSegment() throws IOException {
+    appendEntries(9);
+    Files.delete(firstSegment);
+    snapshotIndex = 2;
+
+    assertThatThrownBy(this::reopenLog)
+        .isInstanceOf(DamagedFileException.class)
+        .hasMessageContaining("lacks entry 3");
+  }
+
+  @Test
+  void cutsOffADamagedLastEntryOnlyIfItMayBeUnsynced() throws IOException {
+    appendEntries(2);
+    flipBit(FILE_HEADER_BYTES + 2 * RECORD_BYTES - 1);
+
+    recordedIndex = 2;
+    assertThatThrownBy(this::reopenLog).isInstanceOf(DamagedFileException.class);
+    recordedIndex = 1;
     reopenLog();
     assertThat(log.getLastLogIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void syncsEachAppendAndTheDirectoryEntryOfANewSegment() throws IOException {
+    assertThat(recordSyncs(directory, () -> appendEntry(1, 1))).containsExactly("", FIRST_NAME);
+    assertThat(recordSyncs(directory, () -> appendEntry(2, 1))).containsExactly(FIRST_NAME);
+  }
+
+  @Test
+  void syncsAnAttachmentBeforeTheRecordThatRefersToIt() throws IOException {
+    appendEntry(1, 1);
+
+    assertThat(recordSyncs(directory, () -> log.appendEntry(createLargeEntry(2, 1))))
+        .containsExactly("00000000000000000002-00000000000000000001.attachment", "", FIRST_NAME);
+  }
+
+  @Test
+  void syncsEachDeletionAndTruncation() throws IOException {
+    appendEntries(9);
+
+    assertThat(recordSyncs(directory, () -> log.truncateSuffix(5)))
+        .containsExactly("", "00000000000000000004.log");
+    assertThat(recordSyncs(directory, () -> log.truncatePrefix(4))).containsExactly("");
+  }
+
+  @Test
+  void syncsWhatAKilledProcessLeftUnsynced() throws IOException {
+    appendEntries(2);
+
+    assertThat(recordSyncs(directory, this::reopenLog)).containsExactly(FIRST_NAME, "");
   }
 
   @Test
@@ -146,7 +218,7 @@ class FileLogStorageTest {
   }
 
   @Test
-  void recoversThePrefixBeforeADamagedOrMissingAttachment() throws IOException {
+  void treatsADamagedOrMissingAttachmentAsADamagedEntry() throws IOException {
     List<LogEntry> entries =
         List.of(createLargeEntry(1, 1), createLargeEntry(2, 1), createLargeEntry(3, 1));
     assertThat(log.appendEntries(entries)).isEqualTo(3);
@@ -160,8 +232,7 @@ class FileLogStorageTest {
     assertStored(entries.get(1));
 
     Files.delete(storeAttachment(entries.get(0)));
-    reopenLog();
-    assertThat(log.getLastLogIndex()).isZero();
+    assertThatThrownBy(this::reopenLog).isInstanceOf(DamagedFileException.class);
   }
 
   @Test
@@ -229,6 +300,12 @@ class FileLogStorageTest {
     return entry;
   }
 
+  private void appendEntries(int count) {
+    for (int index = 1; index <= count; index++) {
+      appendEntry(index, 1);
+    }
+  }
+
   private void flipBit(int offset) throws IOException {
     byte[] contents = Files.readAllBytes(firstSegment);
     contents[offset] ^= 1;
@@ -252,7 +329,7 @@ class FileLogStorageTest {
             },
             failures::add);
     log = new FileLogStorage(directory, SEGMENT_BYTES, attachments);
-    log.recoverSegments();
+    log.recoverSegments(snapshotIndex, recordedIndex);
     assertThat(log.init(options)).isTrue();
   }
 }

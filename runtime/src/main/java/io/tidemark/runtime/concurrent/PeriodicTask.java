@@ -12,7 +12,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs an action on its own thread, by default a virtual one: immediately, then {@code interval}
- * after the end of each run. Runs never overlap. A failed run is logged and does not end the task.
+ * after the end of each run. Runs never overlap. An exception is logged and does not end the task.
+ * An error ends it with a {@link ThreadLostError}.
  *
  * <p>A wait of a second or more ends up to a second early, at an instant that all tasks of the
  * process share. Waking the process costs more than most actions (journal/dense-cluster.md).
@@ -40,7 +41,7 @@ public final class PeriodicTask implements AutoCloseable {
   private PeriodicTask(Thread.Builder threadBuilder, Duration interval, Action action) {
     this.interval = interval;
     this.action = action;
-    this.thread = threadBuilder.unstarted(this::runUntilClosed);
+    this.thread = threadBuilder.unstarted(ThreadLostError.guardLoop(this::runUntilClosed));
   }
 
   public static PeriodicTask start(String name, Duration interval, Action action) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param writeBufferBytes the write buffers of a node; null for a quarter of its maximum heap size
  * @param snapshotLogBytes the growth of a Raft log after which its replica saves a snapshot
  * @param replacementDelay how long a node is down before its replicas are rebuilt elsewhere
+ * @param scrubPeriod the time in which each replica checks all of its data
  * @param leaderReturnDelay how long a preferred leader is caught up before it gets its group back
  */
 public record StoreConfig(
@@ -36,9 +37,11 @@ public record StoreConfig(
     @Nullable Long writeBufferBytes,
     long snapshotLogBytes,
     Duration replacementDelay,
+    Duration scrubPeriod,
     Duration leaderReturnDelay) {
   public StoreConfig {
     InputChecks.checkPositive("replacement_delay", replacementDelay);
+    InputChecks.checkPositive("scrub_period", scrubPeriod);
     InputChecks.checkPositive("leader_return_delay", leaderReturnDelay);
     InputChecks.checkPositive("snapshot_log_bytes", snapshotLogBytes);
     InputChecks.checkPositive("history_window", historyWindow);

@@ -1,12 +1,15 @@
 package io.tidemark.runtime.file;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Positional reads and syncs of local files. */
+/** Positional reads, syncs and deletions of local files. */
 public final class LocalFiles {
   /** The JDK caches a direct buffer of the size of each thread's largest read. */
   private static final int MAX_READ_BYTES = 1 << 20;
@@ -32,6 +35,13 @@ public final class LocalFiles {
   public static void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
+    }
+  }
+
+  /** Deletes a file or a directory with its contents, if it exists. It follows no link. */
+  public static void deleteTree(Path path) throws IOException {
+    if (Files.exists(path)) {
+      MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
     }
   }
 }

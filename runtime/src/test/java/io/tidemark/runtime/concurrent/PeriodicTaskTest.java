@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.UnavailableException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -16,6 +17,24 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(60)
 class PeriodicTaskTest {
   private static final Duration LONG_INTERVAL = Duration.ofHours(1);
+
+  @Test
+  void errorEndsTheThreadAsALostThread() {
+    var uncaught = new CompletableFuture<Throwable>();
+    var error = new OutOfMemoryError("unable to create native thread");
+    Thread.Builder builder =
+        Thread.ofVirtual().uncaughtExceptionHandler((_, failure) -> uncaught.complete(failure));
+
+    try (var _ =
+        PeriodicTask.start(
+            builder,
+            Duration.ZERO,
+            () -> {
+              throw error;
+            })) {
+      assertThat(uncaught.join()).isInstanceOf(ThreadLostError.class).hasCause(error);
+    }
+  }
 
   @Test
   void runsOnRequestAfterFailedRun() throws InterruptedException {

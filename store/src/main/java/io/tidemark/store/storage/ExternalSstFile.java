@@ -2,6 +2,7 @@ package io.tidemark.store.storage;
 
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
+import io.tidemark.api.DamagedFileException;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
@@ -53,7 +54,7 @@ final class ExternalSstFile {
     try {
       return new QueuedFile(path.toString(), checkKeys(ranges));
     } catch (RocksDBException exception) {
-      if (isCorruption(exception) && hasDamagedContents()) {
+      if (RocksCalls.hasCode(exception, Status.Code.Corruption) && hasDamagedContents()) {
         throw new InvalidInputException("contents is not a valid SST file", exception);
       }
       throw RocksCalls.toUnchecked(exception);
@@ -94,25 +95,14 @@ final class ExternalSstFile {
 
   private boolean hasDamagedContents() {
     try {
-      return isDamagedTable(path)
-          && Arrays.equals(Files.readAllBytes(path), contents.toByteArray());
+      try {
+        SstFiles.verifyChecksums(path);
+        return false;
+      } catch (DamagedFileException _) {
+        return Arrays.equals(Files.readAllBytes(path), contents.toByteArray());
+      }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-  }
-
-  private static boolean isDamagedTable(Path file) {
-    try (var options = new Options();
-        var reader = new SstFileReader(options)) {
-      reader.open(file.toString());
-      reader.verifyChecksum();
-      return false;
-    } catch (RocksDBException exception) {
-      return isCorruption(exception);
-    }
-  }
-
-  private static boolean isCorruption(RocksDBException exception) {
-    return exception.getStatus().getCode() == Status.Code.Corruption;
   }
 }

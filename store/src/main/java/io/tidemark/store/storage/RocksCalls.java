@@ -1,11 +1,13 @@
 package io.tidemark.store.storage;
 
+import io.tidemark.api.DamagedFileException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Limits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 /** Adapts calls to RocksDB's Java binding. */
 public final class RocksCalls {
@@ -34,8 +36,19 @@ public final class RocksCalls {
   }
 
   public static UncheckedIOException toUnchecked(RocksDBException exception) {
-    return new UncheckedIOException(
-        new IOException("RocksDB failed: " + exception.getMessage(), exception));
+    return new UncheckedIOException(toIoException("RocksDB failed", exception));
+  }
+
+  /** Returns a {@link DamagedFileException} if {@code exception} reports corruption. */
+  static IOException toIoException(String context, RocksDBException exception) {
+    String message = context + ": " + exception.getMessage();
+    return hasCode(exception, Status.Code.Corruption)
+        ? new DamagedFileException(message, exception)
+        : new IOException(message, exception);
+  }
+
+  static boolean hasCode(RocksDBException exception, Status.Code code) {
+    return exception.getStatus() != null && exception.getStatus().getCode() == code;
   }
 
   /** Returns the exclusive end of {@code range} as bytes, also if the range is unbounded. */

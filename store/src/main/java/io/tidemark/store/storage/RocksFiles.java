@@ -4,6 +4,7 @@ import static io.tidemark.store.storage.RocksCalls.runUnchecked;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import io.tidemark.api.DamagedFileException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -66,7 +67,8 @@ final class RocksFiles {
     byte[] checksum = computeManifestChecksum(checkpointDirectory);
     Path checksumFile = checkpointDirectory.resolve(MANIFEST_CHECKSUM_FILE);
     if (Files.exists(checksumFile) && !Arrays.equals(Files.readAllBytes(checksumFile), checksum)) {
-      throw new IOException("the RocksDB manifest does not match the checksum in " + checksumFile);
+      throw new DamagedFileException(
+          "the RocksDB manifest does not match the checksum in " + checksumFile);
     }
     for (Path file : MoreFiles.listFiles(checkpointDirectory)) {
       linkOrCopyFile(file, targetDirectory);
@@ -82,7 +84,7 @@ final class RocksFiles {
       for (LiveFileMetaData metadata : database.getLiveFilesMetaData()) {
         Path file = Path.of(metadata.path(), metadata.fileName());
         if (Files.size(file) != metadata.size()) {
-          throw new IOException(
+          throw new DamagedFileException(
               "%s has %d bytes; expected %d".formatted(file, Files.size(file), metadata.size()));
         }
       }
@@ -102,7 +104,7 @@ final class RocksFiles {
 
   private static void linkOrCopyFile(Path file, Path targetDirectory) throws IOException {
     Path target = targetDirectory.resolve(file.getFileName());
-    if (MoreFiles.getFileExtension(file).equals("sst")) {
+    if (SstFiles.isSstFile(file.toString())) {
       Files.createLink(target, file);
     } else {
       Files.copy(file, target);

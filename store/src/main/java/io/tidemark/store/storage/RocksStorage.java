@@ -284,7 +284,7 @@ public final class RocksStorage implements Storage {
     try {
       return RocksDB.open(options, directory.toString(), descriptors, columnFamilies);
     } catch (RocksDBException exception) {
-      throw new IOException("cannot open the database in " + directory, exception);
+      throw RocksCalls.toIoException("cannot open the database in " + directory, exception);
     }
   }
 
