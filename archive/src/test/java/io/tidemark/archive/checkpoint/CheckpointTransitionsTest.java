@@ -38,6 +38,15 @@ class CheckpointTransitionsTest {
   }
 
   @Test
+  void confirmedOwnerWithALowerEpochSucceedsAndFencesTheStoredOwner() {
+    Owner confirmed = new Owner("rebuilt", 1).succeedOwner(SUCCESSOR);
+    Checkpoint claimed = applyTransitions(createClaim(SUCCESSOR), createClaim(confirmed));
+
+    assertThat(claimed.owner()).contains(new Owner("rebuilt", SUCCESSOR.epoch() + 1));
+    assertRejected(claimed, createPublish(SUCCESSOR, 300), RejectionReason.DEPOSED);
+  }
+
+  @Test
   void rejectsWritesBeforeTheClaim() {
     assertRejected(published, createPublish(SUCCESSOR, 300), RejectionReason.NOT_CLAIMED);
     assertRejected(published, createChange(SUCCESSOR, PAUSED, 1), RejectionReason.NOT_CLAIMED);
