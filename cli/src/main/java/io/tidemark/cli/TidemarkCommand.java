@@ -14,6 +14,7 @@ import io.tidemark.cli.command.ExitCode;
 import io.tidemark.cli.group.GroupCommand;
 import io.tidemark.cli.keyset.KeysetCommand;
 import io.tidemark.cli.kv.KvCommand;
+import io.tidemark.cli.metadata.MetadataCommand;
 import io.tidemark.cli.node.NodeCommand;
 import io.tidemark.cli.region.RegionCommand;
 import io.tidemark.cli.server.ServerCommand;
@@ -64,6 +65,7 @@ final class TidemarkCommand {
           BenchCommand.class,
           ChaosCommand.class,
           NodeCommand.class,
+          MetadataCommand.class,
           CompletionCommand.class);
 
   @Option(

@@ -1,8 +1,10 @@
 package io.tidemark.cli.server;
 
+import io.tidemark.cli.command.ShutdownGuard;
 import io.tidemark.metadata.server.Ensemble;
 import io.tidemark.metadata.server.MetadataServer;
 import io.tidemark.runtime.HttpEndpoint;
+import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.ServerSettings;
 import java.nio.file.Path;
 import java.util.Map;
@@ -41,7 +43,7 @@ final class MetadataServerCommand extends ProcessCommand {
   @Option(
       names = "--bootstrap",
       description =
-          "Prepare the data directory for a new cluster, and exit. Run it once on each member before the first start. Never run it for a replaced disk: the server could then elect a leader that lacks acknowledged writes.")
+          "Prepare the data directory for a new cluster, and exit. Run it once on each member before the first start. Do not run it for a replaced disk.")
   private boolean bootstrap;
 
   @Override
@@ -55,14 +57,20 @@ final class MetadataServerCommand extends ProcessCommand {
               .formatted(settings.dataDirectory()));
       return;
     }
-    try (HttpEndpoint endpoint =
-        HttpEndpoint.start(settings.httpListenAddress(), settings.config().tls())) {
+    try (var _ = new ShutdownGuard(ServerContext.SHUTDOWN_TIMEOUT);
+        HttpEndpoint endpoint =
+            HttpEndpoint.start(settings.httpListenAddress(), settings.config().tls())) {
+      MetadataServer.haltOnFatalError();
       var server = new MetadataServer(settings, ensemble);
-
       endpoint.addHealthCheck("quorum", server::isInQuorum);
+      for (int peerId : peersById.keySet()) {
+        endpoint.addHealthCheck(
+            "answer of server " + peerId,
+            () -> !server.getStatus().silentServers().contains(peerId));
+      }
       endpoint.setServing(true);
-      // ZooKeeper syncs every write before it answers, so SIGTERM needs no handler.
       server.runServer();
+      server.writeShutdownRecord();
     }
   }
 }

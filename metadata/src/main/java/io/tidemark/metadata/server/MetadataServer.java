@@ -1,8 +1,10 @@
 package io.tidemark.metadata.server;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.metadata.zookeeper.ZooKeeperTls;
 import io.tidemark.runtime.ServerSettings;
+import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.config.TlsConfig;
 import io.tidemark.runtime.file.TextFiles;
 import io.tidemark.runtime.text.Addresses;
@@ -10,8 +12,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Properties;
-import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
@@ -19,13 +21,19 @@ import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig.ConfigException;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.apache.zookeeper.util.ServiceUtils;
 
 /**
  * A ZooKeeper server with the settings that Tidemark's elections need. ZooKeeper keeps some
  * settings in system properties, so a JVM can run only one.
  */
 public final class MetadataServer extends QuorumPeerMain {
+  private static final Duration SURVEY_INTERVAL = Duration.ofMillis(200);
+
   private final QuorumPeerConfig config = new QuorumPeerConfig();
+  private final ServerDisk disk;
+  private final VoteGate gate;
+  private final GatedQuorumPeer peer;
 
   public MetadataServer(ServerSettings settings, Ensemble ensemble) throws IOException {
     if (!settings.insecure() && settings.config().tls() == null) {
@@ -37,6 +45,12 @@ public final class MetadataServer extends QuorumPeerMain {
     } catch (ConfigException e) {
       throw new InvalidInputException("invalid metadata server options: " + e.getMessage(), e);
     }
+    disk = new ServerDisk(settings.dataDirectory());
+    // The files of a single server are the last copy.
+    VoterState state =
+        ensemble.listPeerIds().isEmpty() ? disk.readState() : disk.readStateOrSetAside();
+    gate = new VoteGate(ensemble, new ElectionPort(settings.config()), state, this::isInQuorum);
+    peer = new GatedQuorumPeer(disk, gate);
   }
 
   /**
@@ -48,7 +62,7 @@ public final class MetadataServer extends QuorumPeerMain {
     TextFiles.writeText(dataDirectory.resolve("initialize"), "");
   }
 
-  /** Serves until {@link #close} is called. */
+  /** Serves until the calling thread is interrupted. */
   public void runServer() throws IOException, AdminServerException {
     var cleanup =
         new DatadirCleanupManager(
@@ -56,22 +70,43 @@ public final class MetadataServer extends QuorumPeerMain {
             config.getDataLogDir(),
             config.getSnapRetainCount(),
             config.getPurgeInterval());
+    // The shutdown record is consumed before an election message can void it.
+    gate.surveyPeers();
     cleanup.start();
-    try {
+    try (var _ = PeriodicTask.start("metadata-survey", SURVEY_INTERVAL, gate::surveyPeers)) {
       runFromConfig(config);
     } finally {
       cleanup.shutdown();
     }
+    close();
+    Uninterruptibles.joinUninterruptibly(peer);
+  }
+
+  /** Lets the next start vote while a peer is dead. Call it after {@link #runServer}. */
+  public void writeShutdownRecord() throws IOException {
+    VoterState state = disk.readState();
+    if (gate.hasRejoined() && peer.isHeldBy(state)) {
+      gate.writeShutdownRecord(state);
+    }
+  }
+
+  /** Makes ZooKeeper's fatal errors skip the shutdown hooks, which would wait for its threads. */
+  public static void haltOnFatalError() {
+    ServiceUtils.setSystemExitProcedure(Runtime.getRuntime()::halt);
+  }
+
+  public GateStatus getStatus() {
+    return gate.getStatus();
   }
 
   @Override
-  protected QuorumPeer getQuorumPeer() throws SaslException {
-    return new DurableQuorumPeer();
+  protected QuorumPeer getQuorumPeer() {
+    return peer;
   }
 
   /** Returns whether this server leads a quorum or has caught up with its leader. */
   public boolean isInQuorum() {
-    ZooKeeperServer server = quorumPeer == null ? null : quorumPeer.getActiveServer();
+    ZooKeeperServer server = peer.getActiveServer();
     return server != null && server.isRunning();
   }
 
@@ -111,6 +146,10 @@ public final class MetadataServer extends QuorumPeerMain {
     properties.setProperty("maxSessionTimeout", "30000");
     // By default, election messages back off to one a minute while there is no quorum.
     properties.setProperty("fastleader.maxNotificationInterval", "1000");
+    properties.setProperty("cnxTimeout", "1000");
+    // Followers catch up from memory or a snapshot, never from log files that may have been
+    // damaged.
+    properties.setProperty("snapshotSizeFactor", "-1");
 
     // All processes of a cluster can connect from one address at the same time.
     properties.setProperty("maxClientCnxns", "0");

@@ -1,0 +1,204 @@
+package io.tidemark.metadata.server;
+
+import io.tidemark.runtime.concurrent.PeriodicTask;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import javax.security.sasl.SaslException;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.Vote;
+import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthLearner;
+import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthServer;
+import org.apache.zookeeper.server.util.ZxidUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A ZooKeeper peer whose elections obey a {@link VoteGate}.
+ *
+ * <p>Without a floor it presents the zxid of an empty disk. ZooKeeper then ignores its vote, and
+ * lets it join only a leader that a quorum of the other servers follows.
+ */
+final class GatedQuorumPeer extends QuorumPeer {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  /**
+   * ZooKeeper never times out an election connection. After a partition, TCP would wait for up to
+   * two minutes before it retransmits.
+   */
+  private static final Duration CONNECTION_RESET_INTERVAL = Duration.ofSeconds(2);
+
+  private final ServerDisk disk;
+  private final VoteGate gate;
+  private final Object roundLock = new Object();
+
+  /** The zxid that the running round of the election presents. Written under roundLock. */
+  private volatile @Nullable Long roundZxid;
+
+  GatedQuorumPeer(ServerDisk disk, VoteGate gate) throws SaslException {
+    this.disk = disk;
+    this.gate = gate;
+    gate.setFloorListener(this::interruptRound);
+  }
+
+  /** Returns whether {@code state}, read from the disk of this stopped peer, lacks nothing. */
+  boolean isHeldBy(VoterState state) throws IOException {
+    long zxid = getZkDb().getDataTreeLastProcessedZxid();
+    // A leader's first zxid only names its epoch, and is in no log.
+    return state.acceptedEpoch() == getAcceptedEpoch()
+        && state.position().epoch() == getCurrentEpoch()
+        && (state.position().zxid() >= zxid || ZxidUtils.getCounterFromZxid(zxid) == 0);
+  }
+
+  @Override
+  public void setTxnFactory(FileTxnSnapLog storage) {
+    try {
+      super.setTxnFactory(disk.openStorage());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public long getLastLoggedZxid() {
+    Long zxid = roundZxid;
+    return zxid == null ? super.getLastLoggedZxid() : zxid;
+  }
+
+  /** ZooKeeper calls this once the server has synchronized with a quorum. */
+  @Override
+  protected void updateElectionVote(long newEpoch) {
+    super.updateElectionVote(newEpoch);
+    gate.markRejoined();
+  }
+
+  @Override
+  public QuorumCnxManager createCnxnManager() {
+    return new QuorumCnxManager(
+        this,
+        getMyId(),
+        getView(),
+        new NullQuorumAuthServer(),
+        new NullQuorumAuthLearner(),
+        getTickTime() * getSyncLimit(),
+        getQuorumListenOnAllIPs(),
+        quorumCnxnThreadsSize,
+        /* quorumSaslAuthEnabled= */ false) {
+      @Override
+      public void receiveConnection(Socket socket) {
+        gate.acceptConnection(socket).ifPresent(super::receiveConnection);
+      }
+
+      @Override
+      public void toSend(Long peerId, ByteBuffer notification) {
+        if (getPeerState() != ServerState.LOOKING) {
+          // This reply lets the peer join the leader, even if its survey did not arrive.
+          gate.voidRecord(peerId.intValue());
+        }
+        super.toSend(peerId, notification);
+      }
+    };
+  }
+
+  @Override
+  protected Election makeLEStrategy() {
+    Election election = super.makeLEStrategy();
+    return new Election() {
+      @Override
+      public @Nullable Vote lookForLeader() throws InterruptedException {
+        var isFirstRun = new AtomicBoolean(true);
+        try (var _ =
+            PeriodicTask.start(
+                "election-connections",
+                CONNECTION_RESET_INTERVAL,
+                () -> {
+                  if (!isFirstRun.getAndSet(false)) {
+                    getQuorumCnxManager().softHalt();
+                  }
+                })) {
+          return runRounds(election);
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        } finally {
+          gate.endElection();
+        }
+      }
+
+      @Override
+      public void shutdown() {
+        election.shutdown();
+      }
+    };
+  }
+
+  private @Nullable Vote runRounds(Election election) throws IOException, InterruptedException {
+    while (isRunning()) {
+      Optional<VoterState> floor = beginRound();
+      Vote vote;
+      try {
+        vote = election.lookForLeader();
+      } catch (InterruptedException _) {
+        continue;
+      } finally {
+        endRound();
+      }
+      if (vote == null
+          || floor.isEmpty()
+          || new LogPosition(vote.getPeerEpoch(), vote.getZxid()).covers(floor.get().position())) {
+        return vote;
+      }
+      setPeerState(ServerState.LOOKING);
+      gate.discardFloor();
+      Thread.sleep(RETRY_DELAY);
+    }
+    return null;
+  }
+
+  private Optional<VoterState> beginRound() throws IOException {
+    var position = new LogPosition(getCurrentEpoch(), super.getLastLoggedZxid());
+    synchronized (roundLock) {
+      Optional<VoterState> floor = gate.findFloor();
+      if (floor.isPresent() && floor.get().acceptedEpoch() > getAcceptedEpoch()) {
+        setAcceptedEpoch(floor.get().acceptedEpoch());
+      }
+      if (floor.isPresent() && !position.hasData()) {
+        createEmptyDatabase();
+      }
+      gate.beginElection(new VoterState(getAcceptedEpoch(), position));
+      if (floor.isPresent() && position.covers(floor.get().position())) {
+        gate.markRejoined();
+      }
+      roundZxid = floor.isPresent() ? Math.max(0, position.zxid()) : LogPosition.EMPTY.zxid();
+      return floor;
+    }
+  }
+
+  /** After an override. A leader does not count a follower that has no database. */
+  private void createEmptyDatabase() throws IOException {
+    setCurrentEpoch(0);
+    getZkDb().setlastProcessedZxid(0);
+    getTxnFactory()
+        .save(getZkDb().getDataTree(), getZkDb().getSessionWithTimeOuts(), /* syncSnap= */ true);
+  }
+
+  private void endRound() {
+    synchronized (roundLock) {
+      roundZxid = null;
+      var _ = Thread.interrupted();
+    }
+  }
+
+  private void interruptRound() {
+    synchronized (roundLock) {
+      if (roundZxid != null) {
+        interrupt();
+      }
+    }
+  }
+}

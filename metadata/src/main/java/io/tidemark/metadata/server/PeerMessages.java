@@ -1,0 +1,41 @@
+package io.tidemark.metadata.server;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON messages of the vote gate. See {@link ElectionPort}. */
+final class PeerMessages {
+  private PeerMessages() {}
+
+  /** An operator's request has no {@code recipientId}. */
+  record Envelope(String clusterId, @Nullable Integer recipientId, Request request) {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+  @JsonSubTypes({
+    @JsonSubTypes.Type(value = Survey.class, name = "survey"),
+    @JsonSubTypes.Type(value = StoreRecord.class, name = "store_record"),
+    @JsonSubTypes.Type(value = GetStatus.class, name = "get_status"),
+    @JsonSubTypes.Type(value = OverrideGate.class, name = "override")
+  })
+  sealed interface Request {}
+
+  /** Consumes the sender's shutdown record, and is answered by a {@link SurveyAnswer}. */
+  record Survey(int senderId, UUID runId) implements Request {}
+
+  /** Has an effect only while {@code version} is that of the latest {@link SurveyAnswer}. */
+  record StoreRecord(int senderId, UUID version, VoterState disk) implements Request {}
+
+  record GetStatus() implements Request {}
+
+  record OverrideGate() implements Request {}
+
+  /**
+   * The answer to a {@link Survey}.
+   *
+   * @param electingState the peer's state, or null while it leads or follows
+   */
+  record SurveyAnswer(
+      @Nullable VoterState electingState, @Nullable VoterState shutdownRecord, UUID version) {}
+}

@@ -1,0 +1,218 @@
+package io.tidemark.metadata.server;
+
+import io.tidemark.api.UnavailableException;
+import io.tidemark.metadata.server.GateStatus.State;
+import io.tidemark.metadata.server.PeerMessages.GetStatus;
+import io.tidemark.metadata.server.PeerMessages.OverrideGate;
+import io.tidemark.metadata.server.PeerMessages.Request;
+import io.tidemark.metadata.server.PeerMessages.StoreRecord;
+import io.tidemark.metadata.server.PeerMessages.Survey;
+import io.tidemark.metadata.server.PeerMessages.SurveyAnswer;
+import io.tidemark.runtime.concurrent.ConcurrentCalls;
+import java.net.Socket;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Surveys the peers until {@link VoteRule} lets this server vote, and answers their surveys.
+ * Thread-safe.
+ */
+final class VoteGate {
+  private static final Logger logger = LoggerFactory.getLogger(VoteGate.class);
+
+  private final Ensemble ensemble;
+  private final ElectionPort port;
+  private final BooleanSupplier isServing;
+  private final VoteRule rule;
+  private final UUID runId = UUID.randomUUID();
+  private final ShutdownRecords records = new ShutdownRecords();
+  private volatile Runnable floorListener = () -> {};
+
+  private VoterState disk;
+  private boolean isElecting;
+  private boolean hasRejoined;
+  private boolean isOverridden;
+  private @Nullable VoterState floor;
+  private Map<Integer, SurveyAnswer> answersByPeer = Map.of();
+  private String loggedDetail = "";
+
+  VoteGate(Ensemble ensemble, ElectionPort port, VoterState disk, BooleanSupplier isServing) {
+    this.ensemble = ensemble;
+    this.port = port;
+    this.disk = disk;
+    this.isServing = isServing;
+    rule = new VoteRule(ensemble.peersById().size());
+  }
+
+  void setFloorListener(Runnable listener) {
+    floorListener = listener;
+  }
+
+  /** Returns the floor of this server's vote, or empty if it must not vote. */
+  synchronized Optional<VoterState> findFloor() {
+    return hasRejoined ? Optional.of(VoterState.EMPTY) : Optional.ofNullable(floor);
+  }
+
+  /** The peer that held the floor's position may be gone, so the next survey decides again. */
+  synchronized void discardFloor() {
+    floor = null;
+  }
+
+  synchronized void beginElection(VoterState currentDisk) {
+    disk = currentDisk;
+    isElecting = true;
+  }
+
+  synchronized void endElection() {
+    isElecting = false;
+  }
+
+  /** Records that the disk holds everything that this server has ever acknowledged. */
+  synchronized void markRejoined() {
+    hasRejoined = true;
+  }
+
+  synchronized boolean hasRejoined() {
+    return hasRejoined;
+  }
+
+  void voidRecord(int peerId) {
+    records.voidRecord(peerId);
+  }
+
+  Optional<Socket> acceptConnection(Socket socket) {
+    return port.acceptConnection(socket, ensemble.localId(), this::handleRequest);
+  }
+
+  /** Asks every peer once, unless this server has rejoined. */
+  void surveyPeers() {
+    if (!hasRejoined() && applyAnswers(collectAnswers(runId))) {
+      floorListener.run();
+    }
+  }
+
+  /**
+   * Leaves {@code finalDisk} with exactly the peers that a quorum needs. Every later start reaches
+   * one of them and consumes its copy, so the record cannot vouch for an old disk. A failed request
+   * may still have arrived, and is therefore not sent to another peer.
+   */
+  void writeShutdownRecord(VoterState finalDisk) {
+    List<Map.Entry<Integer, SurveyAnswer>> holders =
+        collectAnswers(UUID.randomUUID()).entrySet().stream()
+            .limit(rule.getQuorumPeerCount())
+            .toList();
+    for (Map.Entry<Integer, SurveyAnswer> holder : holders) {
+      var request = new StoreRecord(ensemble.localId(), holder.getValue().version(), finalDisk);
+      if (callPeer(holder.getKey(), request, Boolean.class).orElse(false)) {
+        logger.info("Metadata server {} holds the shutdown record", holder.getKey());
+      }
+    }
+  }
+
+  GateStatus getStatus() {
+    return isServing.getAsBoolean()
+        ? new GateStatus(ensemble.localId(), State.SERVING, List.of(), "it is part of a quorum")
+        : describeWait();
+  }
+
+  private synchronized GateStatus describeWait() {
+    int id = ensemble.localId();
+    if (findFloor().isPresent()) {
+      return new GateStatus(
+          id,
+          State.ELECTING,
+          List.of(),
+          "it votes, and needs the votes of %d more servers".formatted(rule.getQuorumPeerCount()));
+    }
+    List<Integer> silentServers =
+        ensemble.listPeerIds().stream().filter(peer -> !answersByPeer.containsKey(peer)).toList();
+    String detail =
+        disk.position().hasData()
+            ? "it cannot verify its disk until %d other servers answer"
+                .formatted(rule.getSurveyPeerCount())
+            : "its disk is empty, so it waits until the other servers elect a leader";
+    return new GateStatus(
+        id,
+        State.WAITING,
+        silentServers,
+        silentServers.isEmpty()
+            ? detail
+            : "%s; servers %s do not answer".formatted(detail, silentServers));
+  }
+
+  private Object handleRequest(Request request) {
+    return switch (request) {
+      case Survey survey -> records.answerSurvey(survey, getElectingState());
+      case StoreRecord store -> records.storeRecord(store);
+      case GetStatus _ -> getStatus();
+      case OverrideGate _ -> {
+        if (applyOverride(collectAnswers(runId))) {
+          floorListener.run();
+        }
+        yield getStatus();
+      }
+    };
+  }
+
+  private synchronized @Nullable VoterState getElectingState() {
+    return isElecting ? disk : null;
+  }
+
+  /** Returns whether the floor has changed. */
+  private synchronized boolean applyAnswers(Map<Integer, SurveyAnswer> answers) {
+    answersByPeer = answers;
+    Optional<VoterState> newFloor = rule.findFloor(disk, answers.values());
+    if (isOverridden && floor == null) {
+      newFloor = newFloor.or(() -> rule.findQuorumFloor(disk, answers.values()));
+    }
+    boolean hasChanged = newFloor.isPresent() && floor == null;
+    if (hasChanged) {
+      floor = newFloor.get();
+    }
+    String detail = describeWait().detail();
+    if (!detail.equals(loggedDetail)) {
+      loggedDetail = detail;
+      logger.info("Metadata server {}: {}", ensemble.localId(), detail);
+    }
+    return hasChanged;
+  }
+
+  private synchronized boolean applyOverride(Map<Integer, SurveyAnswer> answers) {
+    if (findFloor().isPresent()) {
+      return false;
+    }
+    floor = rule.findOverrideFloor(disk, answers.values()).orElse(null);
+    isOverridden |= floor != null;
+    logger.warn("An operator requested an override; the floor of the vote is {}", floor);
+    return floor != null;
+  }
+
+  private Map<Integer, SurveyAnswer> collectAnswers(UUID surveyRunId) {
+    var survey = new Survey(ensemble.localId(), surveyRunId);
+    Map<Integer, SurveyAnswer> answers = new ConcurrentHashMap<>();
+    ConcurrentCalls.runAll(
+        ensemble.listPeerIds(),
+        ensemble.peersById().size(),
+        peer ->
+            callPeer(peer, survey, SurveyAnswer.class)
+                .ifPresent(answer -> answers.put(peer, answer)));
+    return answers;
+  }
+
+  private <T> Optional<T> callPeer(int peerId, Request request, Class<T> responseType) {
+    try {
+      return Optional.of(
+          port.sendRequest(ensemble.getElectionAddress(peerId), peerId, request, responseType));
+    } catch (UnavailableException e) {
+      logger.debug("Metadata server {} does not answer", peerId, e);
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.tidemark.metadata.server;
+
+import io.tidemark.metadata.server.PeerMessages.SurveyAnswer;
+import io.tidemark.metadata.zookeeper.MetadataGeneration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * Decides whether a started server may vote. An old disk looks like any other, so the server must
+ * learn from its peers what it may have acknowledged. journal/metadata-vote-gate.md has the
+ * argument.
+ *
+ * <p>A decision is a <b>floor</b>: the server adopts its accepted epoch, and helps to elect only a
+ * candidate whose log covers its position.
+ */
+record VoteRule(int serverCount) {
+  /** Returns how many peers form a quorum with this server. They hold its shutdown record. */
+  int getQuorumPeerCount() {
+    return serverCount / 2;
+  }
+
+  /** Returns how many peers include one from every quorum that this server was part of. */
+  int getSurveyPeerCount() {
+    return Math.min(serverCount - 1, serverCount - getQuorumPeerCount());
+  }
+
+  Optional<VoterState> findFloor(VoterState disk, Collection<SurveyAnswer> answers) {
+    if (!disk.position().hasData()) {
+      return Optional.empty();
+    }
+    long recordCount =
+        answers.stream().filter(answer -> disk.equals(answer.shutdownRecord())).count();
+    return recordCount >= getQuorumPeerCount()
+        ? Optional.of(disk)
+        : mergeElectingPeers(disk, answers, getSurveyPeerCount());
+  }
+
+  /** Returns the newest data of a quorum, which may lack acknowledged writes. */
+  Optional<VoterState> findQuorumFloor(VoterState disk, Collection<SurveyAnswer> answers) {
+    return mergeElectingPeers(disk, answers, getQuorumPeerCount())
+        .filter(floor -> floor.position().hasData());
+  }
+
+  /** Returns the floor of an override, which starts a new generation. */
+  Optional<VoterState> findOverrideFloor(VoterState disk, Collection<SurveyAnswer> answers) {
+    return findQuorumFloor(disk, answers)
+        .map(
+            floor ->
+                new VoterState(
+                    MetadataGeneration.fromEpoch(floor.acceptedEpoch()).getEndEpoch(),
+                    floor.position()));
+  }
+
+  /**
+   * A peer that still follows a leader does not count: it can yet complete the quorum of a write
+   * that this server acknowledged and lost.
+   */
+  private static Optional<VoterState> mergeElectingPeers(
+      VoterState disk, Collection<SurveyAnswer> answers, int requiredCount) {
+    List<VoterState> states =
+        answers.stream().map(SurveyAnswer::electingState).filter(Objects::nonNull).toList();
+    return states.size() < requiredCount
+        ? Optional.empty()
+        : Optional.of(states.stream().reduce(disk, VoterState::mergeWith));
+  }
+}

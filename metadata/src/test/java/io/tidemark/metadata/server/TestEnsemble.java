@@ -1,0 +1,157 @@
+package io.tidemark.metadata.server;
+
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.metadata.server.GateStatus.State;
+import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.metadata.zookeeper.ZooKeeperSession;
+import io.tidemark.runtime.ServerSettings;
+import io.tidemark.runtime.config.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.FutureTask;
+import java.util.function.Function;
+import org.apache.commons.io.file.PathUtils;
+import org.apache.curator.test.InstanceSpec;
+
+/** Metadata servers in this JVM, with IDs from 1. */
+final class TestEnsemble implements AutoCloseable {
+  private record Run(MetadataServer server, Thread thread, FutureTask<Boolean> task) {}
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private final Properties systemProperties = (Properties) System.getProperties().clone();
+  private final Path directory;
+  private final ClusterConfig config;
+  private final Map<Integer, String> peersById = new HashMap<>();
+  private final Map<Integer, String> clientAddresses = new HashMap<>();
+  private final Map<Integer, Run> runs = new HashMap<>();
+
+  TestEnsemble(Path directory, int serverCount) throws IOException {
+    this.directory = directory;
+    for (int id = 1; id <= serverCount; id++) {
+      clientAddresses.put(id, "127.0.0.1:" + InstanceSpec.getRandomPort());
+      peersById.put(
+          id,
+          "127.0.0.1:%d:%d".formatted(InstanceSpec.getRandomPort(), InstanceSpec.getRandomPort()));
+      MetadataServer.bootstrapDirectory(getDataDirectory(id));
+    }
+    config =
+        ClusterConfig.create("test", List.copyOf(clientAddresses.values()), List.of(), List.of());
+    for (int id : peersById.keySet()) {
+      startServers(id);
+    }
+    peersById.keySet().forEach(id -> awaitState(State.SERVING, id));
+  }
+
+  void startServers(int... ids) throws IOException {
+    for (int id : ids) {
+      var settings =
+          new ServerSettings(
+              "metadata-" + id,
+              config,
+              getDataDirectory(id),
+              clientAddresses.get(id),
+              null,
+              "127.0.0.1:0",
+              false);
+      var server = new MetadataServer(settings, new Ensemble(id, peersById));
+      var task =
+          new FutureTask<>(
+              () -> {
+                server.runServer();
+                return true;
+              });
+      runs.put(id, new Run(server, Thread.ofPlatform().start(task), task));
+      await().atMost(TIMEOUT).ignoreExceptions().until(() -> fetchStatus(id) != null);
+    }
+  }
+
+  /** Stops the servers without shutdown records. */
+  void crashServers(int... ids) throws Exception {
+    for (int id : ids) {
+      Run run = runs.remove(id);
+      run.thread().interrupt();
+      run.task().get();
+    }
+  }
+
+  void stopServer(int id) throws Exception {
+    MetadataServer server = runs.get(id).server();
+    crashServers(id);
+    server.writeShutdownRecord();
+  }
+
+  void copyDisk(int id) throws IOException {
+    PathUtils.copyDirectory(getDataDirectory(id), directory.resolve("copy-" + id));
+  }
+
+  void eraseDisk(int id) throws IOException {
+    PathUtils.deleteDirectory(getDataDirectory(id));
+  }
+
+  void restoreDisk(int id) throws IOException {
+    eraseDisk(id);
+    PathUtils.copyDirectory(directory.resolve("copy-" + id), getDataDirectory(id));
+  }
+
+  GateStatus fetchStatus(int id) {
+    return new ElectionPort(config).fetchStatus(getElectionAddress(id));
+  }
+
+  GateStatus overrideGate(int id) {
+    return new ElectionPort(config).overrideGate(getElectionAddress(id));
+  }
+
+  void awaitState(State state, int... ids) {
+    for (int id : ids) {
+      await().atMost(TIMEOUT).until(() -> fetchStatus(id).state() == state);
+    }
+  }
+
+  /** Waits for {@code state}, and requires it to last for longer than an election takes. */
+  void awaitLastingState(State state, int id) {
+    await()
+        .during(Duration.ofMillis(1500))
+        .atMost(TIMEOUT)
+        .until(() -> fetchStatus(id).state() == state);
+  }
+
+  void writeValue(int id, String value) {
+    var _ = runInSession(id, session -> openDocument(session).updateValue(_ -> value));
+  }
+
+  String readValue(int id) {
+    return runInSession(id, session -> openDocument(session).readValue());
+  }
+
+  <T> T runInSession(int id, Function<ZooKeeperSession, T> operation) {
+    awaitState(State.SERVING, id);
+    try (var session = new ZooKeeperSession(List.of(clientAddresses.get(id)), null, TIMEOUT)) {
+      return operation.apply(session);
+    }
+  }
+
+  @Override
+  public void close() throws Exception {
+    crashServers(runs.keySet().stream().mapToInt(id -> id).toArray());
+    System.setProperties(systemProperties);
+  }
+
+  private static Document<String> openDocument(ZooKeeperSession session) {
+    return new Document<>(session, "/value", String.class, "");
+  }
+
+  private String getElectionAddress(int id) {
+    return new Ensemble(id, peersById).getElectionAddress(id);
+  }
+
+  private Path getDataDirectory(int id) {
+    return directory.resolve("server-" + id);
+  }
+}

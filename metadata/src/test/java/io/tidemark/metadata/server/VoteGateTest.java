@@ -1,0 +1,102 @@
+package io.tidemark.metadata.server;
+
+import static io.tidemark.metadata.server.GateStatus.State.SERVING;
+import static io.tidemark.metadata.server.GateStatus.State.WAITING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.metadata.zookeeper.MetadataGeneration;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class VoteGateTest {
+  @TempDir private Path directory;
+
+  @Test
+  void oldDiskDoesNotElectALaggingServer() throws Exception {
+    try (var ensemble = new TestEnsemble(directory, 3)) {
+      ensemble.writeValue(2, "old");
+      ensemble.copyDisk(2);
+      ensemble.stopServer(3);
+      ensemble.awaitLastingState(SERVING, 1);
+      ensemble.writeValue(1, "new");
+      ensemble.crashServers(2);
+      ensemble.restoreDisk(2);
+      ensemble.crashServers(1);
+
+      ensemble.startServers(2, 3);
+      ensemble.awaitLastingState(WAITING, 2);
+      assertThat(ensemble.fetchStatus(2).silentServers()).containsExactly(1);
+
+      ensemble.startServers(1);
+      assertThat(ensemble.readValue(2)).isEqualTo("new");
+      assertThat(ensemble.readValue(3)).isEqualTo("new");
+    }
+  }
+
+  @Test
+  void shutdownRecordServesOneStartWhileAServerIsDead() throws Exception {
+    try (var ensemble = new TestEnsemble(directory, 3)) {
+      ensemble.crashServers(3);
+      ensemble.awaitLastingState(SERVING, 1);
+      ensemble.writeValue(1, "old");
+      ensemble.stopServer(2);
+      ensemble.copyDisk(2);
+
+      ensemble.startServers(2);
+      ensemble.writeValue(2, "new");
+
+      ensemble.crashServers(2);
+      ensemble.restoreDisk(2);
+      ensemble.startServers(2);
+      ensemble.awaitLastingState(WAITING, 2);
+    }
+  }
+
+  @Test
+  void overrideUsesTheNewestSurvivorAndStartsAGeneration() throws Exception {
+    try (var ensemble = new TestEnsemble(directory, 3)) {
+      ensemble.writeValue(1, "kept");
+      ensemble.crashServers(3, 2, 1);
+      ensemble.eraseDisk(2);
+      ensemble.startServers(2);
+      assertThat(ensemble.overrideGate(2).state()).isEqualTo(WAITING);
+      ensemble.startServers(1);
+      ensemble.awaitLastingState(WAITING, 1);
+
+      assertThat(ensemble.overrideGate(1).state()).isNotEqualTo(WAITING);
+      assertThat(ensemble.overrideGate(2).state()).isNotEqualTo(WAITING);
+
+      assertThat(ensemble.readValue(2)).isEqualTo("kept");
+      ensemble.writeValue(2, "next");
+      long zxid =
+          ensemble.runInSession(
+              2,
+              session ->
+                  session.runOperation(
+                      "read", curator -> curator.checkExists().forPath("/value").getMzxid()));
+      assertThat(MetadataGeneration.fromZxid(zxid).number()).isPositive();
+      ensemble.startServers(3);
+      assertThat(ensemble.readValue(3)).isEqualTo("next");
+    }
+  }
+
+  @Test
+  void fiveServersRecoverFromCrashesWithOneDeadAndFromARestartWithTwoDead() throws Exception {
+    try (var ensemble = new TestEnsemble(directory, 5)) {
+      ensemble.writeValue(1, "kept");
+      ensemble.crashServers(5, 4, 3, 2, 1);
+      ensemble.startServers(1, 2, 3);
+      ensemble.awaitLastingState(WAITING, 3);
+      ensemble.startServers(4);
+      ensemble.awaitState(SERVING, 1, 2, 3, 4);
+
+      ensemble.crashServers(4);
+      ensemble.awaitLastingState(SERVING, 3);
+      ensemble.stopServer(3);
+      ensemble.startServers(3);
+
+      assertThat(ensemble.readValue(3)).isEqualTo("kept");
+    }
+  }
+}

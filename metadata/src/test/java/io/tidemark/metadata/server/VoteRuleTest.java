@@ -1,0 +1,64 @@
+package io.tidemark.metadata.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.metadata.server.PeerMessages.StoreRecord;
+import io.tidemark.metadata.server.PeerMessages.Survey;
+import io.tidemark.metadata.server.PeerMessages.SurveyAnswer;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class VoteRuleTest {
+  private static final VoterState DISK = new VoterState(2, new LogPosition(2, 10));
+  private static final UUID VERSION = new UUID(0, 0);
+  private static final SurveyAnswer NEWER_LOG =
+      new SurveyAnswer(new VoterState(3, new LogPosition(3, 20)), null, VERSION);
+  private static final SurveyAnswer HIGHER_EPOCH =
+      new SurveyAnswer(new VoterState(7, new LogPosition(1, 5)), null, VERSION);
+  private static final SurveyAnswer FOLLOWER = new SurveyAnswer(null, null, VERSION);
+  private static final SurveyAnswer HOLDER = new SurveyAnswer(null, DISK, VERSION);
+
+  @Test
+  void floorHasTheNewestLogAndTheHighestEpoch() {
+    assertThat(new VoteRule(3).findFloor(DISK, List.of(NEWER_LOG, HIGHER_EPOCH)))
+        .contains(new VoterState(7, new LogPosition(3, 20)));
+  }
+
+  @Test
+  void peerThatFollowsALeaderDoesNotCount() {
+    assertThat(new VoteRule(5).findFloor(DISK, List.of(NEWER_LOG, HIGHER_EPOCH, FOLLOWER)))
+        .isEmpty();
+  }
+
+  @Test
+  void fiveServersNeedBothCopiesOfAMatchingRecord() {
+    var rule = new VoteRule(5);
+
+    assertThat(rule.findFloor(DISK, List.of(HOLDER, FOLLOWER))).isEmpty();
+    assertThat(rule.findFloor(DISK, List.of(HOLDER, HOLDER))).contains(DISK);
+    assertThat(rule.findFloor(new VoterState(2, new LogPosition(2, 9)), List.of(HOLDER, HOLDER)))
+        .isEmpty();
+  }
+
+  @Test
+  void recordThatArrivesAfterTheNextStartIsRefused() {
+    var records = new ShutdownRecords();
+    UUID version = records.answerSurvey(new Survey(1, new UUID(0, 1)), null).version();
+    var _ = records.answerSurvey(new Survey(1, new UUID(0, 2)), null);
+
+    assertThat(records.storeRecord(new StoreRecord(1, version, DISK))).isFalse();
+  }
+
+  @Test
+  void recordIsRepeatedOnlyToTheRunThatConsumedIt() {
+    var records = new ShutdownRecords();
+    UUID version = records.answerSurvey(new Survey(1, new UUID(0, 1)), null).version();
+    assertThat(records.storeRecord(new StoreRecord(1, version, DISK))).isTrue();
+    var survey = new Survey(1, new UUID(0, 2));
+
+    assertThat(records.answerSurvey(survey, null).shutdownRecord()).isEqualTo(DISK);
+    assertThat(records.answerSurvey(survey, null).shutdownRecord()).isEqualTo(DISK);
+    assertThat(records.answerSurvey(new Survey(1, new UUID(0, 3)), null).shutdownRecord()).isNull();
+  }
+}
