@@ -1,10 +1,12 @@
 package io.tidemark.agent;
 
+import io.tidemark.api.IncarnationId;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.feed.ChangeFeed;
 import io.tidemark.api.feed.SnapshotSource;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.runtime.config.BackupConfig;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -16,6 +18,7 @@ import java.util.function.Supplier;
  * @param maxObjectBytes the approximate size at which a segment or snapshot file is sealed; one
  *     task uses a small multiple of it in heap
  * @param activeVersion returns the cluster's protocol version without I/O
+ * @param taskFailer records in the registry that an incarnation has failed, and why
  */
 public record AgentEnvironment(
     String node,
@@ -24,4 +27,5 @@ public record AgentEnvironment(
     SnapshotSource snapshotSource,
     Function<String, ObjectStore> storeFactory,
     int maxObjectBytes,
-    Supplier<ProtocolVersion> activeVersion) {}
+    Supplier<ProtocolVersion> activeVersion,
+    BiConsumer<IncarnationId, String> taskFailer) {}

@@ -83,7 +83,8 @@ public final class BackupAgent implements AutoCloseable {
             snapshotSource,
             ObjectStores::open,
             maxObjectBytes,
-            registry::getActiveVersion);
+            registry::getActiveVersion,
+            registry::failTask);
     var agent = new BackupAgent(environment, registry::getCachedState);
     context.getRpcServer().addService(agent.createService(), Role.NODE);
     feed.monitorUploads(agent::getUploadAges);

@@ -3,6 +3,7 @@ package io.tidemark.agent;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.agent.check.FeedChecker;
+import io.tidemark.agent.check.ViolationLatch;
 import io.tidemark.agent.metrics.AgentCounters;
 import io.tidemark.agent.upload.Uploader;
 import io.tidemark.api.Change;
@@ -40,14 +41,20 @@ final class SnapshotWriter {
   private final AgentEnvironment environment;
   private final TaskSpec spec;
   private final Uploader uploader;
+  private final ViolationLatch violationLatch;
   private final RateLimiter byteLimiter;
   private final Semaphore scanPermits = new Semaphore(MAX_PARALLEL_SCANS);
 
   SnapshotWriter(
-      AgentEnvironment environment, TaskSpec spec, Uploader uploader, RateLimiter byteLimiter) {
+      AgentEnvironment environment,
+      TaskSpec spec,
+      Uploader uploader,
+      ViolationLatch violationLatch,
+      RateLimiter byteLimiter) {
     this.environment = environment;
     this.spec = spec;
     this.uploader = uploader;
+    this.violationLatch = violationLatch;
     this.byteLimiter = byteLimiter;
   }
 
@@ -92,6 +99,10 @@ final class SnapshotWriter {
             2, Thread.ofPlatform().name("snapshot-", 0).daemon().factory())) {
       try {
         copyRanges(executor, group, ranges, fileConsumer);
+      } catch (ExecutionException e) {
+        violationLatch.recordFailure(e);
+        violationLatch.checkNoViolation();
+        throw e;
       } finally {
         executor.shutdownNow();
       }

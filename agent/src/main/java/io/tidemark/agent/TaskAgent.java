@@ -2,6 +2,7 @@ package io.tidemark.agent;
 
 import com.google.common.util.concurrent.RateLimiter;
 import io.grpc.stub.ServerCallStreamObserver;
+import io.tidemark.agent.check.ViolationLatch;
 import io.tidemark.agent.flush.FlushLoop;
 import io.tidemark.agent.flush.FlushRun;
 import io.tidemark.agent.upload.Uploader;
@@ -41,7 +42,10 @@ final class TaskAgent implements AutoCloseable {
     BackupConfig config = environment.config();
     uploader = new Uploader(spec, config, environment.storeFactory());
     publisher = new ReportPublisher(config);
-    snapshotWriter = new SnapshotWriter(environment, spec, uploader, snapshotByteLimiter);
+    var violationLatch =
+        new ViolationLatch(reason -> environment.taskFailer().accept(spec.incarnation(), reason));
+    snapshotWriter =
+        new SnapshotWriter(environment, spec, uploader, violationLatch, snapshotByteLimiter);
     var settings =
         new FlushRun.Settings(
             spec.incarnation(),
@@ -58,6 +62,7 @@ final class TaskAgent implements AutoCloseable {
             task::get,
             settings,
             uploader,
+            violationLatch,
             publisher::publishUploads);
   }
 

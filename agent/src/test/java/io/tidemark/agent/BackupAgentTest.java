@@ -42,8 +42,10 @@ import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.checkpoint.Transition;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.Keyset;
 import io.tidemark.archive.encryption.Keysets;
 import io.tidemark.archive.format.BlockFileReader;
+import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.archive.storage.ObjectSummary;
@@ -55,6 +57,7 @@ import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.runtime.config.BackupConfig;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -64,6 +67,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
@@ -84,6 +88,7 @@ class BackupAgentTest {
   private static final int MAX_OBJECT_BYTES = 1000;
 
   private final InMemoryFeed feed = new InMemoryFeed();
+  private final List<String> failureReasons = new CopyOnWriteArrayList<>();
   private final AtomicReference<RegistryState> registry =
       new AtomicReference<>(RegistryState.EMPTY);
 
@@ -112,7 +117,8 @@ class BackupAgentTest {
                 snapshotSource.scanSnapshot(group, ranges, snapshotTs, maxBytes),
             _ -> createInterceptedStore(),
             MAX_OBJECT_BYTES,
-            () -> activeVersion);
+            () -> activeVersion,
+            (_, reason) -> failureReasons.add(reason));
     agent = new BackupAgent(environment, registry::get);
     server =
         NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
@@ -387,18 +393,48 @@ class BackupAgentTest {
   }
 
   @Test
+  void recordBelowAReportedWatermarkFailsTheTaskAndIsNeverStored() {
+    TaskSpec spec = startTask("ledger", SHORT_INTERVAL);
+    Change first = feed.commitWrite(GROUP, "key");
+    awaitOffset(subscribeTo(spec), GROUP, 1);
+
+    feed.appendChange(GROUP, new Change(Key.ofUtf8("late"), first.commitTs(), null));
+
+    // The registry of this test ignores the failure, so the agent must keep reporting it.
+    await().atMost(TIMEOUT).until(() -> failureReasons.size() >= 3);
+    assertThat(failureReasons).allMatch(reason -> reason.contains("below a reported watermark"));
+    assertThat(readLog(spec)).containsOnly(first);
+  }
+
+  @Test
+  void keysetThatIsReplacedOrDeletedIsAnUploadError(@TempDir Path keysetDirectory)
+      throws IOException {
+    Path keysetFile = keysetDirectory.resolve("keyset.json");
+    Keysets.createKeyset(keysetFile);
+    Keyset original = Encryption.load(keysetFile).findKeyset().orElseThrow();
+    TaskSpec spec = createEncryptedSpec(keysetFile);
+    var records = new KeyRecordStore(store, createLayout(spec));
+    records.createRecord(original);
+    updateRegistry(state -> state.registerTask(spec));
+    Iterator<AgentUpdate> updates = subscribeTo(spec);
+    awaitOffset(updates, GROUP, 0);
+
+    Keysets.rotateKeyset(keysetFile);
+    awaitUploadError(updates, "is not among the keys");
+    assertThat(records.countObjectsByKey()).containsOnlyKeys(original.getPrimaryKeyId());
+
+    records.addKey(Encryption.load(keysetFile).findKeyset().orElseThrow());
+    feed.commitWrite(GROUP, "key");
+    awaitOffset(updates, GROUP, 1);
+
+    Files.delete(keysetFile);
+    awaitUploadError(updates, "cannot read encryption keyset");
+  }
+
+  @Test
   void missingKeysetStallsTheTaskUntilItAppears(@TempDir Path keysetDirectory) {
     Path keysetFile = keysetDirectory.resolve("keyset.json");
-    var spec =
-        new TaskSpec(
-            new TaskName("ledger"),
-            IncarnationId.generate(),
-            storageUrl,
-            1,
-            KeyRanges.ALL,
-            SHORT_INTERVAL,
-            null,
-            keysetFile.toString());
+    TaskSpec spec = createEncryptedSpec(keysetFile);
     updateRegistry(state -> state.registerTask(spec));
     Iterator<AgentUpdate> updates = subscribeTo(spec);
     assertThat(
@@ -411,6 +447,18 @@ class BackupAgentTest {
     Keysets.createKeyset(keysetFile);
     awaitOffset(updates, GROUP, 0);
     assertThatThrownBy(() -> readLog(spec)).hasMessageContaining("is encrypted");
+  }
+
+  private TaskSpec createEncryptedSpec(Path keysetFile) {
+    return new TaskSpec(
+        new TaskName("ledger"),
+        IncarnationId.generate(),
+        storageUrl,
+        1,
+        KeyRanges.ALL,
+        SHORT_INTERVAL,
+        null,
+        keysetFile.toString());
   }
 
   private ObjectStore createInterceptedStore() {

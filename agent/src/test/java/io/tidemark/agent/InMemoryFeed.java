@@ -43,6 +43,11 @@ public final class InMemoryFeed implements ChangeFeed {
     return change;
   }
 
+  /** Appends a record that may break the feed's contract. */
+  public synchronized void appendChange(GroupId group, Change change) {
+    changelogs.put(group, change);
+  }
+
   public void startLeading(GroupId group) {
     ledGroups.add(group);
     listeners.forEach(Runnable::run);

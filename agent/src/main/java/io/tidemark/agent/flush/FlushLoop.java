@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toMap;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Sets;
+import io.tidemark.agent.check.ViolationLatch;
 import io.tidemark.agent.flush.WatermarkCollector.ClosedStream;
 import io.tidemark.agent.metrics.AgentCounters;
 import io.tidemark.agent.metrics.FlushStage;
@@ -58,6 +59,7 @@ public final class FlushLoop implements AutoCloseable {
   private final FlushRun.Settings settings;
   private final FlushSchedule schedule;
   private final Uploader uploader;
+  private final ViolationLatch violationLatch;
   private final Consumer<RunUploads> uploadConsumer;
   private final Supplier<ProtocolVersion> activeVersion;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -86,12 +88,14 @@ public final class FlushLoop implements AutoCloseable {
       Supplier<TaskRecord> currentTask,
       FlushRun.Settings settings,
       Uploader uploader,
+      ViolationLatch violationLatch,
       Consumer<RunUploads> uploadConsumer) {
     this.feed = feed;
     this.activeVersion = activeVersion;
     this.currentTask = currentTask;
     this.settings = settings;
     this.uploader = uploader;
+    this.violationLatch = violationLatch;
     this.uploadConsumer = uploadConsumer;
     ledger = new UploadLedger(settings.node(), /* runId= */ 0, hasUncheckedCursors(), null);
     TaskSpec spec = currentTask.get().spec();
@@ -141,6 +145,7 @@ public final class FlushLoop implements AutoCloseable {
 
   /** Flushes until a failure, a rejection or an interrupt. The next call starts a new run. */
   private void executeRun() throws InterruptedException, ExecutionException {
+    violationLatch.checkNoViolation();
     if (ledger.isRejected()) {
       logger.warn(
           "Uploading incarnation {} again, because the owner has not found all of its segments",
@@ -158,6 +163,7 @@ public final class FlushLoop implements AutoCloseable {
         flushAndAwaitNextFlush(run);
       }
     } catch (RuntimeException | ExecutionException e) {
+      violationLatch.recordFailure(e);
       runError = Throwables.getRootCause(e).getMessage();
       throw e;
     }

@@ -13,6 +13,7 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.UploadProbe;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileWriter;
+import io.tidemark.archive.keys.WriteKeySelector;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.runtime.config.BackupConfig;
@@ -61,7 +62,7 @@ public final class Uploader implements AutoCloseable {
   private final TaskSpec spec;
   private final BackupConfig config;
   private final Function<String, ObjectStore> storeFactory;
-  private final Supplier<Encryption> encryption;
+  private final Supplier<WriteKeySelector> keySelector;
   private final OwnerLocation ownerLocation;
   private final RequestHedger hedger = new RequestHedger();
   private final Set<PendingOperation> pendingOperations = ConcurrentHashMap.newKeySet();
@@ -75,18 +76,24 @@ public final class Uploader implements AutoCloseable {
     this.config = config;
     this.storeFactory = storeFactory;
     ownerLocation = new OwnerLocation(spec);
-    encryption = Suppliers.memoize(() -> Encryption.load(spec.findKeysetFile().orElse(null)));
+    keySelector =
+        Suppliers.memoize(
+            () ->
+                new WriteKeySelector(
+                    this::openStore,
+                    getLayout(),
+                    Encryption.load(spec.findKeysetFile().orElse(null))));
   }
 
   public BackupLayout getLayout() {
     return new BackupLayout(spec.name(), spec.incarnation());
   }
 
-  /** Blocks until the storage client and the keyset are loaded. */
+  /** Blocks until the storage client is loaded, and the keyset has a permitted primary key. */
   public void awaitDestination() {
     retryOperation(
         () -> {
-          var _ = encryption.get();
+          keySelector.get().checkKey();
           openStore();
         });
   }
@@ -104,7 +111,7 @@ public final class Uploader implements AutoCloseable {
 
   /** Returns a writer for one object, with the task's encryption. */
   public BlockFileWriter createWriter() {
-    return new BlockFileWriter(spec.incarnation(), encryption.get());
+    return keySelector.get().createWriter();
   }
 
   /** Blocks until storage holds exactly {@code content} under {@code name}. */
@@ -121,7 +128,7 @@ public final class Uploader implements AutoCloseable {
    * fails.
    */
   public void probeDestination() {
-    var _ = encryption.get();
+    keySelector.get().checkKey();
     ownerLocation.checkStore(openStore(), getLayout());
     UploadProbe.uploadProbe(openStore(), getLayout());
   }

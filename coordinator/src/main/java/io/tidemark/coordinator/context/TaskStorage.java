@@ -6,6 +6,7 @@ import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.keys.WriteKeySelector;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.window.StoredWindow;
 import io.tidemark.metadata.task.TaskSpec;
@@ -25,11 +26,13 @@ public record TaskStorage(TaskSpec spec, ObjectStore store) {
   }
 
   /**
-   * Throws unless this process can read the checkpoint and write beside it. The probe never
-   * addresses the checkpoint itself, because failing storage may ignore the condition of a PUT.
+   * Throws unless this process can read the checkpoint and write beside it with a permitted key.
+   * The probe never addresses the checkpoint itself, because failing storage may ignore the
+   * condition of a PUT.
    */
   public void checkWriteAccess() {
     var _ = readCheckpoint();
+    new WriteKeySelector(this::store, getLayout(), loadEncryption()).checkKey();
     UploadProbe.uploadProbe(store, getLayout());
   }
 
