@@ -1,10 +1,14 @@
 package io.tidemark.cli.server;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.logging.LogFormat;
 import io.tidemark.cli.logging.Logging;
 import io.tidemark.runtime.ServerSettings;
+import io.tidemark.runtime.config.TlsConfig;
+import io.tidemark.runtime.rpc.TlsCredentials;
 import io.tidemark.runtime.text.Addresses;
 import picocli.CommandLine.Mixin;
 
@@ -21,6 +25,11 @@ abstract class ProcessCommand extends BaseCommand {
     ServerSettings settings = serverOptions.loadSettings();
     Logging.configureServer(isJson() ? LogFormat.JSON : LogFormat.TEXT);
     JvmMetrics.builder().register();
+    TlsConfig tls = settings.config().tls();
+    if (tls != null) {
+      String address = requireNonNullElse(settings.advertisedAddress(), settings.listenAddress());
+      TlsCredentials.forConfig(tls).addAdvertisedHost(Addresses.parseAddress(address).getHost());
+    }
     runServer(settings);
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.runtime.rpc;
 
+import com.google.common.annotations.VisibleForTesting;
 import io.grpc.ChannelCredentials;
 import io.grpc.ServerCredentials;
 import io.grpc.TlsChannelCredentials;
@@ -16,6 +17,7 @@ import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -28,7 +30,8 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  *
  * <p>The files are read again every few seconds. A valid change applies to later handshakes, and
- * leaves established connections open. An invalid change is logged and ignored.
+ * leaves established connections open. A change that is invalid, or that peers would refuse, is
+ * logged and ignored.
  */
 public final class TlsCredentials {
   private static final Logger logger = LoggerFactory.getLogger(TlsCredentials.class);
@@ -37,12 +40,14 @@ public final class TlsCredentials {
   private static final Gauge EXPIRY_TIME =
       Gauge.builder()
           .name("tidemark_tls_certificate_expiry_timestamp_seconds")
-          .help("The Unix time at which the certificate that this process presents expires.")
+          .help(
+              "The Unix time at which this process's certificate, or one of its issuers, expires.")
           .register();
 
   private final TlsConfig config;
   private final AdvancedTlsX509KeyManager keyManager = new AdvancedTlsX509KeyManager();
   private final AdvancedTlsX509TrustManager trustManager;
+  private final Set<String> advertisedHosts = ConcurrentHashMap.newKeySet();
   private volatile TlsMaterial material;
 
   private TlsCredentials(TlsConfig config) {
@@ -77,6 +82,11 @@ public final class TlsCredentials {
     return material.identity();
   }
 
+  /** Makes reloads refuse a certificate that no longer lists {@code host}. */
+  public void addAdvertisedHost(String host) {
+    advertisedHosts.add(host);
+  }
+
   /** Returns a context that, as a server, accepts only clients that have the given role. */
   public SSLContext createSslContext(Role requiredClientRole) {
     try {
@@ -106,9 +116,12 @@ public final class TlsCredentials {
         .build();
   }
 
-  private void reloadFiles() throws GeneralSecurityException, IOException {
+  /** Applies a change of the files now, or throws the reason to keep the previous ones. */
+  @VisibleForTesting
+  public synchronized void reloadFiles() throws GeneralSecurityException, IOException {
     TlsMaterial newMaterial = TlsMaterial.readFiles(config);
     if (!newMaterial.equals(material)) {
+      PeerChecks.checkReplacement(material, newMaterial, advertisedHosts);
       installMaterial(newMaterial);
       material = newMaterial;
       logger.info("Reloaded the TLS files: {}", newMaterial);
@@ -120,7 +133,6 @@ public final class TlsCredentials {
     trustManager.updateTrustCredentials(newMaterial.authorities().toArray(X509Certificate[]::new));
     keyManager.updateIdentityCredentials(
         newMaterial.chain().toArray(X509Certificate[]::new), newMaterial.privateKey());
-    EXPIRY_TIME.set(
-        (double) newMaterial.chain().getFirst().getNotAfter().toInstant().getEpochSecond());
+    EXPIRY_TIME.set((double) newMaterial.computeExpiryTime().getEpochSecond());
   }
 }

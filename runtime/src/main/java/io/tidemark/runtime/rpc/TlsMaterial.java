@@ -1,5 +1,6 @@
 package io.tidemark.runtime.rpc;
 
+import com.google.common.collect.Lists;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.runtime.config.TlsConfig;
 import java.security.GeneralSecurityException;
@@ -7,7 +8,12 @@ import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /** One consistent version of the files of a {@link TlsConfig}. */
 record TlsMaterial(
@@ -38,10 +44,32 @@ record TlsMaterial(
     }
   }
 
+  /**
+   * Returns the earliest expiry among the presented certificates and the authorities above them.
+   */
+  Instant computeExpiryTime() {
+    List<X509Certificate> path = new ArrayList<>(chain);
+    for (Optional<X509Certificate> issuer = findIssuer(path.getLast());
+        issuer.isPresent() && !path.contains(issuer.get());
+        issuer = findIssuer(path.getLast())) {
+      path.add(issuer.get());
+    }
+    return Collections.min(Lists.transform(path, member -> member.getNotAfter().toInstant()));
+  }
+
   /** Omits the private key. */
   @Override
   public String toString() {
-    return "%s, expiring %s".formatted(identity, chain.getFirst().getNotAfter().toInstant());
+    return "%s, expiring %s".formatted(identity, computeExpiryTime());
+  }
+
+  /** Prefers the renewal of an authority to its previous certificate. */
+  private Optional<X509Certificate> findIssuer(X509Certificate certificate) {
+    return authorities.stream()
+        .filter(
+            authority ->
+                authority.getSubjectX500Principal().equals(certificate.getIssuerX500Principal()))
+        .max(Comparator.comparing(X509Certificate::getNotAfter));
   }
 
   private static boolean isKeyPair(X509Certificate certificate, PrivateKey privateKey) {
