@@ -61,7 +61,9 @@ final class FaultPlanner {
       // The guarantees assume that the object store keeps what it acknowledged.
       case EMPTY_DISK, OLD_DISK, CLOCK_SKEW -> role != OBJECT_STORE;
       case FULL_DISK -> role == NODE || role == METADATA;
-      case NEW_PORT, ISOLATE, ONE_WAY_PARTITION -> role != OBJECT_STORE && role != METADATA;
+      case NEW_PORT, CLONE, CLONE_DURING_PAUSE, ISOLATE, ONE_WAY_PARTITION ->
+          role != OBJECT_STORE && role != METADATA;
+      case SWAPPED_PORTS -> role == NODE;
       case ISOLATE_FROM_PEERS, SILENT_STREAM, NODE_WRONG_LOCATION, NODE_UPLOADS_BLOCKED ->
           role == NODE;
       case STORAGE_SLOW,

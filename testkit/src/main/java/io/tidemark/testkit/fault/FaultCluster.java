@@ -1,5 +1,7 @@
 package io.tidemark.testkit.fault;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
@@ -7,20 +9,32 @@ import io.tidemark.testkit.network.NetworkProxy;
 import io.tidemark.testkit.storage.StorageProxy;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A local cluster whose processes reach storage, ZooKeeper and each other through proxies in this
  * JVM. Clients, and ZooKeeper servers among themselves, connect directly.
+ *
+ * @param cloneNamesByPort the RPC ports of the clones that faults have started
  */
-public record FaultCluster(LocalCluster cluster, StorageProxy storage, NetworkProxy network)
+public record FaultCluster(
+    LocalCluster cluster,
+    StorageProxy storage,
+    NetworkProxy network,
+    Map<Integer, String> cloneNamesByPort)
     implements AutoCloseable {
   /** Routes the traffic of {@code cluster}, which has an object store and has not been started. */
   public static FaultCluster attachProxies(LocalCluster cluster) {
+    Map<Integer, String> cloneNamesByPort = new ConcurrentHashMap<>();
     var faultCluster =
         new FaultCluster(
             cluster,
             new StorageProxy(cluster.getEnvironment()),
-            new NetworkProxy(port -> findListener(cluster, port)));
+            new NetworkProxy(
+                port ->
+                    requireNonNullElseGet(
+                        cloneNamesByPort.get(port), () -> findListener(cluster, port))),
+            cloneNamesByPort);
     for (ProcessSpec process : cluster.listProcesses()) {
       if (process.role() != ProcessRole.OBJECT_STORE && process.role() != ProcessRole.METADATA) {
         cluster.updateProcess(process.name(), faultCluster::routeThroughProxies);

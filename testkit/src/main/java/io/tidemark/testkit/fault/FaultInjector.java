@@ -26,6 +26,7 @@ public record FaultInjector(FaultCluster faultCluster, Fault fault) {
   /** Injects the fault, waits for its duration and removes it. */
   public void injectFault() throws IOException, InterruptedException {
     var processFaults = new ProcessFaults(faultCluster.cluster(), fault.duration());
+    var identityFaults = new IdentityFaults(faultCluster, fault.duration());
     var random = new Random(fault.seed());
     String target = fault.target();
     switch (fault.kind()) {
@@ -35,6 +36,9 @@ public record FaultInjector(FaultCluster faultCluster, Fault fault) {
       case OLD_DISK -> processFaults.restartWithOldDisk(target);
       case FULL_DISK -> processFaults.fillDisk(target);
       case NEW_PORT -> processFaults.restartOnNewPort(target);
+      case SWAPPED_PORTS -> identityFaults.swapPorts(target, random);
+      case CLONE -> identityFaults.startClone(target);
+      case CLONE_DURING_PAUSE -> identityFaults.replacePausedProcess(target);
       case CLOCK_SKEW -> {
         int limit =
             hasRole(target, ProcessRole.PLACEMENT) ? MAX_PLACEMENT_SKEW_SECONDS : MAX_SKEW_SECONDS;
