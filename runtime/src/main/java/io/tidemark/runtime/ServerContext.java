@@ -10,6 +10,9 @@ import io.tidemark.runtime.rpc.ChannelPool;
 import io.tidemark.runtime.rpc.ProcessIdentity;
 import io.tidemark.runtime.rpc.RpcServer;
 import io.tidemark.runtime.text.Addresses;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -73,6 +76,21 @@ public final class ServerContext implements AutoCloseable {
     return requireNonNullElse(
         settings.advertisedAddress(),
         formatAddress(parseAddress(settings.listenAddress()).getHost(), rpcServer.getPort()));
+  }
+
+  /**
+   * Returns whether {@code address} is this server's and leads to this machine. A cloned machine
+   * advertises an address that leads to the original.
+   */
+  public boolean ownsAddress(String address) {
+    try {
+      return address.equals(getAdvertisedAddress())
+          && NetworkInterface.getByInetAddress(
+                  InetAddress.getByName(parseAddress(address).getHost()))
+              != null;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Returns the address of the HTTP endpoint, with the advertised host if it binds all. */

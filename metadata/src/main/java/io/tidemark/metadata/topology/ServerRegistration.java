@@ -69,7 +69,10 @@ public final class ServerRegistration implements Membership.Registration {
         previous.createSuccessor(UUID.randomUUID().toString(), diskId, System.currentTimeMillis());
     if (previous.number() != ProcessIdentity.UNREGISTERED_RUN
         && membership.readLiveNames().contains(member.name())) {
-      membership.readMember(member.name()).ifPresent(holder -> checkStopped(holder, previous));
+      membership
+          .readMember(member.name())
+          .filter(holder -> !context.ownsAddress(holder.address()))
+          .ifPresent(holder -> checkStopped(holder, previous));
     }
     MemberRun latest =
         runDocument.updateValue(current -> current.equals(previous) ? successor : current);
@@ -81,7 +84,6 @@ public final class ServerRegistration implements Membership.Registration {
     return successor;
   }
 
-  /** Also probes this server's own address, because a cloned machine advertises the original's. */
   private void checkStopped(Member holder, MemberRun holderRun) {
     // A client's pool, because the holder would refuse another sender of its own name.
     try (var channels = new ChannelPool(context.getConfig())) {
