@@ -92,9 +92,17 @@ public final class Node implements Closeable {
     var closer = new TimestampCloser(client, config.store());
     var maintenance = new NodeMaintenance(context, metadata, groups, closer, client);
     parts.register(maintenance::close);
-    feed = new StoreFeed(groups, closer, maintenance::getProjectedBacklogLimitBytes);
-    restoreSink = new StoreRestoreSink(groups, client.getRestoreTarget());
-    context.getRpcServer().addService(new GroupRestoreService(groups, restoreSink), Role.ADMIN);
+    feed =
+        new StoreFeed(
+            groups,
+            closer,
+            config.store().historyWindow(),
+            maintenance::getProjectedBacklogLimitBytes);
+    restoreSink = new StoreRestoreSink(groups, client.getRestoreTarget(), this::findChannel);
+    context
+        .getRpcServer()
+        .addService(
+            new GroupRestoreService(groups, restoreSink, context.getDiskReserve()), Role.ADMIN);
     startKvService();
     startAdminServices(startHeartbeats(), startMonitors(probe));
 

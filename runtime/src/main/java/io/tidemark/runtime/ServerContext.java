@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.api.TidemarkException;
 import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.file.DiskReserve;
 import io.tidemark.runtime.rpc.ChannelPool;
 import io.tidemark.runtime.rpc.ProcessIdentity;
 import io.tidemark.runtime.rpc.RpcServer;
@@ -69,6 +70,11 @@ public final class ServerContext implements AutoCloseable {
 
   public Path getDataDirectory() {
     return settings.dataDirectory();
+  }
+
+  /** Returns the reserve on the disk of the data directory, which must exist. */
+  public DiskReserve getDiskReserve() {
+    return DiskReserve.forDirectory(getDataDirectory(), getConfig().store().diskReserveBytes());
   }
 
   /** Returns the RPC address that peers connect to. */

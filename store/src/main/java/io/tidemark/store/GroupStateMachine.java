@@ -150,6 +150,12 @@ public final class GroupStateMachine implements AutoCloseable {
     return readState(state -> state.watermarks.readWatermark());
   }
 
+  /** Returns an earlier {@code watermark} of this replica as it would be at {@code retentionTs}. */
+  public Watermark raiseRetention(Watermark watermark, long retentionTs) {
+    return watermark.raiseRetention(
+        retentionTs, readState(state -> state.lineage.findFirstRetainedIndex(retentionTs)));
+  }
+
   /** Implements {@link ChangeFeed#readChanges}. */
   public ChangeBatch readChanges(OffsetRange offsets, int maxBytes) {
     return readInBulk(state -> state.changelog.prepareRead(offsets, maxBytes));
@@ -158,6 +164,10 @@ public final class GroupStateMachine implements AutoCloseable {
   /** Implements {@link ChangeFeed#estimateBacklogBytes}. */
   public long estimateBacklogBytes(long offset) {
     return readState(state -> state.changelog.estimateBytesFrom(offset));
+  }
+
+  public long getTruncatedChangelogBytes() {
+    return readState(state -> state.changelog.getTruncatedBytes());
   }
 
   /** Implements {@link SnapshotSource#scanSnapshot}. */
@@ -201,6 +211,11 @@ public final class GroupStateMachine implements AutoCloseable {
         _ ->
             storage.estimateBytes(Table.LATEST, range)
                 + storage.estimateBytes(Table.HISTORY, ExpiringRows.encodeRange(range)));
+  }
+
+  /** Returns the approximate size of the superseded versions, without reading them. */
+  public long estimateOldVersionBytes() {
+    return readState(_ -> storage.estimateBytes(Table.HISTORY, KeyRange.ALL));
   }
 
   /** Returns keys that split the oversized regions among those written since the last call. */
@@ -267,6 +282,26 @@ public final class GroupStateMachine implements AutoCloseable {
   /** Returns the last read or write that failed on a damaged file. Never blocks or throws. */
   public Optional<Throwable> findDamage() {
     return damage;
+  }
+
+  /** Returns whether a restore has been aborted since the last {@link #compactGarbage}. */
+  public boolean hasErasedRanges() {
+    return readState(state -> !state.restoreIngester.getErasedRanges().isEmpty());
+  }
+
+  /**
+   * As {@link #collectGarbage}, and also rewrites the files that hold that garbage or the data of
+   * aborted restores. It can take minutes.
+   */
+  public void compactGarbage() {
+    collectGarbage();
+    KeyRange truncatedRows = readState(state -> state.changelog.getTruncatedRows());
+    updateState(_ -> storage.deleteRanges(Table.CHANGELOG, List.of(truncatedRows)));
+    storage.compactRange(Table.CHANGELOG, truncatedRows);
+    storage.compactRange(Table.HISTORY, KeyRange.ALL);
+    KeyRanges erasedRanges = readState(state -> state.restoreIngester.getErasedRanges());
+    erasedRanges.forEach(range -> storage.compactRange(Table.LATEST, range));
+    updateState(state -> state.restoreIngester.forgetErasedRanges(erasedRanges));
   }
 
   /** Shortens the next {@link #startSnapshot}, without delaying the apply thread. */

@@ -122,6 +122,35 @@ class WatermarkTest extends GroupTestBase {
         .containsExactly(createPredecessor(moved, 2, 30));
   }
 
+  @Test
+  void watermarkForOneTaskEqualsThatOfAGroupWithoutTheOtherTasks() throws IOException {
+    TestGroup third = openGroup(3);
+    first.commitWrite("a=1", 10);
+    first.moveRegion("a", second, 20);
+    first.commitWrite("n=1", 40);
+    first.moveRegion("n", second, 50);
+    for (int epochId = 1; epochId <= 3; epochId++) {
+      second.applyEntry(epochId, createClose(50 + 10 * epochId));
+    }
+    second.applyCommands(createSplit("f"));
+    second.moveRegion("g", third, 90);
+    Watermark whole = second.machine().readWatermark();
+
+    Watermark narrowed = second.machine().raiseRetention(whole, 30);
+    assertThat(narrowed.retentionTs()).isEqualTo(30);
+    assertThat(narrowed.predecessors()).map(Predecessor::range).containsExactly(RIGHT);
+    assertThat(narrowed.releasedRegions().getFirst().predecessors()).isEmpty();
+
+    narrowed = second.machine().raiseRetention(whole, 75);
+    second.applyCommands(createRetention(75, 0));
+    second.applyCommands(createClose(90));
+    Watermark expected = second.machine().readWatermark();
+    assertThat(narrowed.predecessors()).isEqualTo(expected.predecessors());
+    assertThat(narrowed.lineage().epochs())
+        .isEqualTo(expected.lineage().epochs())
+        .hasSizeLessThan(whole.lineage().epochs().size());
+  }
+
   private static Predecessor createPredecessor(KeyRange range, int group, long handoffTs) {
     return new Predecessor(range, new GroupId(group), 1, handoffTs);
   }

@@ -81,7 +81,7 @@ final class WatermarkCollector {
             feed.openStream(group, task.getIncarnation(), task.registryVersion(), task.holdTs());
         openStreams.put(group, storedOffsets);
       }
-      Watermark watermark = feed.closeTimestamp(group);
+      Watermark watermark = feed.closeTimestamp(group, task.holdTs());
       KeyRanges ranges = task.spec().ranges();
       errors.remove(group);
       return Optional.of(

@@ -43,6 +43,16 @@ public interface ChangeFeed {
   Watermark closeTimestamp(GroupId group);
 
   /**
+   * As {@link #closeTimestamp(GroupId)}, for one task. The watermark may omit the history that only
+   * other tasks need, by stating a retention timestamp of up to {@code floorTs}.
+   *
+   * @param floorTs the task's start time, or its published checkpoint
+   */
+  default Watermark closeTimestamp(GroupId group, long floorTs) {
+    return closeTimestamp(group);
+  }
+
+  /**
    * Returns a prefix of {@code offsets} of about {@code maxBytes}, which is empty only if {@code
    * offsets} is. Any replica that has applied those offsets can answer, leader or not.
    *

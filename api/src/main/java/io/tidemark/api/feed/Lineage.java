@@ -74,6 +74,12 @@ public record Lineage(long index, long closedTs, List<Epoch> epochs) {
     return new Lineage(index, closedTs, List.of(epochs.getLast()));
   }
 
+  /** Returns this lineage without the epochs that end before entry {@code entryIndex}. */
+  Lineage dropEpochsBefore(long entryIndex) {
+    int firstKept = findEpoch(entryIndex).map(epochs::indexOf).orElse(0);
+    return new Lineage(index, closedTs, epochs.subList(firstKept, epochs.size()));
+  }
+
   private Optional<Epoch> findEpoch(long entryIndex) {
     for (Epoch epoch : epochs.reversed()) {
       if (epoch.firstIndex() <= entryIndex) {

@@ -1,5 +1,6 @@
 package io.tidemark.api.feed;
 
+import com.google.common.collect.Lists;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.RegionSet;
@@ -7,6 +8,7 @@ import io.tidemark.api.Timestamps;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * The progress of one replication group, read atomically at one applied position.
@@ -93,6 +95,36 @@ public record Watermark(
     List<RegionWatermark> remaining =
         lockedRegions.stream().filter(region -> region.resolvedTs() < foldedTs).toList();
     return copyWith(foldedTs, regions, remaining);
+  }
+
+  /**
+   * Returns the weaker statement that says nothing about the writes up to {@code timestamp}, and so
+   * needs no predecessor that holds only such writes.
+   *
+   * @param firstIndex the first entry whose epoch the lineage must keep
+   */
+  public Watermark raiseRetention(long timestamp, long firstIndex) {
+    if (timestamp <= retentionTs) {
+      return this;
+    }
+    UnaryOperator<List<Predecessor>> filter =
+        list -> list.stream().filter(predecessor -> predecessor.handoffTs() > timestamp).toList();
+    return new Watermark(
+        group,
+        offset,
+        closedTs,
+        timestamp,
+        regions,
+        lockedRegions,
+        filter.apply(predecessors),
+        Lists.transform(
+            releasedRegions,
+            released ->
+                new FinalWatermark(
+                    released.range(),
+                    released.resolvedTs(),
+                    filter.apply(released.predecessors()))),
+        lineage.dropEpochsBefore(firstIndex));
   }
 
   public Watermark withRegions(RegionSet regions) {

@@ -1,6 +1,7 @@
 package io.tidemark.api.restore;
 
 import io.tidemark.api.GroupId;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import java.util.function.Consumer;
 
@@ -19,6 +20,10 @@ public interface RestoreSink {
    * ranges that the restore has fenced in {@code group}. Ingesting a version again is harmless.
    *
    * @throws UnavailableException if the outcome is unknown
+   * @throws TidemarkException if a replica lacks the disk space
    */
   void ingestVersions(String restoreId, GroupId group, Consumer<VersionWriter> producer);
+
+  /** Returns the disk space that {@link #ingestVersions} would take on each replica. */
+  long measureVersions(Consumer<VersionWriter> producer);
 }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.ChangeBatch;
 import io.tidemark.api.feed.ChangeFeed;
 import io.tidemark.api.feed.OffsetRange;
@@ -29,10 +30,16 @@ import java.util.function.Supplier;
 public final class StoreFeed implements ChangeFeed, SnapshotSource {
   private final HostedGroups groups;
   private final TimestampCloser closer;
+  private final Duration historyWindow;
   private final LongSupplier backlogLimitBytes;
   private volatile Supplier<Map<String, Duration>> uploadAges = Map::of;
 
-  public StoreFeed(HostedGroups groups, TimestampCloser closer, LongSupplier backlogLimitBytes) {
+  public StoreFeed(
+      HostedGroups groups,
+      TimestampCloser closer,
+      Duration historyWindow,
+      LongSupplier backlogLimitBytes) {
+    this.historyWindow = historyWindow;
     this.groups = groups;
     this.closer = closer;
     this.backlogLimitBytes = backlogLimitBytes;
@@ -67,6 +74,14 @@ public final class StoreFeed implements ChangeFeed, SnapshotSource {
   @Override
   public Watermark closeTimestamp(GroupId group) {
     return closer.closeTimestamp(groups.getLedGroup(group));
+  }
+
+  /** Returns the watermark that the group would have if this task were the only one. */
+  @Override
+  public Watermark closeTimestamp(GroupId group, long floorTs) {
+    Watermark watermark = closeTimestamp(group);
+    long retentionTs = Math.min(floorTs, Timestamps.minus(watermark.closedTs(), historyWindow));
+    return groups.getGroup(group).getStore().raiseRetention(watermark, retentionTs);
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.concurrent.PeriodicTask;
+import io.tidemark.runtime.file.DiskReserve;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.SplitRegions;
 import java.time.Duration;
@@ -38,7 +39,15 @@ public final class NodeMaintenance implements AutoCloseable {
     this.groups = groups;
     this.metadata = metadata;
     maxRegionBytes = context.getConfig().store().maxRegionBytes();
-    limiter = new BacklogLimiter(context, metadata.getTaskRegistry(), client::fetchTimestamp);
+    DiskReserve reserve = context.getDiskReserve();
+    var reclaimer = new SpaceReclaimer(reserve);
+    limiter =
+        new BacklogLimiter(
+            context.getName(),
+            context.getConfig().store(),
+            reserve,
+            metadata.getTaskRegistry(),
+            client::fetchTimestamp);
     var commitRecords = new CommitRecordCollector(client, metadata);
     var abortedImports = new AbortedImportCollector(client.getAdmin());
     tasks =
@@ -59,6 +68,10 @@ public final class NodeMaintenance implements AutoCloseable {
                 () -> groups.forEachLedGroup(closer::resolveAbandonedLocks)),
             PeriodicTask.start(
                 "backlog-limit", SHORT_INTERVAL, () -> limiter.enforceLimit(groups.listGroups())),
+            PeriodicTask.start(
+                Thread.ofPlatform().name("reclaim-space").daemon(),
+                SHORT_INTERVAL,
+                () -> reclaimer.reclaimSpace(groups.listGroups())),
             PeriodicTask.start(
                 "group-gauges", SHORT_INTERVAL, () -> GroupGauges.updateGauges(groups)),
             PeriodicTask.start(

@@ -1,8 +1,11 @@
 package io.tidemark.node.restore;
 
+import com.google.common.base.Ticker;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.proto.BeginRestoreRequest;
+import io.tidemark.api.proto.ClaimDiskSpaceRequest;
+import io.tidemark.api.proto.ClaimDiskSpaceResponse;
 import io.tidemark.api.proto.EndRestoreRequest;
 import io.tidemark.api.proto.GroupAdminResponse;
 import io.tidemark.api.proto.GroupRestoreGrpc;
@@ -10,6 +13,8 @@ import io.tidemark.api.proto.IngestFileRequest;
 import io.tidemark.node.batch.Urgency;
 import io.tidemark.node.group.HostedGroups;
 import io.tidemark.node.peer.Redirects;
+import io.tidemark.runtime.file.DiskReserve;
+import io.tidemark.runtime.rpc.RpcErrors;
 import io.tidemark.store.proto.BeginRestore;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.EndRestore;
@@ -18,10 +23,12 @@ import io.tidemark.store.proto.EndRestore;
 public final class GroupRestoreService extends GroupRestoreGrpc.GroupRestoreImplBase {
   private final HostedGroups groups;
   private final StoreRestoreSink sink;
+  private final DiskClaims diskClaims;
 
-  public GroupRestoreService(HostedGroups groups, StoreRestoreSink sink) {
+  public GroupRestoreService(HostedGroups groups, StoreRestoreSink sink, DiskReserve diskReserve) {
     this.groups = groups;
     this.sink = sink;
+    diskClaims = new DiskClaims(diskReserve, Ticker.systemTicker());
   }
 
   @Override
@@ -53,6 +60,17 @@ public final class GroupRestoreService extends GroupRestoreGrpc.GroupRestoreImpl
       end.setEndTs(request.getEndTs());
     }
     respond(observer, request.getGroup(), Command.newBuilder().setEndRestore(end));
+  }
+
+  @Override
+  public void claimDiskSpace(
+      ClaimDiskSpaceRequest request, StreamObserver<ClaimDiskSpaceResponse> observer) {
+    RpcErrors.respond(
+        observer,
+        () ->
+            ClaimDiskSpaceResponse.newBuilder()
+                .setGranted(diskClaims.tryClaim(request.getByteCount()))
+                .build());
   }
 
   private void respond(

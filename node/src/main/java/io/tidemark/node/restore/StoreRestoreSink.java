@@ -1,20 +1,27 @@
 package io.tidemark.node.restore;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Channel;
 import io.tidemark.api.GroupId;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.ClaimDiskSpaceRequest;
+import io.tidemark.api.proto.GroupRestoreGrpc;
 import io.tidemark.api.restore.RestoreSink;
 import io.tidemark.client.ClusterRestoreTarget;
 import io.tidemark.node.batch.Urgency;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
 import io.tidemark.runtime.concurrent.Poller;
+import io.tidemark.runtime.rpc.RpcErrors;
 import io.tidemark.store.IngestFileWriter;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.IngestFile;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,11 +36,20 @@ public final class StoreRestoreSink implements RestoreSink {
   private static final Poller FOLLOWER_POLLER =
       new Poller(Duration.ofSeconds(2), Duration.ofMillis(10));
 
+  private static final Duration CLAIM_CALL_TIMEOUT = Duration.ofSeconds(2);
+  private static final Poller CLAIM_POLLER =
+      new Poller(DiskClaims.CLAIM_LIFETIME.multipliedBy(5), Duration.ofMillis(100));
+
   private final HostedGroups groups;
+  private final Function<String, Optional<Channel>> findChannel;
   private final ClusterRestoreTarget cluster;
   private final Semaphore replicatingBytes = new Semaphore(MAX_REPLICATING_BYTES, /* fair= */ true);
 
-  public StoreRestoreSink(HostedGroups groups, ClusterRestoreTarget cluster) {
+  public StoreRestoreSink(
+      HostedGroups groups,
+      ClusterRestoreTarget cluster,
+      Function<String, Optional<Channel>> findChannel) {
+    this.findChannel = findChannel;
     this.groups = groups;
     this.cluster = cluster;
   }
@@ -49,6 +65,11 @@ public final class StoreRestoreSink implements RestoreSink {
     }
   }
 
+  @Override
+  public long measureVersions(Consumer<VersionWriter> producer) {
+    return buildFile(producer).size();
+  }
+
   /** Replicates a file in a group that this node leads, no faster than its followers apply them. */
   void replicateFile(String restoreId, GroupId group, ByteString contents) {
     HostedGroup ledGroup = groups.getLedGroup(group);
@@ -56,6 +77,10 @@ public final class StoreRestoreSink implements RestoreSink {
     replicatingBytes.acquireUninterruptibly(permits); // Every holder has a timeout.
     try {
       waitForFollowers(ledGroup, contents.size());
+      ledGroup
+          .getReplica()
+          .listCaughtUpMembers()
+          .forEach(node -> claimDiskSpace(node, contents.size()));
       var ingest = IngestFile.newBuilder().setRestoreId(restoreId).setContents(contents);
       ledGroup.executeCommand(Command.newBuilder().setIngestFile(ingest), Urgency.IMMEDIATE);
     } finally {
@@ -73,6 +98,31 @@ public final class StoreRestoreSink implements RestoreSink {
             () ->
                 group.getReplica().getFollowerLagEntries() * fileBytes
                     <= HostedGroup.MAX_OUTSTANDING_BYTES);
+  }
+
+  private void claimDiskSpace(String node, int fileBytes) {
+    if (!CLAIM_POLLER.waitUntil(() -> requestDiskSpace(node, fileBytes))) {
+      throw new UnavailableException("other files keep claiming the disk space of node " + node);
+    }
+  }
+
+  /** A node that does not answer cannot object: the group goes on without it. */
+  private boolean requestDiskSpace(String node, int fileBytes) {
+    var request = ClaimDiskSpaceRequest.newBuilder().setByteCount(fileBytes).build();
+    try {
+      return findChannel
+          .apply(node)
+          .map(GroupRestoreGrpc::newBlockingStub)
+          .map(stub -> stub.withDeadlineAfter(CLAIM_CALL_TIMEOUT))
+          .map(stub -> RpcErrors.call(() -> stub.claimDiskSpace(request)).getGranted())
+          .orElse(true);
+    } catch (UnavailableException e) {
+      logger.debug("Cannot claim disk space on {}: {}", node, e.getMessage());
+      return true;
+    } catch (TidemarkException e) {
+      throw new TidemarkException(
+          "cannot store a file on node %s: %s".formatted(node, e.getMessage()), e);
+    }
   }
 
   private static ByteString buildFile(Consumer<VersionWriter> producer) {

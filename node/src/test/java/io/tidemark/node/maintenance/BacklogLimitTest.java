@@ -10,6 +10,8 @@ import io.tidemark.metadata.task.TaskIntent;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.node.InProcessCluster;
+import io.tidemark.runtime.file.DiskReserve;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -45,27 +47,49 @@ class BacklogLimitTest {
     long holdTs = task.holdTs();
 
     assertThat(
-            new Backlog(500, holdTs - 1, Map.of(task.getIncarnation(), 101L))
+            new Backlog(500, 0, holdTs - 1, Map.of(task.getIncarnation(), 101L))
                 .isHeldAboveLimitBy(task, 100))
         .isTrue();
     assertThat(
-            new Backlog(500, holdTs - 1, Map.of(task.getIncarnation(), 100L))
+            new Backlog(500, 0, holdTs - 1, Map.of(task.getIncarnation(), 100L))
                 .isHeldAboveLimitBy(task, 100))
         .isFalse();
-    assertThat(new Backlog(101, holdTs, Map.of()).isHeldAboveLimitBy(task, 100)).isTrue();
-    assertThat(new Backlog(100, holdTs, Map.of()).isHeldAboveLimitBy(task, 100)).isFalse();
+    assertThat(new Backlog(101, 0, holdTs, Map.of()).isHeldAboveLimitBy(task, 100)).isTrue();
+    assertThat(new Backlog(100, 0, holdTs, Map.of()).isHeldAboveLimitBy(task, 100)).isFalse();
   }
 
   @Test
-  void lowersLimitToShareOfFreeDiskSpace() {
-    long gibibyte = 1L << 30;
+  void projectsLimitFromTheSpaceBeyondTheReserve() {
+    var backlog = new Backlog(100, 0, 0, Map.of());
+    assertThat(backlog.projectLimitBytes(500, new DiskReserve(240, () -> 9000), 3)).isEqualTo(500);
+    assertThat(backlog.projectLimitBytes(500, new DiskReserve(240, () -> 540), 3)).isEqualTo(200);
+    assertThat(backlog.projectLimitBytes(500, new DiskReserve(2400, () -> 0), 3)).isEqualTo(100);
+  }
 
-    assertThat(Backlog.computeLimitBytes(64 * gibibyte, 900 * gibibyte, 3))
-        .isEqualTo(64 * gibibyte);
-    assertThat(Backlog.computeLimitBytes(64 * gibibyte, 30 * gibibyte, 3)).isEqualTo(10 * gibibyte);
-    assertThat(Backlog.projectLimitBytes(64 * gibibyte, 54 * gibibyte, 6 * gibibyte, 3))
-        .isEqualTo(10 * gibibyte);
-    assertThat(Backlog.computeLimitBytes(64 * gibibyte, 0, 3))
-        .isEqualTo(Backlog.MIN_DISK_LIMIT_BYTES);
+  @Test
+  void blamesAFullDiskOnlyOnAStalledTaskThatHoldsMuchOfIt() {
+    TaskRecord task = cluster.registerTask();
+    cluster.getMetadata().getTaskRegistry().setIntent(task.getIncarnation(), TaskIntent.REMOVE);
+    long holdTs = task.holdTs();
+    var published = new TaskRecord(task.spec(), 1, TaskIntent.RUN, 1, null, holdTs + 1);
+    var reserve = new DiskReserve(800, () -> 0);
+    var held = new Backlog(40, 20, holdTs + 1, Map.of());
+    long stalledTs = holdTs + 2;
+
+    assertThat(Backlog.isDiskFilledBy(task, List.of(held, held), stalledTs, reserve)).isTrue();
+    assertThat(Backlog.isDiskFilledBy(task, List.of(held), stalledTs, reserve))
+        .as("a small backlog")
+        .isFalse();
+    assertThat(Backlog.isDiskFilledBy(task, List.of(held, held), holdTs, reserve))
+        .as("a task that keeps up")
+        .isFalse();
+    assertThat(Backlog.isDiskFilledBy(published, List.of(held, held), stalledTs, reserve))
+        .as("old versions after the base snapshot")
+        .isFalse();
+    var heldByOther = new Backlog(4000, 0, holdTs - 1, Map.of(task.getIncarnation(), 800L));
+    assertThat(Backlog.isDiskFilledBy(task, List.of(heldByOther), stalledTs, reserve)).isFalse();
+    assertThat(Backlog.isDiskFilledBy(task, List.of(heldByOther, heldByOther), holdTs, reserve))
+        .as("cursors that are stuck")
+        .isTrue();
   }
 }

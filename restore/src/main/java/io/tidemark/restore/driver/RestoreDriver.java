@@ -134,11 +134,16 @@ public final class RestoreDriver implements AutoCloseable {
             RestorePipeline.SortedInput input =
                 pipeline.sortRecords(new RecoveryPoint(backup, point.timestamp(), ranges));
             List<StateChecksum> checksums = new ArrayList<>();
-            pipeline.loadRecords(
-                cluster.target().locateRanges(ranges),
-                input,
-                Optional.empty(),
-                (_, checksum) -> checksums.add(checksum));
+            long storedBytes =
+                pipeline.loadRecords(
+                    cluster.target().locateRanges(ranges),
+                    input,
+                    Optional.empty(),
+                    (_, checksum) -> checksums.add(checksum));
+            TargetCluster.checkDiskSpace(
+                cluster.metadata().getGroupTable().readValue(),
+                storedBytes,
+                input.availableDiskBytes());
             return new RestoreResult(
                 backup.layout().incarnation(),
                 point.timestamp(),

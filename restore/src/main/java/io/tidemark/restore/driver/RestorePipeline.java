@@ -2,13 +2,18 @@ package io.tidemark.restore.driver;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Route;
 import io.tidemark.api.StateChecksum;
 import io.tidemark.restore.catalog.BackupLocation;
 import io.tidemark.restore.driver.RestoreListener.Stage;
+import io.tidemark.restore.proto.FinishSortResponse;
 import io.tidemark.restore.proto.LoadSliceRequest;
+import io.tidemark.restore.proto.LoadSliceResponse;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.scan.BackupScan;
 import io.tidemark.restore.scan.DamagedSnapshotException;
@@ -19,6 +24,7 @@ import io.tidemark.restore.sort.KeyDistribution;
 import io.tidemark.restore.sort.KeySample;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -31,12 +37,17 @@ final class RestorePipeline implements AutoCloseable {
   private static final long MIN_SLICE_BYTES = 16 << 20;
   private static final long MAX_SLICE_BYTES = 512 << 20;
 
-  /** A proven recovery point: the records that the workers have sorted, and the deferred files. */
+  /**
+   * A proven recovery point: the records that the workers have sorted, and the deferred files.
+   *
+   * @param availableDiskBytes by node name, the space that is left for the load
+   */
   record SortedInput(
       ScanTotals totals,
       KeyDistribution distribution,
       long snapshotTs,
-      DeferredFiles deferredFiles) {}
+      DeferredFiles deferredFiles,
+      Map<String, Long> availableDiskBytes) {}
 
   private final TargetCluster cluster;
   private final RestoreListener listener;
@@ -71,9 +82,16 @@ final class RestorePipeline implements AutoCloseable {
         scan.scanState(point.timestamp(), files -> shouldDefer(files, point.ranges()));
     List<KeySample> samples = new ArrayList<>(deferral.samples());
     listener.onProgress(Stage.SORTING, 0);
-    samples.addAll(workers.finishSort());
+    Map<String, FinishSortResponse> responses = workers.finishSort();
+    for (FinishSortResponse response : responses.values()) {
+      samples.addAll(Lists.transform(response.getSamplesList(), KeySample::fromMessage));
+    }
     return new SortedInput(
-        scan.getTotals(), new KeyDistribution(samples), snapshotTs, deferral.files());
+        scan.getTotals(),
+        new KeyDistribution(samples),
+        snapshotTs,
+        deferral.files(),
+        Map.copyOf(Maps.transformValues(responses, FinishSortResponse::getAvailableDiskBytes)));
   }
 
   /** Defers nothing for a target with small regions, each of which would take its own request. */
@@ -88,8 +106,10 @@ final class RestorePipeline implements AutoCloseable {
    *
    * @param restoreId empty for a dry run
    * @param consumer receives the ranges and the checksum of each loaded slice; calls do not overlap
+   * @return in a dry run, the disk space that one copy of the records would take
    */
-  void loadRecords(
+  @CanIgnoreReturnValue
+  long loadRecords(
       List<Route> routes,
       SortedInput input,
       Optional<String> restoreId,
@@ -101,12 +121,15 @@ final class RestorePipeline implements AutoCloseable {
             MIN_SLICE_BYTES,
             MAX_SLICE_BYTES);
     var loadedBytes = new AtomicLong();
+    var storedBytes = new AtomicLong();
     listener.onProgress(Stage.LOADING, 0);
     workers.distributeSlices(
         Slice.planSlices(routes, input.distribution(), sliceBytes),
         cluster.target()::findLeader,
         (worker, slice) -> {
-          StateChecksum checksum = loadSlice(worker, slice, input, restoreId);
+          LoadSliceResponse response = loadSlice(worker, slice, input, restoreId);
+          storedBytes.addAndGet(response.getStoredBytes());
+          var checksum = new StateChecksum(response.getKeyCount(), response.getHashSum());
           synchronized (this) {
             consumer.accept(slice.getRanges(), checksum);
             listener.onProgress(
@@ -114,9 +137,10 @@ final class RestorePipeline implements AutoCloseable {
                 (double) loadedBytes.addAndGet(slice.sizeBytes()) / Math.max(1, totalBytes));
           }
         });
+    return storedBytes.get();
   }
 
-  private StateChecksum loadSlice(
+  private LoadSliceResponse loadSlice(
       WorkerClient worker, Slice slice, SortedInput input, Optional<String> restoreId) {
     KeyRanges ranges = slice.getRanges();
     var request =

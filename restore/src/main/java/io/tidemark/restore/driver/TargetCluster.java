@@ -7,6 +7,7 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.Route;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.NodeAddress;
@@ -14,6 +15,7 @@ import io.tidemark.api.restore.RestoreTarget;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.RestoreReservation;
 import io.tidemark.metadata.topology.GroupAssignment;
+import io.tidemark.metadata.topology.GroupTable;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.restore.catalog.BackupLocation;
 import io.tidemark.restore.sort.KeyDistribution;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -65,6 +68,22 @@ record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool 
           "the target's clock, at %s, is behind the restored time %s"
               .formatted(Timestamps.format(targetTs), Timestamps.format(restore.restoredTs())));
     }
+  }
+
+  /** Checks that each node has room for its groups' equal shares of {@code storedBytes}. */
+  static void checkDiskSpace(
+      GroupTable table, long storedBytes, Map<String, Long> availableBytesByNode) {
+    new TreeMap<>(availableBytesByNode)
+        .forEach(
+            (node, availableBytes) -> {
+              int replicaCount = table.listGroupsOn(node).size();
+              long requiredBytes = Math.ceilDiv(storedBytes, table.groups().size()) * replicaCount;
+              if (requiredBytes > Math.max(0, availableBytes)) {
+                throw new TidemarkException(
+                    "node %s: not enough disk space: its %d replicas would grow by %d bytes, and after sorting it has %d bytes beyond store.disk_reserve_bytes"
+                        .formatted(node, replicaCount, requiredBytes, Math.max(0, availableBytes)));
+              }
+            });
   }
 
   void reserveRanges(RestoreReservation restore) {

@@ -1,15 +1,16 @@
 package io.tidemark.restore.driver;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import io.tidemark.api.GroupId;
-import io.tidemark.api.StateChecksum;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.NodeAddress;
 import io.tidemark.restore.catalog.BackupLocation;
 import io.tidemark.restore.proto.FinishSortRequest;
+import io.tidemark.restore.proto.FinishSortResponse;
 import io.tidemark.restore.proto.LoadSliceRequest;
 import io.tidemark.restore.proto.LoadSliceResponse;
 import io.tidemark.restore.proto.OpenSessionRequest;
@@ -18,7 +19,6 @@ import io.tidemark.restore.proto.ScanRequest;
 import io.tidemark.restore.proto.ScanResponse;
 import io.tidemark.restore.scan.FileScanner;
 import io.tidemark.restore.sort.KeyDistribution;
-import io.tidemark.restore.sort.KeySample;
 import io.tidemark.runtime.concurrent.ConcurrentCalls;
 import io.tidemark.runtime.concurrent.Futures;
 import io.tidemark.runtime.rpc.ChannelPool;
@@ -133,19 +133,22 @@ final class WorkerPool implements FileScanner, AutoCloseable {
     }
   }
 
-  List<KeySample> finishSort() {
+  /** Returns the response of each worker, by node name. */
+  Map<String, FinishSortResponse> finishSort() {
     FinishSortRequest request =
         FinishSortRequest.newBuilder()
             .setSessionId(sessionId)
             .setMaxSampleCount(
                 Math.min(SAMPLES_PER_WORKER, KeyDistribution.MAX_SAMPLE_COUNT / workers.size()))
             .build();
-    return ConcurrentCalls.mapAll(
-            workers, workers.size(), worker -> worker.callWorker(stub -> stub.finishSort(request)))
-        .stream()
-        .flatMap(response -> response.getSamplesList().stream())
-        .map(KeySample::fromMessage)
-        .toList();
+    return ImmutableMap.copyOf(
+        ConcurrentCalls.mapAll(
+            workers,
+            workers.size(),
+            worker ->
+                Map.entry(
+                    worker.getNode().getName(),
+                    worker.callWorker(stub -> stub.finishSort(request)))));
   }
 
   /**
@@ -177,11 +180,10 @@ final class WorkerPool implements FileScanner, AutoCloseable {
   }
 
   /** Completes {@code request} with the session, and sends it to {@code worker}. */
-  StateChecksum loadSlice(WorkerClient worker, LoadSliceRequest.Builder request) {
+  LoadSliceResponse loadSlice(WorkerClient worker, LoadSliceRequest.Builder request) {
     request.setSessionId(sessionId);
     workers.forEach(peer -> request.addWorkers(peer.getNode()));
-    LoadSliceResponse response = worker.callWorker(stub -> stub.loadSlice(request.build()));
-    return new StateChecksum(response.getKeyCount(), response.getHashSum());
+    return worker.callWorker(stub -> stub.loadSlice(request.build()));
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.tidemark.archive.proto.FileReference;
 import io.tidemark.restore.proto.ScanInput;
 import io.tidemark.restore.proto.ScanResponse;
 import io.tidemark.restore.proto.ScannedFile;
+import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.concurrent.Futures;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,7 +33,7 @@ import java.util.function.ToIntFunction;
  *
  * <p>It takes the files in rounds, and divides each round into batches of one partition of the
  * scanner. The segments of a source node tend to have the same keys, so they share a partition,
- * which can then drop old versions early.
+ * which can then drop old versions early. A round also ends at its share of the heap for results.
  */
 final class ScanPipeline {
   private static final int MAX_BATCH_FILES = 16;
@@ -42,7 +43,7 @@ final class ScanPipeline {
   private static final int ROUNDS_IN_FLIGHT = 3;
 
   /** The result for one file: entry {@code index} of the response to its batch. */
-  private record PendingFile(Future<ScanResponse> response, int index) {}
+  private record PendingFile(ScanInput input, Future<ScanResponse> response, int index) {}
 
   private interface BatchSubmitter {
     Future<ScanResponse> submitBatch(int partition, List<ScanInput> batch);
@@ -70,11 +71,18 @@ final class ScanPipeline {
   }
 
   private final FileScanner scanner;
+  private final long maxResultBytes;
   private final Map<String, Integer> partitionsBySource = new HashMap<>();
   private ScanTotals totals = ScanTotals.EMPTY;
 
   ScanPipeline(FileScanner scanner) {
+    this(scanner, SortResources.PROCESS_BUDGET_BYTES / 2);
+  }
+
+  /** Keeps about {@code maxResultBytes} of heap in results that await their delivery. */
+  ScanPipeline(FileScanner scanner, long maxResultBytes) {
     this.scanner = scanner;
+    this.maxResultBytes = maxResultBytes;
   }
 
   /**
@@ -144,7 +152,8 @@ final class ScanPipeline {
   /** As {@link #scanFiles}, but selects no records and adds nothing to the totals. */
   void scanFooters(
       Iterator<ScanInput> files, BooleanSupplier isDone, Consumer<ScannedFile> consumer) {
-    new ScanPipeline(scanner).scanFiles(files, RecordFilter.NO_RECORDS, isDone, consumer);
+    new ScanPipeline(scanner, maxResultBytes)
+        .scanFiles(files, RecordFilter.NO_RECORDS, isDone, consumer);
   }
 
   private void deliverResults(
@@ -153,14 +162,16 @@ final class ScanPipeline {
       BooleanSupplier isDone,
       Consumer<ScannedFile> consumer) {
     Deque<Iterator<PendingFile>> rounds = new ArrayDeque<>();
+    var estimator = new ResultSizeEstimator();
     while (!isDone.getAsBoolean()) {
       if (rounds.size() < ROUNDS_IN_FLIGHT && files.hasNext()) {
-        rounds.add(submitRound(files, submitter));
+        rounds.add(submitRound(files, submitter, estimator));
       } else if (rounds.isEmpty()) {
         return;
       } else if (rounds.element().hasNext()) {
         PendingFile pending = rounds.element().next();
         ScannedFile file = Futures.awaitResult(pending.response()).getFiles(pending.index());
+        estimator.recordResult(pending.input(), file);
         totals = totals.plus(file);
         consumer.accept(file);
       } else {
@@ -169,17 +180,22 @@ final class ScanPipeline {
     }
   }
 
-  private Iterator<PendingFile> submitRound(Iterator<ScanInput> files, BatchSubmitter submitter) {
+  private Iterator<PendingFile> submitRound(
+      Iterator<ScanInput> files, BatchSubmitter submitter, ResultSizeEstimator estimator) {
     var round = new FileList(scanner.getConcurrency());
-    while (!round.isFull() && files.hasNext()) {
-      round.addFile(files.next());
+    long resultBytes = 0;
+    while (!round.isFull() && resultBytes <= maxResultBytes / ROUNDS_IN_FLIGHT && files.hasNext()) {
+      ScanInput file = files.next();
+      round.addFile(file);
+      resultBytes += estimator.estimateHeapBytes(file);
     }
     Map<String, PendingFile> pendingByName = new HashMap<>();
     for (List<ScanInput> batch : splitByPartition(round.files)) {
       Future<ScanResponse> response =
           submitter.submitBatch(assignPartition(batch.getFirst()), batch);
       for (int index = 0; index < batch.size(); index++) {
-        pendingByName.put(batch.get(index).getName(), new PendingFile(response, index));
+        pendingByName.put(
+            batch.get(index).getName(), new PendingFile(batch.get(index), response, index));
       }
     }
     return round.files.stream()

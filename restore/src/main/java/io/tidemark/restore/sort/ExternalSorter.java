@@ -148,7 +148,7 @@ public final class ExternalSorter implements AutoCloseable {
 
   @CanIgnoreReturnValue
   private SortedRun writeRun(RecordCursor cursor) {
-    SortedRun run = SortedRun.writeRun(cursor, resources.temporaryDirectory());
+    SortedRun run = SortedRun.writeRun(cursor, resources);
     openRuns.add(run);
     if (isClosed) {
       closeRun(run);

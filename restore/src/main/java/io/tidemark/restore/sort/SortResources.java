@@ -2,6 +2,7 @@ package io.tidemark.restore.sort;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.tidemark.runtime.file.DiskReserve;
 import java.nio.file.Path;
 
 /**
@@ -10,8 +11,10 @@ import java.nio.file.Path;
  * @param temporaryDirectory holds unlinked files, which the system reclaims even after a crash
  * @param memoryBytes the heap for buffered records
  * @param threadCount the number of concurrent merges
+ * @param diskReserve the space that the temporary files must leave free
  */
-public record SortResources(Path temporaryDirectory, long memoryBytes, int threadCount) {
+public record SortResources(
+    Path temporaryDirectory, long memoryBytes, int threadCount, DiskReserve diskReserve) {
   public static final long PROCESS_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
   private static final long MIN_BYTES_PER_THREAD = 16 << 20;
@@ -23,6 +26,10 @@ public record SortResources(Path temporaryDirectory, long memoryBytes, int threa
         "memoryBytes=%s and threadCount=%s must be positive",
         memoryBytes,
         threadCount);
+  }
+
+  public SortResources(Path temporaryDirectory, long memoryBytes, int threadCount) {
+    this(temporaryDirectory, memoryBytes, threadCount, DiskReserve.NONE);
   }
 
   /** Uses up to a quarter of this process's heap, and as many of its cores as that can supply. */
@@ -41,6 +48,10 @@ public record SortResources(Path temporaryDirectory, long memoryBytes, int threa
   /** As {@link #forProcess(Path)}, in the system's temporary directory. */
   public static SortResources forProcess() {
     return forProcess(Path.of(System.getProperty("java.io.tmpdir")));
+  }
+
+  public SortResources withDiskReserve(DiskReserve reserve) {
+    return new SortResources(temporaryDirectory, memoryBytes, threadCount, reserve);
   }
 
   public long getBytesPerThread() {

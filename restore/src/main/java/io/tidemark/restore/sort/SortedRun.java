@@ -8,6 +8,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.format.RecordBuffer;
 import io.tidemark.archive.format.Records;
+import io.tidemark.runtime.file.DiskReserve;
 import io.tidemark.runtime.file.LocalFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -39,12 +40,14 @@ final class SortedRun implements AutoCloseable {
   private record Block(Key lastKey, long position, int length) {}
 
   private final Path directory;
+  private final DiskReserve diskReserve;
   private final FileChannel channel;
   private final List<Block> blocks = new ArrayList<>();
   private Key firstKey = Key.MAXIMUM;
 
-  private SortedRun(Path directory) {
-    this.directory = directory;
+  private SortedRun(SortResources resources) {
+    directory = resources.temporaryDirectory();
+    diskReserve = resources.diskReserve();
     try {
       Files.createDirectories(directory);
       channel =
@@ -58,9 +61,9 @@ final class SortedRun implements AutoCloseable {
     }
   }
 
-  /** Writes the remaining records of {@code cursor} to a new run in {@code directory}. */
-  static SortedRun writeRun(RecordCursor cursor, Path directory) {
-    var run = new SortedRun(directory);
+  /** Writes the remaining records of {@code cursor} to a new run. */
+  static SortedRun writeRun(RecordCursor cursor, SortResources resources) {
+    var run = new SortedRun(resources);
     try {
       run.writeRecords(cursor);
       return run;
@@ -101,6 +104,7 @@ final class SortedRun implements AutoCloseable {
   }
 
   private void flushBuffer(RecordBuffer buffer) {
+    diskReserve.checkAvailable(buffer.getSize());
     ByteBuffer bytes = ByteBuffer.wrap(buffer.getData(), 0, buffer.getSize());
     try {
       while (bytes.hasRemaining()) {

@@ -39,7 +39,9 @@ public final class RestoreWorkerService extends RestoreWorkerGrpc.RestoreWorkerI
   private RestoreWorkerService(ServerContext context, RestoreSink sink) {
     this.context = context;
     this.sink = sink;
-    this.resources = SortResources.forProcess(context.getDataDirectory().resolve("restore"));
+    this.resources =
+        SortResources.forProcess(context.getDataDirectory().resolve("restore"))
+            .withDiskReserve(context.getDiskReserve());
   }
 
   /** Adds the service to the node's server. It holds no resources while it has no session. */

@@ -41,6 +41,7 @@ final class SliceLoader {
   private final int initialBatchBytes;
   private final Map<GroupId, RecordBuffer> batches = new HashMap<>();
   private long bufferedBytes;
+  private long storedBytes;
 
   /**
    * Uses half of {@code memoryBytes} for batches, and a quarter each for pages and stored blocks.
@@ -84,12 +85,14 @@ final class SliceLoader {
       while (Records.compareKey(block, offset, routes.get(routeIndex).range().endKey()) >= 0) {
         routeIndex++;
       }
-      if (request.hasRestoreId()) {
-        bufferRecord(routes.get(routeIndex).group(), block, offset);
-      }
+      bufferRecord(routes.get(routeIndex).group(), block, offset);
     }
     batches.forEach(this::ingestBatch);
-    return LoadSliceResponse.newBuilder().setKeyCount(keyCount).setHashSum(hashSum).build();
+    return LoadSliceResponse.newBuilder()
+        .setKeyCount(keyCount)
+        .setHashSum(hashSum)
+        .setStoredBytes(storedBytes)
+        .build();
   }
 
   private void bufferRecord(GroupId group, byte[] block, int offset) {
@@ -108,7 +111,11 @@ final class SliceLoader {
 
   private void ingestBatch(GroupId group, RecordBuffer batch) {
     if (!batch.isEmpty()) {
-      sink.ingestVersions(request.getRestoreId(), group, writer -> writeVersions(batch, writer));
+      if (request.hasRestoreId()) {
+        sink.ingestVersions(request.getRestoreId(), group, writer -> writeVersions(batch, writer));
+      } else {
+        storedBytes += sink.measureVersions(writer -> writeVersions(batch, writer));
+      }
       bufferedBytes -= batch.getSize();
       batch.clear();
     }

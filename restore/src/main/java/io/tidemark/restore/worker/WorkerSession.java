@@ -96,6 +96,7 @@ final class WorkerSession implements AutoCloseable {
           sorter.consolidateRuns();
           return FinishSortResponse.newBuilder()
               .addAllSamples(KeySample.encodeSamples(sorter.listSamples(), maxSampleCount))
+              .setAvailableDiskBytes(resources.diskReserve().measureAvailableBytes())
               .build();
         });
   }

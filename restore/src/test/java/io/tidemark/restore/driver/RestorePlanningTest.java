@@ -1,6 +1,7 @@
 package io.tidemark.restore.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import io.tidemark.api.GroupId;
@@ -8,10 +9,13 @@ import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Route;
+import io.tidemark.metadata.topology.GroupAssignment;
+import io.tidemark.metadata.topology.GroupTable;
 import io.tidemark.restore.sort.KeyDistribution;
 import io.tidemark.restore.sort.KeySample;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,5 +123,20 @@ class RestorePlanningTest {
                         index == regionCount - 1 ? Key.MAXIMUM : createKey((index + 1) * width)),
                     new GroupId(index % groupCount)))
         .toList();
+  }
+
+  @Test
+  void dryRunNeedsDiskSpaceForTheReplicasOfEachNode() {
+    var table =
+        new GroupTable(
+            3,
+            List.of(
+                new GroupAssignment(new GroupId(1), List.of("a", "b"), "a", null, false),
+                new GroupAssignment(new GroupId(2), List.of("a", "c"), "a", null, false)));
+
+    TargetCluster.checkDiskSpace(table, 100, Map.of("a", 100L, "b", 50L, "idle", -1L));
+
+    assertThatThrownBy(() -> TargetCluster.checkDiskSpace(table, 100, Map.of("a", 99L, "b", 50L)))
+        .hasMessageContainingAll("node a: not enough disk space", "100 bytes", "99 bytes");
   }
 }

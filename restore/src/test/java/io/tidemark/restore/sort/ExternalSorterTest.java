@@ -13,10 +13,12 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.format.RecordBuffer;
 import io.tidemark.archive.format.Records;
+import io.tidemark.runtime.file.DiskReserve;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -181,5 +183,19 @@ class ExternalSorterTest {
       changes.add(cursor.decodeChange());
     }
     return changes;
+  }
+
+  @Test
+  void stopsAtTheDiskReserve() {
+    var resources =
+        new SortResources(directory, 1 << 20, 1).withDiskReserve(new DiskReserve(1000, () -> 1001));
+    try (var sorter = new ExternalSorter(resources, VersionPolicy.ALL)) {
+      var records = new RecordBuffer(100);
+      records.addChange(new Change(Key.ofUtf8("key"), 1, ByteString.copyFromUtf8("value")));
+      Iterator<byte[]> blocks = List.of(records.toByteArray()).iterator();
+
+      assertThatThrownBy(() -> sorter.addRun(List.of(blocks)))
+          .hasMessageContainingAll("disk space", "1001 bytes are free", "1000 bytes for commits");
+    }
   }
 }

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param groupsPerNode the number of groups that each node of a new cluster leads
  * @param maxRegionBytes the size above which a region is split
  * @param maxBacklogBytes the size of one group's changelog above which the task that holds it fails
+ * @param diskReserveBytes the free disk space that backlogs and restores leave to commits; null for
+ *     a quarter of the disk, up to 4 GiB
  * @param lockPushAge the age from which a lock is resolved or pushed before a flush
  * @param lockPushTimeout how long a flush waits for the primaries of those locks
  * @param blockCacheBytes the read cache of a node; null for a quarter of its maximum heap size
@@ -31,6 +33,7 @@ public record StoreConfig(
     int groupsPerNode,
     long maxRegionBytes,
     long maxBacklogBytes,
+    @Nullable Long diskReserveBytes,
     Duration lockPushAge,
     Duration lockPushTimeout,
     @Nullable Long blockCacheBytes,
@@ -52,6 +55,9 @@ public record StoreConfig(
     InputChecks.checkPositive("max_backlog_bytes", maxBacklogBytes);
     InputChecks.checkPositive("lock_push_age", lockPushAge);
     InputChecks.checkPositive("lock_push_timeout", lockPushTimeout);
+    if (diskReserveBytes != null) {
+      InputChecks.checkPositive("disk_reserve_bytes", diskReserveBytes);
+    }
     if (blockCacheBytes != null) {
       InputChecks.checkPositive("block_cache_bytes", blockCacheBytes);
     }

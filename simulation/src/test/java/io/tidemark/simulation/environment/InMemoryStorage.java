@@ -105,6 +105,9 @@ public final class InMemoryStorage implements Storage {
   }
 
   @Override
+  public void compactRange(Table table, KeyRange range) {}
+
+  @Override
   public void ingestFile(KeyRanges ranges, ByteString contents, Optional<Path> existingFile) {
     throw new UnsupportedOperationException("only RocksDB can read an SST file");
   }

@@ -30,6 +30,9 @@ public final class RestoreIngester {
   private final LockTable locks;
   private final OutgoingMoves moves;
 
+  /** What aborted restores have erased since the last compaction. Not replicated state. */
+  private KeyRanges erasedRanges = KeyRanges.of();
+
   public RestoreIngester(
       Storage storage,
       RegionTable regions,
@@ -82,8 +85,17 @@ public final class RestoreIngester {
       fence.ifPresent(ranges -> fences.raiseMinReadTs(ranges, command.getEndTs()));
     } else {
       fence.ifPresent(ranges -> versions.eraseRanges(ranges.ranges()));
+      erasedRanges = erasedRanges.union(fence.orElse(KeyRanges.of()));
     }
     fences.removeFence(command.getRestoreId());
+  }
+
+  public KeyRanges getErasedRanges() {
+    return erasedRanges;
+  }
+
+  public void forgetErasedRanges(KeyRanges compactedRanges) {
+    erasedRanges = erasedRanges.subtract(compactedRanges);
   }
 
   private void checkAvailable(KeyRange range) {

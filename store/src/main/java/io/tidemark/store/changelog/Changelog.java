@@ -111,6 +111,11 @@ public final class Changelog {
     return new KeyRange(Key.MINIMUM, ChunkKey.encodeRangeFrom(firstOffset).startKey());
   }
 
+  /** Returns the size of all chunks that have ever been truncated. */
+  public long getTruncatedBytes() {
+    return totalBytes - estimateBytesFrom(firstOffset);
+  }
+
   public long estimateBytesFrom(long offset) {
     long retainedOffset = Math.max(offset, firstOffset);
     return retainedOffset >= endOffset

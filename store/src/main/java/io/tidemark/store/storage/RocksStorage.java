@@ -47,6 +47,7 @@ public final class RocksStorage implements Storage {
   private final List<ColumnFamilyDescriptor> descriptors;
   private final List<ColumnFamilyHandle> columnFamilies = new ArrayList<>();
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private final ManualCompactor compactor = new ManualCompactor();
   private final WriteBatch batch = new WriteBatch();
   private Set<Key> batchKeys = new HashSet<>();
   private long batchBytes;
@@ -186,6 +187,13 @@ public final class RocksStorage implements Storage {
   }
 
   @Override
+  public void compactRange(Table table, KeyRange range) {
+    byte[] start = range.startKey().getBytes();
+    runWhileOpen(
+        () -> compactor.compactRange(database, getColumnFamily(table), start, getEndBytes(range)));
+  }
+
+  @Override
   public void flushMemtables() {
     completeIngestion();
     try (var flushOptions = new FlushOptions().setWaitForFlush(true)) {
@@ -203,8 +211,10 @@ public final class RocksStorage implements Storage {
 
   @Override
   public void loadCheckpoint(Path checkpointDirectory) throws IOException {
+    compactor.setCanceled(true);
     lifecycleLock.writeLock().lock();
     try {
+      compactor.setCanceled(false);
       closeDatabase();
       clearDirectory();
       RocksFiles.copyCheckpoint(checkpointDirectory, directory);
@@ -218,9 +228,11 @@ public final class RocksStorage implements Storage {
 
   @Override
   public void close() {
+    compactor.setCanceled(true);
     lifecycleLock.writeLock().lock();
     try {
       closeDatabase();
+      compactor.close();
       batch.close();
       writeOptions.close();
     } finally {

@@ -57,6 +57,9 @@ public interface Storage extends StorageReader, AutoCloseable {
    */
   void discardRange(Table table, KeyRange range);
 
+  /** Rewrites the files of {@code range} without their deleted rows. Thread-safe. */
+  void compactRange(Table table, KeyRange range);
+
   /** Does ahead of time most of the work of the next checkpoint. Thread-safe. */
   void flushMemtables();
 

@@ -33,9 +33,22 @@ public final class LineageTracker {
               .setInitialClosedTs(timestamps.getClosedTs())
               .build());
     }
-    while (epochs.size() > 1 && epochs.get(1).getInitialClosedTs() < timestamps.getRetentionTs()) {
-      epochs.removeFirst();
+    epochs.subList(0, countExpiredEpochs(timestamps.getRetentionTs())).clear();
+  }
+
+  /** Returns the first entry of the epochs that {@code retentionTs} would keep. */
+  public long findFirstRetainedIndex(long retentionTs) {
+    return epochs.isEmpty()
+        ? 0
+        : epochs.get(countExpiredEpochs(retentionTs)).getEpoch().getFirstIndex();
+  }
+
+  private int countExpiredEpochs(long retentionTs) {
+    int count = 0;
+    while (count + 1 < epochs.size() && epochs.get(count + 1).getInitialClosedTs() < retentionTs) {
+      count++;
     }
+    return count;
   }
 
   Lineage getLineage() {
