@@ -61,3 +61,13 @@ certificate comes from an authority that it does not itself trust, and would kee
 
 The audit's three scripts now lose no commit and read no wrong key. A 0.4.0 cluster with TLS was upgraded one server at a time under
 a 0.4.0 client's load, with no aborted transaction. `chaos` with the three new faults ran nine rounds without a violation.
+
+One node of three alternated between the builds at up to 300 commits/s with TLS, on a machine that other work overloaded.
+
+| Figure | 0.4.0 | With the checks |
+|---|---|---|
+| From the start after a kill until healthy, s | 3.73, 3.80, 3.45, 3.84 | 4.24, 3.62, 3.42, 3.37 |
+| That node's CPU for each commit, ms | 1.72, 1.51, 1.44, 1.38 | 1.59, 1.47, 1.45, 1.49 |
+
+The medians of the CPU are equal, but the spread is too wide to exclude a change of a few percent. With the probe of its own
+address, a restart had taken 3.0 to 3.7 s against 2.7 s.
