@@ -24,7 +24,7 @@ class MainTest {
   private static final Pattern SHELL_WORD = Pattern.compile("'[^']*'|\"[^\"]*\"|\\S+");
 
   /** Valid as a number, a timestamp and a name. */
-  private static final String SHELL_VARIABLE_VALUE = "1";
+  private static final String SHELL_VARIABLE_VALUE = "471695649174192128";
 
   private final StringWriter out = new StringWriter();
   private final StringWriter err = new StringWriter();
