@@ -12,6 +12,7 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [The owner finds every object, in one state machine](found-objects.md)
 - [One znode for the task registry](metadata-registry.md)
 - [Rejoining with an empty or old disk](replica-rejoin.md)
+- [One dead node and one restart](dead-node-restart.md)
 - [Losing more disks than a group tolerates](disk-rollback.md)
 - [Identity of clusters, processes and disks](process-identity.md)
 - [Which task fails at the backlog limit](backlog-limit.md)

@@ -110,7 +110,14 @@ final class PlacementService extends PlacementGrpc.PlacementImplBase {
 
   @Override
   public void describeFleet(DescribeFleetRequest request, StreamObserver<FleetStatus> observer) {
-    fleetCalls.submitCall(observer, () -> termSupplier.get().getFleet().describeFleet());
+    fleetCalls.submitCall(
+        observer,
+        () -> {
+          FleetController fleet = termSupplier.get().getFleet();
+          return request.hasNodeToStop()
+              ? fleet.checkStop(request.getNodeToStop())
+              : fleet.describeFleet();
+        });
   }
 
   @Override

@@ -39,15 +39,24 @@ record FleetDocument(List<Node> nodes, List<UnsettledGroup> unsettledGroups) {
     }
   }
 
-  record UnsettledGroup(int group, String reason) {}
+  record UnsettledGroup(int group, String reason) {
+    String formatText() {
+      return "Group %d: %s".formatted(group, reason);
+    }
+  }
 
   static FleetDocument fromMessage(FleetStatus status) {
     return new FleetDocument(
         status.getNodesList().stream().map(Node::fromMessage).toList(),
-        status.getUnsettledGroupsMap().entrySet().stream()
-            .sorted(Map.Entry.comparingByKey())
-            .map(entry -> new UnsettledGroup(entry.getKey(), entry.getValue()))
-            .toList());
+        listGroups(status.getUnsettledGroupsMap()));
+  }
+
+  /** Converts {@code reasons}, which are by group ID, to a list in that order. */
+  static List<UnsettledGroup> listGroups(Map<Integer, String> reasons) {
+    return reasons.entrySet().stream()
+        .sorted(Map.Entry.comparingByKey())
+        .map(entry -> new UnsettledGroup(entry.getKey(), entry.getValue()))
+        .toList();
   }
 
   String formatText() {
@@ -72,7 +81,7 @@ record FleetDocument(List<Node> nodes, List<UnsettledGroup> unsettledGroups) {
           .forEach(problem -> text.append("\nNode %s: %s".formatted(node.name(), problem)));
     }
     for (UnsettledGroup group : unsettledGroups) {
-      text.append("\nGroup %d: %s".formatted(group.group(), group.reason()));
+      text.append('\n').append(group.formatText());
     }
     return text.toString();
   }

@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       ListNodesCommand.class,
       WaitForNodesCommand.class,
+      CheckNodeStopCommand.class,
       DrainNodeCommand.class,
       RemoveNodeCommand.class
     })

@@ -14,6 +14,7 @@ import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -31,6 +32,18 @@ public final class FleetAdmin implements AutoCloseable {
 
   public FleetStatus describeFleet() {
     return callPlacement(stub -> stub.describeFleet(DescribeFleetRequest.getDefaultInstance()));
+  }
+
+  /** Returns the groups that would have no quorum without {@code node}, each with the reason. */
+  public Map<Integer, String> findStopBlockers(String node) {
+    var request = DescribeFleetRequest.newBuilder().setNodeToStop(node).build();
+    FleetStatus status = callPlacement(stub -> stub.describeFleet(request));
+    if (!status.hasStopCheck()) {
+      throw new InvalidInputException(
+          "the placement leader runs a release before 0.5.0 and cannot check node '%s'; use 'node wait'"
+              .formatted(node));
+    }
+    return status.getStopCheck().getBlockingGroupsMap();
   }
 
   /** Starts moving every replica off {@code node}. The drain continues without this client. */

@@ -10,6 +10,7 @@ import io.tidemark.api.proto.GroupAdminResponse;
 import io.tidemark.api.proto.PingNodeRequest;
 import io.tidemark.api.proto.PingNodeResponse;
 import io.tidemark.api.proto.TransferLeaderRequest;
+import io.tidemark.api.proto.WaitingReplica;
 import io.tidemark.metadata.topology.GroupAssignment;
 import io.tidemark.metadata.topology.GroupTable;
 import io.tidemark.metadata.zookeeper.Document;
@@ -97,6 +98,18 @@ public final class GroupAdministrator {
     groups.findReplicaFailure().ifPresent(response::setReplicaFailure);
     groups.findDiskFailure().ifPresent(response::setDiskFailure);
     slowness.findDescription().ifPresent(response::setSlowness);
+    for (HostedGroup group : groups.listGroups()) {
+      Replica<?> replica = group.getReplica();
+      List<String> awaitedMembers = replica.listAwaitedMembers();
+      if (replica.findLeader().isEmpty() || !awaitedMembers.isEmpty()) {
+        response.putWaitingReplicas(
+            group.getId().value(),
+            WaitingReplica.newBuilder()
+                .addAllVoters(replica.getMembers())
+                .addAllAwaitedMembers(awaitedMembers)
+                .build());
+      }
+    }
     if (request.hasOfferedGroup() && response.getSlowness().isEmpty()) {
       var group = new GroupId(request.getOfferedGroup());
       if (!groups.getGroup(group).getReplica().runTrialElection().join()) {

@@ -73,6 +73,15 @@ public final class FleetController implements AutoCloseable {
         planStep(table, view), probe.pingNodes(report.listUnconfirmedNodes()));
   }
 
+  /** Returns a status that holds only the groups that would have no quorum without {@code node}. */
+  public FleetStatus checkStop(String node) {
+    checkRegistered(node);
+    var report = new FleetReport(groupTable.readValue(), observer.readView());
+    return FleetStatus.newBuilder()
+        .setStopCheck(report.checkStop(node, probe.pingNodes(report.listPeers(node))))
+        .build();
+  }
+
   /** Starts moving the replicas off {@code node}, unless the other nodes cannot hold them. */
   public synchronized void drainNode(String node) {
     checkRegistered(node);

@@ -4,12 +4,14 @@ import io.tidemark.api.proto.FleetStatus;
 import io.tidemark.api.proto.GroupRoute;
 import io.tidemark.api.proto.NodeStatus;
 import io.tidemark.api.proto.PingNodeResponse;
+import io.tidemark.api.proto.StopCheck;
 import io.tidemark.metadata.topology.GroupAssignment;
 import io.tidemark.metadata.topology.GroupTable;
 import io.tidemark.metadata.topology.Member;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Describes the nodes and groups to an operator. */
 record FleetReport(GroupTable table, FleetView view) {
@@ -35,10 +37,37 @@ record FleetReport(GroupTable table, FleetView view) {
               .setSlowness(answer.map(PingNodeResponse::getSlowness).orElse("")));
     }
     for (GroupAssignment group : plannedTable.groups()) {
-      findUnsettledReason(group)
+      findUnsettledReason(group, diagnoseGroup(group, answers))
           .ifPresent(reason -> status.putUnsettledGroups(group.group().value(), reason));
     }
     return status.build();
+  }
+
+  /** Returns the nodes with a session that share a group with {@code node}, and the node itself. */
+  List<Member> listPeers(String node) {
+    return table.listGroupsOn(node).stream()
+        .flatMap(group -> group.replicas().stream())
+        .distinct()
+        .filter(view.liveNodes()::contains)
+        .flatMap(name -> Stream.ofNullable(view.nodes().get(name)))
+        .toList();
+  }
+
+  /** {@code answers} come from the nodes of {@link #listPeers}. */
+  StopCheck checkStop(String node, Map<String, Optional<PingNodeResponse>> answers) {
+    var check = StopCheck.newBuilder();
+    for (GroupAssignment group : table.listGroupsOn(node)) {
+      diagnoseGroup(group, answers)
+          .findStopBlocker(node)
+          .ifPresent(reason -> check.putBlockingGroups(group.group().value(), reason));
+    }
+    return check.build();
+  }
+
+  private QuorumDiagnosis diagnoseGroup(
+      GroupAssignment group, Map<String, Optional<PingNodeResponse>> answers) {
+    return new QuorumDiagnosis(
+        group, Optional.ofNullable(view.ledGroups().get(group.group())), answers);
   }
 
   private List<GroupRoute> listLedGroups(Member node) {
@@ -79,9 +108,9 @@ record FleetReport(GroupTable table, FleetView view) {
         .allMatch(group -> view.isCaughtUp(group.group(), node));
   }
 
-  private Optional<String> findUnsettledReason(GroupAssignment group) {
+  private Optional<String> findUnsettledReason(GroupAssignment group, QuorumDiagnosis diagnosis) {
     if (!view.ledGroups().containsKey(group.group())) {
-      return Optional.of("no leader among " + group.replicas());
+      return Optional.of(diagnosis.describeMissingLeader());
     }
     if (group.change() != null) {
       return Optional.of("changing its members to " + group.listTargetMembers());
@@ -92,7 +121,9 @@ record FleetReport(GroupTable table, FleetView view) {
                 node -> !view.liveNodes().contains(node) || !view.isCaughtUp(group.group(), node))
             .toList();
     if (!laggingNodes.isEmpty()) {
-      return Optional.of("waiting for " + laggingNodes);
+      List<String> learners = diagnosis.listLearners();
+      return Optional.of(
+          "waiting for " + laggingNodes + (learners.isEmpty() ? "" : "; learners: " + learners));
     }
     if (!table.groups().contains(group)) {
       return Optional.of("changing its preferred leader to " + group.preferredLeader());

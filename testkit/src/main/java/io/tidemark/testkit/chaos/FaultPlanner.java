@@ -60,6 +60,7 @@ final class FaultPlanner {
       case KILL, PAUSE, KILL_CLUSTER, ROLLING_RESTART, RANDOM_PARTITION -> true;
       // The guarantees assume that the object store keeps what it acknowledged.
       case EMPTY_DISK, OLD_DISK, CLOCK_SKEW -> role != OBJECT_STORE;
+      case DEAD_NODE_AND_RESTART, DEAD_NODE_AND_CRASH -> role == NODE;
       case FULL_DISK -> role == NODE || role == METADATA;
       case NEW_PORT, CLONE, CLONE_DURING_PAUSE, ISOLATE, ONE_WAY_PARTITION ->
           role != OBJECT_STORE && role != METADATA;

@@ -46,6 +46,8 @@ public record FaultInjector(FaultCluster faultCluster, Fault fault) {
       }
       case KILL_CLUSTER -> processFaults.killCluster();
       case ROLLING_RESTART -> processFaults.restartEachProcess();
+      case DEAD_NODE_AND_RESTART -> processFaults.restartPeerOfDeadNode(target, random);
+      case DEAD_NODE_AND_CRASH -> processFaults.crashPeerOfDeadNode(target, random);
       case ISOLATE ->
           blockTraffic((sender, receiver) -> sender.equals(target) != receiver.equals(target));
       case ISOLATE_FROM_PEERS ->

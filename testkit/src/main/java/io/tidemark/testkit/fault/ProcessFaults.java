@@ -8,7 +8,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
 import org.apache.commons.io.file.PathUtils;
 
 /** Faults of processes and their disks. Each lasts for {@code duration} and leaves all running. */
@@ -90,6 +95,39 @@ record ProcessFaults(LocalCluster cluster, Duration duration) {
         cluster.waitUntilHealthy(process.name());
       }
     }
+  }
+
+  /** Stops and starts another node before the groups can have demoted the killed one. */
+  void restartPeerOfDeadNode(String name, Random random) throws InterruptedException {
+    cluster.killProcess(name);
+    choosePeer(name, random)
+        .ifPresent(
+            peer -> {
+              cluster.stopProcess(peer);
+              cluster.startProcess(peer);
+            });
+    Thread.sleep(duration);
+    cluster.startProcess(name);
+  }
+
+  /** Kills a second node, which may lose its disk, before, during or after the first's demotion. */
+  void crashPeerOfDeadNode(String name, Random random) throws IOException, InterruptedException {
+    cluster.killProcess(name);
+    Thread.sleep(duration);
+    Optional<String> peer = choosePeer(name, random);
+    if (peer.isPresent() && random.nextBoolean()) {
+      restartWithEmptyDisk(peer.get());
+    } else {
+      peer.map(cluster::getProcess).ifPresent(this::restartProcess);
+    }
+    Thread.sleep(duration);
+    cluster.startProcess(name);
+  }
+
+  private Optional<String> choosePeer(String name, Random random) {
+    List<ProcessSpec> nodes = new ArrayList<>(cluster.listProcesses(ProcessRole.NODE));
+    Collections.shuffle(nodes, random);
+    return nodes.stream().map(ProcessSpec::name).filter(node -> !node.equals(name)).findFirst();
   }
 
   private void restartProcess(ProcessSpec process) {
