@@ -15,6 +15,8 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [One dead node and one restart](dead-node-restart.md)
 - [Losing more disks than a group tolerates](disk-rollback.md)
 - [Identity of clusters, processes and disks](process-identity.md)
+- [Gating the vote of a metadata server](metadata-vote-gate.md)
+- [Surviving lost metadata](lost-metadata.md)
 - [Which task fails at the backlog limit](backlog-limit.md)
 
 ## Testing

@@ -20,7 +20,8 @@ scrape_configs:
         labels: {role: coordinator}
       - targets: ["control-a.example.com:7411", "control-b.example.com:7411", "control-c.example.com:7411"]
         labels: {role: placement}
-      - targets: ["control-a.example.com:7401", "control-b.example.com:7401", "control-c.example.com:7401"]
+      - targets: ["control-a.example.com:7401", "control-b.example.com:7401", "control-c.example.com:7401",
+                  "control-d.example.com:7401", "control-e.example.com:7401"]
         labels: {role: metadata}
       - targets: ["control-a.example.com:7431"]
         labels: {role: compactor}

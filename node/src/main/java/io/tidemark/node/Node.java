@@ -11,12 +11,18 @@ import io.tidemark.node.admin.GroupAdministrator;
 import io.tidemark.node.admin.NodeAdminService;
 import io.tidemark.node.admin.RegionAdministrator;
 import io.tidemark.node.bootstrap.ClusterInitializer;
+import io.tidemark.node.bootstrap.MetadataRebuildService;
+import io.tidemark.node.bootstrap.MetadataRebuildService.LocalReplicas;
+import io.tidemark.node.bootstrap.NodeInventories;
 import io.tidemark.node.feed.StoreFeed;
 import io.tidemark.node.feed.TimestampCloser;
 import io.tidemark.node.group.AssignmentReconciler;
+import io.tidemark.node.group.CommittedMembers;
+import io.tidemark.node.group.DiskOrigin;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
 import io.tidemark.node.group.PeerProbe;
+import io.tidemark.node.group.RemovalCheck;
 import io.tidemark.node.group.ReplicaSupervisor;
 import io.tidemark.node.health.ReplicaMonitor;
 import io.tidemark.node.health.Slowness;
@@ -80,9 +86,20 @@ public final class Node implements Closeable {
     parts.register(client::close);
 
     ReplicaHost replicaHost = startReplicaHost(directory);
+    var origin = new DiskOrigin(context.getDataDirectory(), replicaHost, metadata);
+    if (!metadata.getGroupTable().readValue().groups().isEmpty()) {
+      origin.verifyDisk();
+    }
+    var removalCheck = new RemovalCheck(name, new CommittedMembers(this::findChannel));
     var supervisor =
         new ReplicaSupervisor(
-            name, metadata, replicaHost, directory.getStoreDirectory(), config.store());
+            name,
+            metadata,
+            replicaHost,
+            directory.getStoreDirectory(),
+            config.store(),
+            origin,
+            removalCheck);
     parts.register(supervisor::close);
     groups = supervisor.getGroups();
     context.getHttpEndpoint().addHealthCheck("replicas", supervisor::hasRecovered);
@@ -104,7 +121,10 @@ public final class Node implements Closeable {
         .addService(
             new GroupRestoreService(groups, restoreSink, context.getDiskReserve()), Role.ADMIN);
     startKvService();
-    startAdminServices(startHeartbeats(), startMonitors(probe));
+    startAdminServices(
+        startHeartbeats(),
+        startMonitors(probe),
+        new LocalReplicas(name, origin, replicaHost, groups));
 
     parts.register(() -> replicaHost.transferAllLeaderships(HANDOFF_TIMEOUT));
   }
@@ -193,11 +213,21 @@ public final class Node implements Closeable {
     return slowness;
   }
 
-  private void startAdminServices(HeartbeatSender heartbeats, Slowness slowness) {
+  private void startAdminServices(
+      HeartbeatSender heartbeats, Slowness slowness, LocalReplicas localReplicas) {
     var caller = new PeerLeaderCaller(metadata.getGroupTable(), this::findChannel);
+    var inventories = new NodeInventories(this::findChannel);
+    var initializer =
+        new ClusterInitializer(metadata, caller, inventories, config.store().groupsPerNode());
+    context
+        .getRpcServer()
+        .addService(
+            new MetadataRebuildService(
+                localReplicas, metadata.getGroupTable(), initializer, inventories),
+            Role.ADMIN);
     var service =
         new NodeAdminService(
-            new ClusterInitializer(metadata, caller, config.store().groupsPerNode()),
+            initializer,
             new RegionAdministrator(groups, startMover(caller), heartbeats::requestHeartbeat),
             new GroupAdministrator(context.getName(), groups, metadata.getGroupTable(), slowness));
     context.getRpcServer().addService(service, Role.ADMIN, NodeAdminService.METHOD_ROLES);

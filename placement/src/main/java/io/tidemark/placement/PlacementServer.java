@@ -10,6 +10,7 @@ import io.tidemark.metadata.election.Term;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
+import io.tidemark.placement.timestamp.BoundCopy;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.rpc.Role;
 import java.util.Map;
@@ -23,6 +24,7 @@ public final class PlacementServer implements AutoCloseable {
   private final TidemarkClient client;
   private final AtomicReference<@Nullable PlacementTerm> currentTerm = new AtomicReference<>();
   private final Membership.Registration registration;
+  private final BoundCopy boundCopy;
   private final Candidate candidate;
 
   /** Connects to the metadata servers, adds the service and joins the election. */
@@ -45,6 +47,7 @@ public final class PlacementServer implements AutoCloseable {
                 Role.ADMIN,
                 PlacementGrpc.getRemoveNodeMethod(),
                 Role.ADMIN));
+    boundCopy = new BoundCopy(context.getDataDirectory(), metadata.getTimestampBound()::readBound);
     candidate =
         metadata
             .getElection(MemberRole.PLACEMENT)
@@ -54,6 +57,7 @@ public final class PlacementServer implements AutoCloseable {
   @Override
   public void close() {
     candidate.close();
+    boundCopy.close();
     registration.close();
     client.close();
     metadata.close();
@@ -74,7 +78,8 @@ public final class PlacementServer implements AutoCloseable {
   private final class TermListener implements ElectionListener {
     @Override
     public void startTerm(Term term) {
-      currentTerm.set(new PlacementTerm(term, metadata, client.getAdmin(), context));
+      currentTerm.set(
+          new PlacementTerm(term, metadata, client.getAdmin(), context, boundCopy.readBound()));
       PlacementMetrics.IS_LEADER.set(1);
     }
 

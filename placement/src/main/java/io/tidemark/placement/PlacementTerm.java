@@ -29,11 +29,16 @@ final class PlacementTerm implements AutoCloseable {
   private final PeriodicTask leaseRenewal;
   private final PeriodicTask upgradeCheck;
 
-  PlacementTerm(Term term, MetadataClient metadata, ClusterAdmin admin, ServerContext context) {
+  PlacementTerm(
+      Term term,
+      MetadataClient metadata,
+      ClusterAdmin admin,
+      ServerContext context,
+      long predecessorBoundTs) {
     TimestampBound bound = metadata.getTimestampBound();
     oracle =
         new TimestampOracle(
-            InstantSource.system(), Ticker.systemTicker(), LEASE_DURATION, bound.readBound());
+            InstantSource.system(), Ticker.systemTicker(), LEASE_DURATION, predecessorBoundTs);
     routingTable =
         new RoutingTable(
             term.getEpoch(),

@@ -6,5 +6,9 @@ import picocli.CommandLine.Command;
 @Command(
     name = "metadata",
     description = "Inspect and recover the metadata servers.",
-    subcommands = {MetadataStatusCommand.class, MetadataOverrideCommand.class})
+    subcommands = {
+      MetadataStatusCommand.class,
+      MetadataOverrideCommand.class,
+      MetadataRebuildCommand.class
+    })
 public final class MetadataCommand {}

@@ -84,9 +84,11 @@ public final class MetadataServer extends QuorumPeerMain {
 
   /** Lets the next start vote while a peer is dead. Call it after {@link #runServer}. */
   public void writeShutdownRecord() throws IOException {
-    VoterState state = disk.readState();
-    if (gate.hasRejoined() && peer.isHeldBy(state)) {
-      gate.writeShutdownRecord(state);
+    if (gate.hasRejoined()) {
+      VoterState state = disk.readState();
+      if (peer.isHeldBy(state)) {
+        gate.writeShutdownRecord(state);
+      }
     }
   }
 

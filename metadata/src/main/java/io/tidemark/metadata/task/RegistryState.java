@@ -145,6 +145,37 @@ public record RegistryState(
             Math.max(next.version, storedVersion), retentionTs, gcTs, next.tasks, restores);
   }
 
+  /**
+   * Adds a task that the metadata has lost. It ends at once if another task has its name, or if a
+   * restore has since bypassed its changelog.
+   */
+  public RegistryState recoverTask(TaskRecord task) {
+    if (findTask(task.getIncarnation()).isPresent()) {
+      return this;
+    }
+    long nextVersion = Math.max(version, task.intentVersion()) + 1;
+    TaskRecord recovered = task;
+    if (findTask(task.getName()).isPresent()) {
+      recovered = task.withLifecycle(TaskIntent.REMOVE, null, nextVersion);
+    } else if (restores.stream()
+        .anyMatch(
+            restore ->
+                restore.endsAfter(task.holdTs())
+                    && restore.ranges().overlaps(task.spec().ranges()))) {
+      recovered =
+          task.withLifecycle(
+              task.intent(),
+              "a restore into its ranges began while the metadata lacked the task",
+              nextVersion);
+    }
+    return new RegistryState(
+        nextVersion,
+        retentionTs,
+        gcTs,
+        Stream.concat(tasks.stream(), Stream.of(recovered)).toList(),
+        restores);
+  }
+
   /** Marks a live task as failed, which ends its holds. The first reason is kept. */
   public RegistryState failTask(IncarnationId incarnation, String reason) {
     String truncatedReason = Ascii.truncate(reason, MAX_FAILURE_REASON_LENGTH, "...");

@@ -5,9 +5,11 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.metadata.zookeeper.DocumentDirectory;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -18,9 +20,13 @@ public final class TaskRegistry {
   private final Document<RegistryState> document;
   private final Supplier<ProtocolVersion> activeVersion;
 
+  /** One record for each incarnation that has left the registry. Its value is the reason. */
+  private final DocumentDirectory<String> endedTasks;
+
   public TaskRegistry(ZooKeeperSession session, Supplier<ProtocolVersion> activeVersion) {
     this.activeVersion = activeVersion;
     document = new Document<>(session, "/registry", RegistryState.class, RegistryState.EMPTY);
+    endedTasks = new DocumentDirectory<>(session, "/ended-tasks", String.class);
   }
 
   /** Returns the protocol version with which the tasks must run. Does no I/O. */
@@ -109,7 +115,33 @@ public final class TaskRegistry {
 
   @CanIgnoreReturnValue
   public RegistryState finishRemoval(IncarnationId incarnation) {
+    RegistryState current = readState();
+    if (current.finishRemoval(incarnation).equals(current)) {
+      return current;
+    }
+    recordEnd(incarnation, "removed");
     return document.updateValue(state -> state.finishRemoval(incarnation));
+  }
+
+  /** Ends the holds of {@code incarnation} once the registry lacks it. Absence alone ends none. */
+  public void recordEnd(IncarnationId incarnation, String reason) {
+    endedTasks.putValue(incarnation.value(), reason);
+  }
+
+  public boolean hasRecordedEnd(IncarnationId incarnation) {
+    return endedTasks.readValue(incarnation.value()).isPresent();
+  }
+
+  /** Returns true if {@code task} was absent without a recorded end, and has been added again. */
+  public boolean recoverTask(TaskRecord task) {
+    IncarnationId incarnation = task.getIncarnation();
+    Predicate<RegistryState> isLost =
+        state -> state.findTask(incarnation).isEmpty() && !hasRecordedEnd(incarnation);
+    if (!isLost.test(readState())) {
+      return false;
+    }
+    document.updateValue(state -> isLost.test(state) ? state.recoverTask(task) : state);
+    return true;
   }
 
   @CanIgnoreReturnValue

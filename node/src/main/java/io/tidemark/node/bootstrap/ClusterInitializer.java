@@ -5,11 +5,13 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
+import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Limits;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.InitializeGroupRequest;
 import io.tidemark.api.proto.NodeAdminGrpc;
+import io.tidemark.api.proto.NodeInventory;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.topology.GroupAssignment;
 import io.tidemark.metadata.topology.GroupTable;
@@ -36,10 +38,16 @@ public final class ClusterInitializer {
 
   private final MetadataClient metadata;
   private final PeerLeaderCaller caller;
+  private final NodeInventories inventories;
   private final int groupsPerNode;
   private final Document<BootstrapState> state;
 
-  public ClusterInitializer(MetadataClient metadata, PeerLeaderCaller caller, int groupsPerNode) {
+  public ClusterInitializer(
+      MetadataClient metadata,
+      PeerLeaderCaller caller,
+      NodeInventories inventories,
+      int groupsPerNode) {
+    this.inventories = inventories;
     this.metadata = metadata;
     this.caller = caller;
     this.groupsPerNode = groupsPerNode;
@@ -60,6 +68,7 @@ public final class ClusterInitializer {
       return awaitExistingGroups();
     }
     List<Member> nodes = awaitNodes(nodeCount);
+    checkNoSurvivingReplicas(nodes);
     int groupCount = nodeCount * groupsPerNode;
     List<ByteString> sortedKeys =
         ImmutableSortedSet.copyOf(ByteString.unsignedLexicographicalComparator(), splitKeys)
@@ -76,16 +85,35 @@ public final class ClusterInitializer {
     initializeGroups(
         table.groups().subList(0, groupCount),
         index -> InitialLayout.selectRegions(sortedKeys, index, groupCount));
-    state.updateValue(BootstrapState::markComplete);
+    markComplete();
     return groupCount;
   }
 
   /** A request without regions changes nothing, and succeeds once the group commits an entry. */
-  private int awaitExistingGroups() {
+  int awaitExistingGroups() {
     return initializeGroups(metadata.getGroupTable().readValue().groups(), _ -> List.of()).size();
   }
 
-  private List<Member> awaitNodes(int nodeCount) {
+  void markComplete() {
+    state.updateValue(BootstrapState::markComplete);
+  }
+
+  private void checkNoSurvivingReplicas(List<Member> nodes) {
+    List<String> holders =
+        inventories.fetchInventories(nodes).stream()
+            .filter(node -> node.getReplicasCount() > 0)
+            .map(NodeInventory::getNode)
+            .toList();
+    // The table is read last, since an earlier or concurrent attempt may have created the replicas.
+    if (!holders.isEmpty() && metadata.getGroupTable().readValue().groups().isEmpty()) {
+      throw new InvalidInputException(
+          ("the metadata has no groups, but %s have replicas on their disks;"
+                  + " recover them with 'metadata rebuild', or empty those disks")
+              .formatted(holders));
+    }
+  }
+
+  List<Member> awaitNodes(int nodeCount) {
     List<Member> nodes =
         new Poller(STEP_TIMEOUT)
             .pollUntil(

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -50,6 +51,8 @@ public final class ReplicaSupervisor implements AutoCloseable {
   private final Document<GroupTable> groupTable;
   private final ReplicaHost replicaHost;
   private final Path storeDirectory;
+  private final DiskOrigin origin;
+  private final RemovalCheck removalCheck;
   private final ReplicaFactory factory;
   private final HostedGroups groups = new HostedGroups();
   private final Set<GroupId> failedGroups = ConcurrentHashMap.newKeySet();
@@ -69,7 +72,11 @@ public final class ReplicaSupervisor implements AutoCloseable {
       MetadataClient metadata,
       ReplicaHost replicaHost,
       Path storeDirectory,
-      StoreConfig config) {
+      StoreConfig config,
+      DiskOrigin origin,
+      RemovalCheck removalCheck) {
+    this.origin = origin;
+    this.removalCheck = removalCheck;
     this.nodeName = nodeName;
     this.groupTable = metadata.getGroupTable();
     this.replicaHost = replicaHost;
@@ -143,6 +150,9 @@ public final class ReplicaSupervisor implements AutoCloseable {
       failedGroups.remove(id);
     }
     GroupTable table = groupTable.getCachedValue();
+    if (!table.groups().isEmpty()) {
+      origin.verifyDisk();
+    }
     for (GroupAssignment assignment : table.listGroupsOn(nodeName)) {
       maintainReplica(assignment);
     }
@@ -153,13 +163,23 @@ public final class ReplicaSupervisor implements AutoCloseable {
             .map(GroupAssignment::group)
             .toList());
     for (GroupId id : replicaHost.listStoredGroups()) {
-      // A deletion cannot be undone, so the cached table is not enough to decide it.
-      if (isAssignedElsewhere(table, id) && isAssignedElsewhere(groupTable.readValue(), id)) {
-        stopReplica(id);
-        progress.forgetGroup(id);
-        factory.deleteReplica(id);
-        logger.info("Deleted the replica of group {}, which is assigned to other nodes", id);
+      if (findForeignAssignment(table, id).isPresent()) {
+        removeReplica(id);
       }
+    }
+  }
+
+  private void removeReplica(GroupId id) throws IOException {
+    Optional<GroupAssignment> assignment = findForeignAssignment(groupTable.readValue(), id);
+    if (assignment.isEmpty()) {
+      return;
+    }
+    groups.findGroup(id).ifPresent(removalCheck::recordMembers);
+    stopReplica(id);
+    if (removalCheck.confirmRemoval(assignment.get())) {
+      progress.forgetGroup(id);
+      factory.deleteReplica(id);
+      logger.info("Deleted the replica of group {}, which is assigned to other nodes", id);
     }
   }
 
@@ -174,9 +194,9 @@ public final class ReplicaSupervisor implements AutoCloseable {
         .isPresent();
   }
 
-  /** Returns false for a group that the table lacks: lost metadata must not destroy data. */
-  private boolean isAssignedElsewhere(GroupTable table, GroupId id) {
-    return table.findGroup(id).filter(group -> !group.replicas().contains(nodeName)).isPresent();
+  /** Returns empty for a group that the table lacks: lost metadata must not destroy data. */
+  private Optional<GroupAssignment> findForeignAssignment(GroupTable table, GroupId id) {
+    return table.findGroup(id).filter(group -> !group.replicas().contains(nodeName));
   }
 
   /** Repairs and starts a replica as needed. Its failure does not affect the other replicas. */

@@ -1,9 +1,12 @@
 package io.tidemark.node.maintenance;
 
 import com.google.common.collect.Comparators;
+import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Key;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.node.batch.Urgency;
 import io.tidemark.node.feed.TimestampCloser;
 import io.tidemark.node.group.HostedGroup;
@@ -50,8 +53,10 @@ public final class NodeMaintenance implements AutoCloseable {
             client::fetchTimestamp);
     var commitRecords = new CommitRecordCollector(client, metadata);
     var abortedImports = new AbortedImportCollector(client.getAdmin());
+    var taskCopy = new TaskRecordCopy(metadata.getTaskRegistry(), context.getDataDirectory());
     tasks =
         List.of(
+            PeriodicTask.start("task-copy", SHORT_INTERVAL, () -> reconcileTasks(taskCopy)),
             PeriodicTask.start(
                 "retention", SHORT_INTERVAL, () -> groups.forEachLedGroup(this::advanceRetention)),
             PeriodicTask.start(
@@ -97,7 +102,32 @@ public final class NodeMaintenance implements AutoCloseable {
   }
 
   private void advanceRetention(HostedGroup group) {
-    RetentionPropagator.advanceRetention(group, metadata.getTaskRegistry().getCachedState());
+    RetentionPropagator.advanceRetention(
+        group,
+        metadata.getTaskRegistry().getCachedState(),
+        incarnation -> !areEndsRecorded() || resolveAbsentTask(group, incarnation));
+  }
+
+  /** Returns whether a task has ended. If no node has its record, the backlog limit ends it. */
+  private boolean resolveAbsentTask(HostedGroup group, IncarnationId incarnation) {
+    TaskRegistry registry = metadata.getTaskRegistry();
+    if (Backlog.measureBacklog(group).retainedBytes() > limiter.getProjectedLimitBytes()
+        && registry.readState().findTask(incarnation).isEmpty()) {
+      registry.recordEnd(incarnation, "lost by the metadata");
+    }
+    return registry.hasRecordedEnd(incarnation);
+  }
+
+  /** A node without replicas may have a disk from another initialization of the cluster. */
+  private void reconcileTasks(TaskRecordCopy taskCopy) {
+    if (areEndsRecorded() && !groups.listGroups().isEmpty()) {
+      taskCopy.reconcileTasks();
+    }
+  }
+
+  /** A coordinator of the first version removes a task without a record. */
+  private boolean areEndsRecorded() {
+    return metadata.getClusterVersion().getActiveVersion().isAtLeast(ProtocolVersion.V2);
   }
 
   private void splitLargeRegions(HostedGroup group) {

@@ -62,6 +62,7 @@ final class FaultPlanner {
       case EMPTY_DISK, OLD_DISK, CLOCK_SKEW -> role != OBJECT_STORE;
       case DEAD_NODE_AND_RESTART, DEAD_NODE_AND_CRASH -> role == NODE;
       case FULL_DISK -> role == NODE || role == METADATA;
+      case METADATA_ROLLBACK, METADATA_BIT_FLIP -> role == METADATA;
       case NEW_PORT, CLONE, CLONE_DURING_PAUSE, ISOLATE, ONE_WAY_PARTITION ->
           role != OBJECT_STORE && role != METADATA;
       case SWAPPED_PORTS -> role == NODE;

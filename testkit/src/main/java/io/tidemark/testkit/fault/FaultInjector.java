@@ -27,6 +27,7 @@ public record FaultInjector(FaultCluster faultCluster, Fault fault) {
   public void injectFault() throws IOException, InterruptedException {
     var processFaults = new ProcessFaults(faultCluster.cluster(), fault.duration());
     var identityFaults = new IdentityFaults(faultCluster, fault.duration());
+    var metadataFaults = new MetadataFaults(faultCluster.cluster(), fault.duration());
     var random = new Random(fault.seed());
     String target = fault.target();
     switch (fault.kind()) {
@@ -44,6 +45,8 @@ public record FaultInjector(FaultCluster faultCluster, Fault fault) {
             hasRole(target, ProcessRole.PLACEMENT) ? MAX_PLACEMENT_SKEW_SECONDS : MAX_SKEW_SECONDS;
         processFaults.skewClock(target, random.nextInt(-limit, limit));
       }
+      case METADATA_ROLLBACK -> metadataFaults.rollBackQuorum(target);
+      case METADATA_BIT_FLIP -> metadataFaults.flipLogBit(target, random);
       case KILL_CLUSTER -> processFaults.killCluster();
       case ROLLING_RESTART -> processFaults.restartEachProcess();
       case DEAD_NODE_AND_RESTART -> processFaults.restartPeerOfDeadNode(target, random);

@@ -1,0 +1,139 @@
+package io.tidemark.node.bootstrap;
+
+import static io.tidemark.metadata.topology.GroupAssignment.REPLICA_COUNT;
+
+import io.grpc.stub.StreamObserver;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.GetInventoryRequest;
+import io.tidemark.api.proto.MetadataRebuildGrpc;
+import io.tidemark.api.proto.NodeInventory;
+import io.tidemark.api.proto.RebuildMetadataRequest;
+import io.tidemark.api.proto.RebuildMetadataResponse;
+import io.tidemark.api.proto.StoredReplica;
+import io.tidemark.metadata.topology.GroupAssignment;
+import io.tidemark.metadata.topology.GroupTable;
+import io.tidemark.metadata.topology.Member;
+import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.node.group.CommittedMembers;
+import io.tidemark.node.group.DiskOrigin;
+import io.tidemark.node.group.HostedGroups;
+import io.tidemark.replication.ReplicaHost;
+import io.tidemark.runtime.rpc.RpcErrors;
+import io.tidemark.runtime.text.InputChecks;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Recreates a lost group table from the nodes' disks. Every step is idempotent. */
+public final class MetadataRebuildService extends MetadataRebuildGrpc.MetadataRebuildImplBase {
+  /** This node's replicas. */
+  public record LocalReplicas(
+      String nodeName, DiskOrigin origin, ReplicaHost host, HostedGroups groups) {}
+
+  private final LocalReplicas local;
+  private final Document<GroupTable> groupTable;
+  private final ClusterInitializer initializer;
+  private final NodeInventories inventories;
+  private final CommittedMembers committedMembers;
+
+  public MetadataRebuildService(
+      LocalReplicas local,
+      Document<GroupTable> groupTable,
+      ClusterInitializer initializer,
+      NodeInventories inventories) {
+    this.local = local;
+    this.groupTable = groupTable;
+    this.initializer = initializer;
+    this.inventories = inventories;
+    committedMembers = new CommittedMembers(inventories.channelResolver());
+  }
+
+  @Override
+  public void getInventory(GetInventoryRequest request, StreamObserver<NodeInventory> observer) {
+    RpcErrors.respond(
+        observer,
+        () ->
+            NodeInventory.newBuilder()
+                .setNode(local.nodeName())
+                .setInitializationId(local.origin().readDiskId())
+                .addAllReplicas(
+                    local.host().listStoredGroups().stream().map(this::describeReplica).toList())
+                .build());
+  }
+
+  @Override
+  public void rebuildMetadata(
+      RebuildMetadataRequest request, StreamObserver<RebuildMetadataResponse> observer) {
+    RpcErrors.respond(
+        observer,
+        () ->
+            RebuildMetadataResponse.newBuilder()
+                .setGroupCount(rebuildTable(request.getNodeCount()))
+                .build());
+  }
+
+  private StoredReplica describeReplica(GroupId id) {
+    StoredReplica.Builder replica = StoredReplica.newBuilder().setGroup(id.value());
+    local
+        .groups()
+        .findGroup(id)
+        .ifPresent(group -> replica.addAllMembers(group.getReplica().getStatus().members()));
+    return replica.build();
+  }
+
+  private int rebuildTable(int nodeCount) {
+    InputChecks.checkPositive("node_count", nodeCount);
+    List<Member> nodes = initializer.awaitNodes(nodeCount);
+    if (groupTable.readValue().groups().isEmpty()) {
+      List<NodeInventory> disks = inventories.fetchInventories(nodes);
+      GroupTable rebuilt = RebuiltLayout.assignReplicas(disks);
+      var _ = local.origin().proposeId(RebuiltLayout.findInitializationId(disks));
+      initializer.markComplete();
+      groupTable.updateValue(current -> current.groups().isEmpty() ? rebuilt : current);
+    }
+    List<GroupAssignment> settledGroups =
+        groupTable.readValue().groups().stream().filter(group -> group.change() == null).toList();
+    List<NodeInventory> running = inventories.fetchInventories(nodes);
+    for (GroupAssignment group : settledGroups) {
+      if (group.replicas().size() < REPLICA_COUNT) {
+        addLoggedMembers(group, running);
+      } else if (group.replicas().size() > REPLICA_COUNT) {
+        dropFormerMembers(group);
+      }
+    }
+    return initializer.awaitExistingGroups();
+  }
+
+  /** A member that has lost its disk must still answer before the others can elect a leader. */
+  private void addLoggedMembers(GroupAssignment group, List<NodeInventory> running) {
+    List<String> members =
+        running.stream()
+            .flatMap(node -> node.getReplicasList().stream())
+            .filter(replica -> replica.getGroup() == group.group().value())
+            .flatMap(replica -> replica.getMembersList().stream())
+            .toList();
+    if (members.isEmpty()) {
+      throw new UnavailableException("no replica of group %s runs yet".formatted(group.group()));
+    }
+    replaceReplicas(
+        group, Stream.concat(group.replicas().stream(), members.stream()).distinct().toList());
+  }
+
+  private void dropFormerMembers(GroupAssignment group) {
+    replaceReplicas(
+        group,
+        committedMembers
+            .fetchDescription(group)
+            .orElseThrow(
+                () -> new UnavailableException("group %s has no leader".formatted(group.group())))
+            .getReplicasList());
+  }
+
+  private void replaceReplicas(GroupAssignment group, List<String> replicas) {
+    String leader =
+        replicas.contains(group.preferredLeader()) ? group.preferredLeader() : replicas.getFirst();
+    var replacement = new GroupAssignment(group.group(), replicas, leader, null, false);
+    groupTable.updateValue(
+        table -> table.groups().contains(group) ? table.withAssignment(replacement) : table);
+  }
+}

@@ -1,0 +1,41 @@
+package io.tidemark.placement.timestamp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BoundCopyTest {
+  @TempDir private Path directory;
+  private Path file;
+
+  @BeforeEach
+  void saveBound() {
+    file = directory.resolve("timestamp-bound");
+    try (var _ = new BoundCopy(directory, () -> 500)) {
+      await().atMost(Duration.ofSeconds(30)).until(() -> Files.exists(file));
+    }
+  }
+
+  @Test
+  void boundDoesNotFallWithTheMetadataAcrossARestart() {
+    try (var copy = new BoundCopy(directory, () -> 100)) {
+      assertThat(copy.readBound()).isEqualTo(500);
+    }
+  }
+
+  @Test
+  void damagedCopyIsIgnored() throws IOException {
+    Files.writeString(file, Files.readString(file).replace("\n500", "\n700"));
+
+    try (var copy = new BoundCopy(directory, () -> 100)) {
+      assertThat(copy.readBound()).isEqualTo(100);
+    }
+  }
+}
