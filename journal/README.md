@@ -18,6 +18,9 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [Gating the vote of a metadata server](metadata-vote-gate.md)
 - [Surviving lost metadata](lost-metadata.md)
 - [Which task fails at the backlog limit](backlog-limit.md)
+- [One disk reserve for commits](disk-reserve.md)
+- [A paused task and the reports of other tasks](paused-task.md)
+- [The end of a restore, and which command resumes it](restore-end.md)
 
 ## Testing
 

@@ -84,7 +84,7 @@ final class AgentRun {
     for (Replica replica : ledReplicas) {
       replicas.put(replica.getGroup().getId(), replica);
       if (openGroups.contains(replica.getGroup().getId())) {
-        closeTimestamp(replica);
+        closeTimestamp(task, replica);
       } else {
         openStream(task, replica);
       }
@@ -126,17 +126,20 @@ final class AgentRun {
                   new OffsetRange(
                       result.getStream().getFirstOffset(), result.getStream().getCursor())));
           openGroups.add(group);
-          closeTimestamp(replica);
+          closeTimestamp(task, replica);
         });
   }
 
-  private void closeTimestamp(Replica replica) {
+  private void closeTimestamp(TaskRecord task, Replica replica) {
     callGroup(
         replica,
         Command.newBuilder().setCloseTimestamp(environment.issueTimestamp()),
         _ -> {
           watermarks.add(
-              replica.getMachine().readWatermark().foldRecentLocks(backup.getSpec().ranges()));
+              replica
+                  .getMachine()
+                  .raiseRetention(replica.getMachine().readWatermark(), task.holdTs())
+                  .foldRecentLocks(backup.getSpec().ranges()));
           finishGroup();
         });
   }
