@@ -49,10 +49,28 @@ on the host of the one wrong node.
 **Feedback is a call about once a second, not one for each publish.** At 300 nodes and 10 publishes a second the latter
 is 3,000 calls a second. The cost is that a new leader uploads about one more second of records again.
 
+## Measured
+
+One pair of runs of `bench lag --nodes 3 --rate 1000 --flush-interval 250ms --duration 25s`, side by side on 32 cores at
+a load average near 100. At that load only the medians can be compared. The cost at 300 nodes, and with the latency of
+a cloud's storage, is not measured.
+
+| Build | p50 | p99 | Maximum |
+|---|---|---|---|
+| 0.4.0 | 0.311 s | 0.671 s | 0.710 s |
+| With the check | 0.317 s | 0.526 s | 0.966 s |
+
+In `chaos --faults node-wrong-location` on the same machine, faults of 35 s and 6 s raised the maximum lag to 5.7 s and
+6.0 s, against 3.7 s without a fault. The history checker found no violation.
+
 ## What failed
 
 The write that only records offsets raises the revision even if it adds nothing. `CheckpointStore` ended its loop only
 when a transition was already applied, so this one never ended. The first run of the simulation hung on it.
+
+When storage reverted `checkpoint.json` past the store's retention, the owner saw a hole and rejected the runs. The
+nodes could not read the hole, so they stopped reporting, and status said `no_report` instead of `history_unavailable`.
+`StallDiagnosisIT` caught it. Such a run is no longer rejected.
 
 The state machine never attempts an illegal write, unlike the simulation's former owner. Several planted bugs in
 `CheckpointTransitions` and the agent are now masked by that second guard, and name a unit test as their check.

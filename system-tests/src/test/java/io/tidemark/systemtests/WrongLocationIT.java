@@ -8,16 +8,20 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.archive.storage.S3Settings;
+import io.tidemark.coordinator.client.TaskOptions;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.TaskFaultFixture;
 import io.tidemark.testkit.storage.StorageFault;
 import io.tidemark.testkit.storage.StorageRule;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -46,7 +50,7 @@ class WrongLocationIT {
 
   @AfterEach
   void removeFault() {
-    fixture.faults.storage().removeRule(rule);
+    Optional.ofNullable(rule).ifPresent(fixture.faults.storage()::removeRule);
   }
 
   @Test
@@ -98,6 +102,24 @@ class WrongLocationIT {
     assertThat(fixture.readCheckpoint(layout).owner().orElseThrow().name()).isEqualTo(owner);
   }
 
+  @Test
+  void taskResumesAfterItsDirectoryIsReplacedUnderAllProcesses(@TempDir Path parent)
+      throws IOException {
+    Path root = Files.createDirectory(parent.resolve("backup"));
+    var name = new TaskName("remounted");
+    fixture.startTask(TaskOptions.of(name, "file://" + root).withFlushInterval(FLUSH_INTERVAL));
+    fixture.tasks.waitForCheckpoint(name, OptionalLong.empty(), TaskFaultFixture.TIMEOUT);
+
+    Path original = Files.move(root, parent.resolve("original"));
+    Path replacement = Files.createDirectory(parent.resolve("replacement"));
+    Files.move(original.resolve(name.value()), replacement.resolve(name.value()));
+    Files.move(replacement, root);
+
+    fixture.tasks.waitForCheckpoint(name, OptionalLong.empty(), TaskFaultFixture.TIMEOUT);
+    fixture.tasks.removeTask(name, TaskFaultFixture.TIMEOUT);
+    verifyBackup("file://" + root, name);
+  }
+
   private void moveToWrongLocation(String process) {
     rule =
         StorageRule.of(
@@ -136,12 +158,12 @@ class WrongLocationIT {
 
   private static void assertAdvancesAndRestores(BackupLayout layout) {
     fixture.waitForAdvance(layout);
+    verifyBackup(fixture.cluster.getStorageUrl(), layout.task());
+  }
+
+  private static void verifyBackup(String storageUrl, TaskName task) {
     Cli.forCluster(fixture.cluster)
-        .run(
-            "backup",
-            "verify",
-            "--storage=" + fixture.cluster.getStorageUrl(),
-            "--task=" + layout.task())
+        .run("backup", "verify", "--storage=" + storageUrl, "--task=" + task)
         .assertSuccess();
   }
 

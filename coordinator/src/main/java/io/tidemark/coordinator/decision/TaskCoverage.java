@@ -1,18 +1,21 @@
 package io.tidemark.coordinator.decision;
 
 import io.tidemark.api.GroupId;
+import io.tidemark.api.KeyRange;
 import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.feed.Lineage;
 import io.tidemark.api.feed.StreamFlush;
 import io.tidemark.coverage.Advancer;
 import io.tidemark.coverage.Blocker;
 import io.tidemark.coverage.ForkDetector;
+import io.tidemark.coverage.GroupReport;
 import io.tidemark.metadata.task.TaskSpec;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The {@link Advancer} of one owner epoch and incarnation, shared between threads. The lock is
@@ -20,16 +23,24 @@ import java.util.function.Function;
  */
 public final class TaskCoverage {
   private final Advancer advancer;
+  private final KeyRange span;
+  private Optional<GroupReport> truncatedStream = Optional.empty();
 
   /** Until the first {@link #raiseFloor}, the advancer's floor is only the task's start time. */
   private boolean isFloorKnown;
 
   public TaskCoverage(TaskSpec spec) {
     advancer = new Advancer(spec.incarnation(), spec.ranges(), spec.startTs());
+    span = spec.ranges().getSpan();
   }
 
   public synchronized void mergeReports(List<FlushReport> reports) {
     advancer.mergeReports(reports);
+  }
+
+  /** Records, for diagnosis only, a report that has a hole and retention above the floor. */
+  synchronized void recordTruncatedStream(GroupReport report) {
+    truncatedStream = Optional.of(report);
   }
 
   synchronized void recordLineages(FlushReport report) {
@@ -67,7 +78,19 @@ public final class TaskCoverage {
    * normal.
    */
   public synchronized List<Blocker> findBlockers(int limit, long targetTs) {
-    return advancer.findBlockers(limit, targetTs).stream()
+    Stream<Blocker> truncation =
+        truncatedStream.stream()
+            .filter(report -> report.getWatermark().retentionTs() > advancer.getFloorTs())
+            .map(
+                report ->
+                    new Blocker(
+                        span,
+                        OptionalLong.empty(),
+                        Blocker.Reason.RETENTION,
+                        report.stream().getGroup(),
+                        report.node()));
+    return Stream.concat(truncation, advancer.findBlockers(limit, targetTs).stream())
+        .limit(limit)
         .filter(blocker -> isFloorKnown || blocker.reason() != Blocker.Reason.RETENTION)
         .toList();
   }

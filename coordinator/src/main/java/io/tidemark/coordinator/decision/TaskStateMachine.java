@@ -92,7 +92,8 @@ public final class TaskStateMachine {
     events.forEach(event -> applyEvent(event, nowNanos, effects));
     Checkpoint checkpoint = stored;
     if (checkpoint != null) {
-      coverage.mergeReports(verifier.releaseReports());
+      coverage.mergeReports(
+          verifier.releaseReports(checkpoint.getFloorTs(), coverage::recordTruncatedStream));
       decideRegistryUpdate(checkpoint, nowNanos, effects);
       decideSnapshot(checkpoint, effects);
       decideRecovery(checkpoint, nowNanos, effects);

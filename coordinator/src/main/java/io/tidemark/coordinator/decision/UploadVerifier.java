@@ -7,6 +7,7 @@ import io.tidemark.api.feed.StreamFlush;
 import io.tidemark.api.proto.SegmentReference;
 import io.tidemark.api.proto.UploadFeedback;
 import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.coverage.GroupReport;
 import io.tidemark.coverage.RunUploads;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /**
  * Withholds each report until the owner has found every object that it relies on. A storage URL can
@@ -93,8 +95,11 @@ final class UploadVerifier {
   /**
    * Removes and returns the reports whose objects have been found, and rejects each run that has a
    * hole although all its segments have been checked. Call {@link #addRecordedStreams} first.
+   *
+   * @param truncationListener receives, instead of a rejection, each stream whose hole cannot be
+   *     uploaded again, because its group retains less than the history after {@code floorTs}
    */
-  List<FlushReport> releaseReports() {
+  List<FlushReport> releaseReports(long floorTs, Consumer<GroupReport> truncationListener) {
     List<FlushReport> reports = new ArrayList<>();
     for (Run run : changedRuns) {
       while (!run.isRejected && run.hasCheckedReport()) {
@@ -105,7 +110,11 @@ final class UploadVerifier {
         if (report.streams().stream().allMatch(foundOffsets::containsStream)) {
           reports.add(report);
         } else {
-          rejectRun(run);
+          report.streams().stream()
+              .filter(stream -> stream.watermark().retentionTs() > floorTs)
+              .map(stream -> new GroupReport(report.node(), stream))
+              .findFirst()
+              .ifPresentOrElse(truncationListener, () -> rejectRun(run));
         }
       }
     }

@@ -35,6 +35,7 @@ import io.tidemark.coordinator.decision.TaskEvent.LineagesRecovered;
 import io.tidemark.coordinator.decision.TaskEvent.ObjectChecked;
 import io.tidemark.coordinator.decision.TaskEvent.TaskUpdated;
 import io.tidemark.coordinator.decision.TaskEvent.UploadsReported;
+import io.tidemark.coverage.Blocker;
 import io.tidemark.coverage.RunUploads;
 import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskIntent;
@@ -64,6 +65,7 @@ class TaskStateMachineTest {
           new TaskDescriptor(
               SPEC.name(), INCARNATION, CLUSTER_ID, START_TS, Optional.empty(), false));
   private long nowNanos;
+  private long retentionTs;
   private TaskStateMachine machine = createMachine(/* isSuspended= */ false);
 
   @Test
@@ -156,6 +158,19 @@ class TaskStateMachineTest {
     assertThat(advanceTime(Duration.ofSeconds(1)))
         .containsExactly(
             new SendFeedback(NODE, createFeedback(0).setRejectedRunId(RUN_ID).build()));
+  }
+
+  @Test
+  void reportsLostHistoryInsteadOfRejectingARunWhoseHoleIsTruncated() {
+    startRunning(NO_BARRIER);
+    retentionTs = START_TS + 1;
+    var _ = reportSegments(createSegment(0, 4, 9));
+
+    assertThat(findObject("log/0")).isEmpty();
+
+    assertThat(machine.getCoverage().findBlockers(1, FLUSH_TS))
+        .extracting(Blocker::reason)
+        .containsExactly(Blocker.Reason.RETENTION);
   }
 
   @Test
@@ -347,14 +362,14 @@ class TaskStateMachineTest {
         new RunUploads(node, RUN_ID, List.of(segment), Optional.empty(), false));
   }
 
-  private static UploadsReported createUploads(
+  private UploadsReported createUploads(
       List<SegmentReference> segments, long offset, Lineage lineage, boolean hasUncheckedCursors) {
     var watermark =
         new Watermark(
             GROUP,
             offset,
             FLUSH_TS,
-            /* retentionTs= */ 0,
+            retentionTs,
             RegionSet.of(KeyRange.ALL),
             List.of(),
             List.of(),
