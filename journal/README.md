@@ -17,6 +17,7 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [Identity of clusters, processes and disks](process-identity.md)
 - [Gating the vote of a metadata server](metadata-vote-gate.md)
 - [Surviving lost metadata](lost-metadata.md)
+- [Checking and rebuilding replicas](replica-integrity.md)
 - [Which task fails at the backlog limit](backlog-limit.md)
 - [One disk reserve for commits](disk-reserve.md)
 - [A paused task and the reports of other tasks](paused-task.md)

@@ -23,6 +23,7 @@ import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
 import io.tidemark.node.group.PeerProbe;
 import io.tidemark.node.group.RemovalCheck;
+import io.tidemark.node.group.ReplicaComparer;
 import io.tidemark.node.group.ReplicaSupervisor;
 import io.tidemark.node.health.ReplicaMonitor;
 import io.tidemark.node.health.Slowness;
@@ -44,6 +45,7 @@ import io.tidemark.replication.transport.StreamType;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.config.ScrubSchedule;
 import io.tidemark.runtime.rpc.ChannelPool;
 import io.tidemark.runtime.rpc.Role;
 import java.io.Closeable;
@@ -104,6 +106,7 @@ public final class Node implements Closeable {
     groups = supervisor.getGroups();
     context.getHttpEndpoint().addHealthCheck("replicas", supervisor::hasRecovered);
     var probe = new PeerProbe(name, this::findChannel);
+    startComparer(supervisor, probe);
     parts.register(new AssignmentReconciler(name, groups, metadata, config.store(), probe)::close);
 
     var closer = new TimestampCloser(client, config.store());
@@ -179,6 +182,13 @@ public final class Node implements Closeable {
     parts.register(replicaHost::close);
     context.getRpcServer().addDirectService(replicaHost.getService(), Role.NODE);
     return replicaHost;
+  }
+
+  private void startComparer(ReplicaSupervisor supervisor, PeerProbe probe) {
+    var schedule = new ScrubSchedule(config.store().scrubPeriod());
+    var comparer = new ReplicaComparer(supervisor, metadata, probe, schedule);
+    parts.register(comparer::close);
+    context.getRpcServer().addService(comparer.getService(), Role.NODE);
   }
 
   private void startKvService() {

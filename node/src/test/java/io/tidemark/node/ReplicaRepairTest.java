@@ -9,12 +9,16 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.node.group.HostedGroups;
+import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.CommandBatch;
+import io.tidemark.store.proto.SplitRegions;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,6 +53,20 @@ class ReplicaRepairTest {
     flipMiddleBit(findLargestFile(leader, ".sst"));
 
     awaitRebuild(leader, marker);
+  }
+
+  @Test
+  void rebuildsOnlyTheReplicaWhoseStateDiffers() throws IOException {
+    Path marker = createMarker("node-1");
+    List<Path> otherMarkers = List.of(createMarker("node-2"), createMarker("node-3"));
+    var split = SplitRegions.newBuilder().addSplitKeys(ByteString.copyFromUtf8("b"));
+    var batch = CommandBatch.newBuilder().addCommands(Command.newBuilder().setSplitRegions(split));
+
+    var _ = getGroups("node-1").getGroup(GROUP).getStore().applyBatch(0, batch.build());
+
+    awaitRebuild("node-1", marker);
+    assertThat(otherMarkers).allMatch(Files::exists);
+    assertThat(getGroups("node-1").getGroup(GROUP).getAppliedRegions().size()).isEqualTo(1);
   }
 
   @ParameterizedTest

@@ -20,12 +20,14 @@ import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.LockInfo;
 import io.tidemark.store.maintenance.GarbageCollector;
+import io.tidemark.store.maintenance.RowDigest;
 import io.tidemark.store.move.MoveCommandIterator;
 import io.tidemark.store.move.OutgoingMoves;
 import io.tidemark.store.mvcc.ExpiringRows;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.CommandBatch;
 import io.tidemark.store.proto.CommandResult;
+import io.tidemark.store.proto.ComputeDigest;
 import io.tidemark.store.proto.GroupSnapshot;
 import io.tidemark.store.proto.IncomingMove;
 import io.tidemark.store.proto.MovePosition;
@@ -49,6 +51,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -279,6 +282,19 @@ public final class GroupStateMachine implements AutoCloseable {
     }
   }
 
+  /**
+   * Captures the state, and returns the task that hashes it. The caller must run the task once, on
+   * any thread. {@link #loadSnapshot} and {@link #close} wait for it.
+   */
+  public Supplier<RowDigest> prepareDigest(ComputeDigest command) {
+    return prepareBulkRead(
+        state -> {
+          storage.completeIngestion();
+          GroupStatus status = state.getStatus();
+          return snapshot -> RowDigest.computeDigest(command, status, snapshot);
+        });
+  }
+
   /** Returns the last read or write that failed on a damaged file. Never blocks or throws. */
   public Optional<Throwable> findDamage() {
     return damage;
@@ -347,13 +363,19 @@ public final class GroupStateMachine implements AutoCloseable {
   }
 
   private <T> T readInBulk(Function<GroupState, PreparedRead<T>> preparer) {
+    return prepareBulkRead(preparer).get();
+  }
+
+  private <T> Supplier<T> prepareBulkRead(Function<GroupState, PreparedRead<T>> preparer) {
     Map.Entry<PreparedRead<T>, StorageSnapshot> prepared =
         readState(state -> Map.entry(preparer.apply(state), storage.openSnapshot()));
-    try (StorageSnapshot snapshot = prepared.getValue()) {
-      return prepared.getKey().readFrom(snapshot);
-    } catch (UncheckedIOException e) {
-      throw recordIfDamaged(e);
-    }
+    return () -> {
+      try (StorageSnapshot snapshot = prepared.getValue()) {
+        return prepared.getKey().readFrom(snapshot);
+      } catch (UncheckedIOException e) {
+        throw recordIfDamaged(e);
+      }
+    };
   }
 
   /** Returns the exception to throw. After damage, the caller can try another replica. */

@@ -142,6 +142,10 @@ public final class HostedGroup {
     executeCommands(List.of(), Urgency.PACED);
   }
 
+  RecentDigests getDigests() {
+    return adapter.getDigests();
+  }
+
   /** Stops the replica and keeps its Raft files. */
   void stopReplica() {
     batcher.close();

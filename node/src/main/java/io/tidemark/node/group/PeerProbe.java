@@ -8,6 +8,8 @@ import io.tidemark.api.proto.AgentGrpc;
 import io.tidemark.api.proto.NodeAdminGrpc;
 import io.tidemark.api.proto.PingNodeRequest;
 import io.tidemark.api.proto.ProbeStorageRequest;
+import io.tidemark.node.proto.ListDigestsRequest;
+import io.tidemark.node.proto.ReplicaDigestsGrpc;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -77,6 +79,19 @@ public record PeerProbe(String nodeName, Function<String, Optional<Channel>> cha
                 task,
                 error));
     return !errors.isEmpty();
+  }
+
+  /** Returns the latest digests of {@code peer}'s replica by entry, or none without an answer. */
+  Map<Long, Long> listDigests(String peer, GroupId group) {
+    var request = ListDigestsRequest.newBuilder().setGroup(group.value()).build();
+    return callNode(
+            peer,
+            channel ->
+                ReplicaDigestsGrpc.newBlockingStub(channel)
+                    .withDeadlineAfter(PING_TIMEOUT)
+                    .listDigests(request)
+                    .getHashesMap())
+        .orElse(Map.of());
   }
 
   private <T> Optional<T> callNode(String node, Function<Channel, T> call) {

@@ -241,7 +241,8 @@ public final class ReplicaSupervisor implements AutoCloseable {
     }
   }
 
-  private void reportDamage(GroupId id, Throwable cause) {
+  /** Schedules the rebuild of a replica. Any thread may call it. */
+  void reportDamage(GroupId id, Throwable cause) {
     String description =
         "the replica of group %s on %s is damaged: %s"
             .formatted(id, nodeName, Throwables.getRootCause(cause).getMessage());

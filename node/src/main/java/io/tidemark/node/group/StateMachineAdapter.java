@@ -11,6 +11,7 @@ import io.tidemark.replication.ReplicatedStateMachine;
 import io.tidemark.replication.log.AttachmentFiles;
 import io.tidemark.runtime.LatencyHistograms;
 import io.tidemark.store.GroupStateMachine;
+import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.CommandBatch;
 import io.tidemark.store.proto.CommandResult;
 import io.tidemark.store.storage.SstFiles;
@@ -29,6 +30,7 @@ final class StateMachineAdapter implements ReplicatedStateMachine<List<CommandRe
 
   private final GroupStateMachine store;
   private final RecentKeys recentKeys = new RecentKeys();
+  private final RecentDigests digests = new RecentDigests();
   private volatile RegionSet appliedRegions = RegionSet.EMPTY;
   private volatile LockUsage lockUsage = LockUsage.EMPTY;
 
@@ -44,6 +46,10 @@ final class StateMachineAdapter implements ReplicatedStateMachine<List<CommandRe
     return lockUsage;
   }
 
+  RecentDigests getDigests() {
+    return digests;
+  }
+
   List<ByteString> listRecentKeys() {
     return recentKeys.listKeys();
   }
@@ -57,6 +63,12 @@ final class StateMachineAdapter implements ReplicatedStateMachine<List<CommandRe
       recentKeys.sampleBatch(batch);
       List<CommandResult> results = store.applyBatch(entry.index(), batch, entry.attachmentFile());
       cacheAppliedState();
+      for (Command command : batch.getCommandsList()) {
+        if (command.hasComputeDigest()) {
+          digests.startDigest(entry.index(), command.getComputeDigest(), store);
+          break;
+        }
+      }
       return results;
     } catch (IOException e) {
       throw new IllegalStateException("malformed Raft entry: index=" + entry.index(), e);

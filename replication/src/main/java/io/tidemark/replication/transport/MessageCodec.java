@@ -15,12 +15,14 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import io.tidemark.api.GroupId;
 import io.tidemark.replication.proto.GetMemberStateRequest;
 import io.tidemark.replication.proto.MemberState;
 import io.tidemark.replication.proto.RaftMethod;
 import io.tidemark.replication.proto.RaftRequest;
 import io.tidemark.replication.proto.RaftResponse;
 import java.util.OptionalLong;
+import java.util.zip.CRC32C;
 
 /** Converts the messages of each Raft method to and from the transport's envelopes. */
 @SuppressWarnings("ImmutableEnumChecker") // Protobuf messages are immutable.
@@ -72,6 +74,9 @@ enum MessageCodec {
   static Message decodeRequest(RaftRequest envelope) throws InvalidProtocolBufferException {
     for (MessageCodec codec : values()) {
       if (codec.method == envelope.getMethod()) {
+        if (envelope.hasPayloadChecksum()) {
+          checkPayload(envelope.getPayload(), envelope.getPayloadChecksum());
+        }
         return parsePayload(codec.requestPrototype, envelope.getPayload());
       }
     }
@@ -87,14 +92,24 @@ enum MessageCodec {
     ByteString payload = response.message().toByteString();
     return response.message() instanceof ErrorResponse
         ? envelope.setError(payload).build()
-        : envelope.setPayload(payload).build();
+        : envelope.setPayload(payload).setPayloadChecksum(computeChecksum(payload)).build();
   }
 
-  RaftMethod getMethod() {
-    return method;
+  RaftRequest encodeRequest(long callId, GroupId group, Message request) {
+    ByteString payload = request.toByteString();
+    return RaftRequest.newBuilder()
+        .setCallId(callId)
+        .setGroup(group.value())
+        .setMethod(method)
+        .setPayload(payload)
+        .setPayloadChecksum(computeChecksum(payload))
+        .build();
   }
 
   PeerResponse decodeResponse(RaftResponse envelope) throws InvalidProtocolBufferException {
+    if (envelope.hasPayloadChecksum()) {
+      checkPayload(envelope.getPayload(), envelope.getPayloadChecksum());
+    }
     return new PeerResponse(
         envelope.hasError()
             ? ErrorResponse.parseFrom(envelope.getError())
@@ -103,6 +118,20 @@ enum MessageCodec {
             ? OptionalLong.of(envelope.getAppliedIndex())
             : OptionalLong.empty(),
         envelope.getIsInstallingSnapshot());
+  }
+
+  /** Without TLS, only TCP's 16-bit checksum would keep a damaged entry out of a log. */
+  private static void checkPayload(ByteString payload, int expectedChecksum)
+      throws InvalidProtocolBufferException {
+    if (computeChecksum(payload) != expectedChecksum) {
+      throw new InvalidProtocolBufferException("the payload does not match its checksum");
+    }
+  }
+
+  private static int computeChecksum(ByteString payload) {
+    var checksum = new CRC32C();
+    payload.asReadOnlyByteBufferList().forEach(checksum::update);
+    return (int) checksum.getValue();
   }
 
   /** Parses without copying the entry data or file content inside {@code payload}. */

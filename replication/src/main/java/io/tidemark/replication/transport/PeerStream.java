@@ -59,13 +59,7 @@ final class PeerStream {
 
   CompletableFuture<PeerResponse> sendRequest(GroupId group, Message request, Duration timeout) {
     MessageCodec codec = MessageCodec.forRequest(request);
-    RaftRequest envelope =
-        RaftRequest.newBuilder()
-            .setCallId(nextCallId.getAndIncrement())
-            .setGroup(group.value())
-            .setMethod(codec.getMethod())
-            .setPayload(request.toByteString())
-            .build();
+    RaftRequest envelope = codec.encodeRequest(nextCallId.getAndIncrement(), group, request);
     var call =
         new PendingCall(codec, System.nanoTime() + timeout.toNanos(), new CompletableFuture<>());
     pendingCalls.put(envelope.getCallId(), call);

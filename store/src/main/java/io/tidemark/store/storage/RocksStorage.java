@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -53,8 +53,11 @@ public final class RocksStorage implements Storage {
   private long batchBytes;
   private long acceptedFileCount;
 
-  /** Keeps {@code database} open under snapshots and thread-safe methods. */
-  private final ReadWriteLock lifecycleLock = new ReentrantReadWriteLock();
+  /**
+   * Keeps {@code database} open under snapshots and thread-safe methods. It is not reentrant, and
+   * another thread than its holder may release it.
+   */
+  private final ReadWriteLock lifecycleLock = new StampedLock().asReadWriteLock();
 
   private RocksDB database;
   private IngestionQueue ingestionQueue;

@@ -1,6 +1,6 @@
 package io.tidemark.store.storage;
 
-/** An immutable view of the tables. The thread that opened it must close it. */
+/** An immutable view of the tables. Any thread may close it, once. */
 public interface StorageSnapshot extends StorageReader, AutoCloseable {
   @Override
   void close();

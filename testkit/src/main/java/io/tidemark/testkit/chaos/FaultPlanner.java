@@ -65,7 +65,7 @@ final class FaultPlanner {
       case METADATA_ROLLBACK, METADATA_BIT_FLIP -> role == METADATA;
       case NEW_PORT, CLONE, CLONE_DURING_PAUSE, ISOLATE, ONE_WAY_PARTITION ->
           role != OBJECT_STORE && role != METADATA;
-      case SWAPPED_PORTS -> role == NODE;
+      case SWAPPED_PORTS, FLIPPED_BIT -> role == NODE;
       case ISOLATE_FROM_PEERS, SILENT_STREAM, NODE_WRONG_LOCATION, NODE_UPLOADS_BLOCKED ->
           role == NODE;
       case STORAGE_SLOW,

@@ -59,7 +59,14 @@ public record FaultCluster(
             .toList();
     return process
         .withEnvironment(Map.of("AWS_ENDPOINT_URL", storage.openEndpoint(name)))
-        .withConfigOverrides(Map.of("metadata_addresses", String.join(",", metadataAddresses)))
+        .withConfigOverrides(
+            Map.of(
+                "metadata_addresses",
+                String.join(",", metadataAddresses),
+                // Finds a flipped bit within its round, and compares the replicas under every
+                // fault.
+                "store.scrub_period",
+                "10s"))
         // gRPC uses the JVM's HTTPS proxy. An empty nonProxyHosts applies it to loopback too.
         .withJvmOptions(
             List.of(

@@ -36,6 +36,7 @@ public record FaultInjector(FaultCluster faultCluster, Fault fault) {
       case EMPTY_DISK -> processFaults.restartWithEmptyDisk(target);
       case OLD_DISK -> processFaults.restartWithOldDisk(target);
       case FULL_DISK -> processFaults.fillDisk(target);
+      case FLIPPED_BIT -> processFaults.restartWithFlippedBit(target, random);
       case NEW_PORT -> processFaults.restartOnNewPort(target);
       case SWAPPED_PORTS -> identityFaults.swapPorts(target, random);
       case CLONE -> identityFaults.startClone(target);

@@ -10,6 +10,7 @@ public enum FaultKind {
   EMPTY_DISK(Layer.PROCESS),
   OLD_DISK(Layer.PROCESS),
   FULL_DISK(Layer.PROCESS),
+  FLIPPED_BIT(Layer.PROCESS),
   NEW_PORT(Layer.PROCESS),
   SWAPPED_PORTS(Layer.PROCESS),
   CLONE(Layer.PROCESS),

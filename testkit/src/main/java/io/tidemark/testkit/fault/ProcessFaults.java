@@ -5,6 +5,7 @@ import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
 import io.tidemark.launcher.process.Programs;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 
 /** Faults of processes and their disks. Each lasts for {@code duration} and leaves all running. */
@@ -47,6 +49,28 @@ record ProcessFaults(LocalCluster cluster, Duration duration) {
     PathUtils.deleteDirectory(directory);
     Files.move(oldCopy, directory);
     cluster.startProcess(name);
+  }
+
+  /** Flips one bit of one Raft log, snapshot or term file of a node. */
+  void restartWithFlippedBit(String name, Random random) throws IOException, InterruptedException {
+    cluster.killProcess(name);
+    List<Path> files;
+    try (Stream<Path> paths = Files.walk(cluster.getDataDirectory(name).resolve("raft"))) {
+      files =
+          paths.filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0).toList();
+    }
+    if (!files.isEmpty()) {
+      try (var file =
+          new RandomAccessFile(files.get(random.nextInt(files.size())).toFile(), "rw")) {
+        long offset = random.nextLong(file.length());
+        file.seek(offset);
+        int value = file.read();
+        file.seek(offset);
+        file.write(value ^ (1 << random.nextInt(Byte.SIZE)));
+      }
+    }
+    cluster.startProcess(name);
+    Thread.sleep(duration);
   }
 
   /** Fails every file write of the process, then restarts it as its supervisor would. */

@@ -1,0 +1,22 @@
+package io.tidemark.node.group;
+
+import static io.tidemark.node.group.DigestVerdict.DISPUTED;
+import static io.tidemark.node.group.DigestVerdict.MATCHING;
+import static io.tidemark.node.group.DigestVerdict.OUTVOTED;
+import static io.tidemark.node.group.DigestVerdict.compareHashes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DigestVerdictTest {
+  @Test
+  void onlyAnAgreeingMajorityOutvotesAReplica() {
+    assertThat(compareHashes(1, List.of(1L, 1L), 3)).isEqualTo(MATCHING);
+    assertThat(compareHashes(1, List.of(2L, 2L), 3)).isEqualTo(OUTVOTED);
+    assertThat(compareHashes(1, List.of(1L, 2L), 3)).isEqualTo(DISPUTED);
+    assertThat(compareHashes(1, List.of(2L, 3L), 3)).isEqualTo(DISPUTED);
+    assertThat(compareHashes(1, List.of(1L, 2L, 2L), 4)).isEqualTo(DISPUTED);
+    assertThat(compareHashes(1, List.of(2L), 1)).isEqualTo(DISPUTED);
+  }
+}
