@@ -51,12 +51,12 @@ public final class TidemarkClient implements AutoCloseable {
   }
 
   /**
-   * Downloads the whole routing table and keeps it current, instead of looking routes up on demand.
-   * Call this in a long-lived process that accesses more than about 30,000 regions.
+   * Does nothing.
+   *
+   * @deprecated the client loads the routes that it needs in pages, and keeps them
    */
-  public void preloadRoutes() {
-    context.routes().preloadRoutes();
-  }
+  @Deprecated(since = "0.5.0")
+  public void preloadRoutes() {}
 
   /** Returns a timestamp that is greater than that of every transaction committed so far. */
   public long fetchTimestamp() {

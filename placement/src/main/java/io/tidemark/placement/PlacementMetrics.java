@@ -20,6 +20,21 @@ final class PlacementMetrics {
           .name("tidemark_placement_reported_regions_total")
           .help("Regions listed in heartbeats. It follows churn and leader changes.")
           .register();
+  static final Counter ROUTE_LOOKUPS =
+      Counter.builder()
+          .name("tidemark_placement_route_lookups_total")
+          .help("Route lookups answered.")
+          .register();
+  static final Counter ROUTE_PAGES =
+      Counter.builder()
+          .name("tidemark_placement_route_pages_total")
+          .help("Route pages sent. A client needs each page once.")
+          .register();
+  static final Counter ROUTE_BYTES =
+      Counter.builder()
+          .name("tidemark_placement_route_lookup_bytes_total")
+          .help("Bytes in the answers to route lookups.")
+          .register();
   static final Counter REJECTED_CALLS =
       Counter.builder()
           .name("tidemark_placement_rejected_calls_total")

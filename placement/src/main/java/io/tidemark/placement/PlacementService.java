@@ -3,9 +3,6 @@ package io.tidemark.placement;
 import static io.tidemark.runtime.rpc.RpcErrors.respond;
 
 import io.grpc.stub.StreamObserver;
-import io.tidemark.api.Key;
-import io.tidemark.api.KeyRange;
-import io.tidemark.api.Limits;
 import io.tidemark.api.proto.DescribeFleetRequest;
 import io.tidemark.api.proto.DrainNodeRequest;
 import io.tidemark.api.proto.FleetStatus;
@@ -27,7 +24,6 @@ import io.tidemark.api.proto.SampleRegionsRequest;
 import io.tidemark.placement.fleet.FleetController;
 import io.tidemark.placement.routing.RegionSampler;
 import io.tidemark.placement.routing.RoutingTable;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 
@@ -66,14 +62,8 @@ final class PlacementService extends PlacementGrpc.PlacementImplBase {
   public void listRoutes(ListRoutesRequest request, StreamObserver<ListRoutesResponse> observer) {
     int limit =
         request.getLimit() > 0 ? Math.min(request.getLimit(), MAX_PAGE_SIZE) : MAX_PAGE_SIZE;
-    List<Key> keys =
-        request.getKeysList().stream().limit(Limits.MAX_ROUTE_LOOKUP_KEYS).map(Key::of).toList();
     (limit <= MAX_LOOKUP_SIZE ? lookups : downloads)
-        .submitCall(
-            observer,
-            () ->
-                getRoutingTable()
-                    .listRoutes(KeyRange.fromMessage(request.getRange()), limit, keys));
+        .submitCall(observer, () -> lookUpRoutes(request, limit));
   }
 
   @Override
@@ -144,6 +134,14 @@ final class PlacementService extends PlacementGrpc.PlacementImplBase {
           fleet.removeNode(request.getNode(), request.getIsForced(), request.getHasIntactDisks());
           return fleet.describeFleet();
         });
+  }
+
+  private ListRoutesResponse lookUpRoutes(ListRoutesRequest request, int limit) {
+    ListRoutesResponse response = getRoutingTable().lookUpRoutes(request, limit);
+    PlacementMetrics.ROUTE_LOOKUPS.inc();
+    PlacementMetrics.ROUTE_PAGES.inc(response.getCache().getPagesCount());
+    PlacementMetrics.ROUTE_BYTES.inc(response.getSerializedSize());
+    return response;
   }
 
   private ReportGroupsResponse applyHeartbeats(ReportGroupsRequest request) {

@@ -7,13 +7,11 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Route;
-import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.GroupRoute;
 import io.tidemark.api.proto.NodeAddress;
 import io.tidemark.api.proto.RegionSample;
 import io.tidemark.runtime.concurrent.Backoff;
 import io.tidemark.runtime.concurrent.Deadlines;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,12 +21,13 @@ import java.util.concurrent.Future;
 import java.util.function.Supplier;
 
 /**
- * The client's copy of the routing table. It loads routes on demand and keeps a bounded number,
- * until {@link #preloadRoutes} makes it mirror the whole table. Thread-safe.
+ * The client's copy of the routing table, loaded on demand. Thread-safe.
+ *
+ * <p>Invariant: a known route or leader is only ever replaced, never removed. Operations on known
+ * keys therefore need no answer from placement.
  */
 public final class RouteCache implements AutoCloseable {
   private static final int LOOKAHEAD_KEY_COUNT = 4096;
-  private static final Duration PRELOAD_TIMEOUT = Duration.ofMinutes(5);
   private static final double GROUP_RELOADS_PER_SECOND = 0.5;
 
   private final PlacementClient placement;
@@ -40,13 +39,6 @@ public final class RouteCache implements AutoCloseable {
   public RouteCache(PlacementClient placement) {
     this.placement = placement;
     this.loader = new RouteLoader(placement, routes, leaders);
-  }
-
-  /** Downloads every route, and from then on applies route changes in the background. */
-  public void preloadRoutes() {
-    if (!awaitLoad(loader.startMirroring(), Deadlines.createDeadline(PRELOAD_TIMEOUT))) {
-      throw new UnavailableException("timed out: " + placement.describeFailure());
-    }
   }
 
   /** Returns the cached group of {@code key}, and asks placement only if there is none. */
@@ -77,9 +69,7 @@ public final class RouteCache implements AutoCloseable {
 
   /** Asks placement for the first {@code limit} routes that overlap {@code range}. */
   public List<Route> fetchRoutes(KeyRange range, int limit, Deadline deadline) {
-    return loader.fetchPage(range, limit, List.of(), deadline).getRoutesList().stream()
-        .map(Route::fromMessage)
-        .toList();
+    return loader.fetchRoutes(range, limit, deadline);
   }
 
   /** Asks placement for every group that has reported to it. */
@@ -91,11 +81,9 @@ public final class RouteCache implements AutoCloseable {
     return loader.sampleRegions(deadline);
   }
 
-  /** Caches a route that a group reported. A mirror ignores it, since nothing would correct it. */
+  /** Caches a route that a group reported. */
   public void putRoute(Route route) {
-    if (!loader.isMirroring()) {
-      routes.putRoute(route);
-    }
+    routes.putRoutes(List.of(route));
   }
 
   /** Returns whether {@link #findLeader} answers for {@code group} without asking placement. */
@@ -108,7 +96,10 @@ public final class RouteCache implements AutoCloseable {
     Supplier<Optional<NodeAddress>> lookup = () -> leaders.findLeader(group);
     return lookup
         .get()
-        .orElseGet(() -> loadUntilFound(loader::requestGroups, lookup, "group " + group, deadline));
+        .orElseGet(
+            () ->
+                loadUntilFound(
+                    () -> loader.requestGroup(group), lookup, "group " + group, deadline));
   }
 
   /**
@@ -119,7 +110,7 @@ public final class RouteCache implements AutoCloseable {
   public void reportLeaderFailure(GroupId group, NodeAddress node, Optional<String> leaderHint) {
     leaders.replaceLeader(group, node, leaderHint);
     if (groupReloadLimiter.tryAcquire()) {
-      loader.requestGroups();
+      loader.requestGroup(group);
     }
   }
 
@@ -150,7 +141,7 @@ public final class RouteCache implements AutoCloseable {
       Deadline deadline) {
     var backoff = new Backoff(deadline);
     while (true) {
-      boolean loaded = awaitLoad(load.get(), deadline);
+      boolean loaded = Deadlines.awaitResult(load.get(), deadline).orElse(false);
       Optional<T> result = lookup.get();
       if (result.isPresent()) {
         return result.get();
@@ -158,9 +149,5 @@ public final class RouteCache implements AutoCloseable {
       backoff.awaitRetry(
           loaded ? "placement has no route for " + subject : placement.describeFailure());
     }
-  }
-
-  private static boolean awaitLoad(Future<Boolean> load, Deadline deadline) {
-    return Deadlines.awaitResult(load, deadline).orElse(false);
   }
 }

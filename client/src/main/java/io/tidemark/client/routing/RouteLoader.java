@@ -1,33 +1,36 @@
 package io.tidemark.client.routing;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
+import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Limits;
 import io.tidemark.api.Route;
+import io.tidemark.api.RoutePages;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
-import io.tidemark.api.proto.GetRouteChangesRequest;
-import io.tidemark.api.proto.GetRouteChangesResponse;
 import io.tidemark.api.proto.GroupRoute;
 import io.tidemark.api.proto.ListGroupRoutesRequest;
 import io.tidemark.api.proto.ListRoutesRequest;
 import io.tidemark.api.proto.ListRoutesResponse;
+import io.tidemark.api.proto.RangeRoute;
 import io.tidemark.api.proto.RegionSample;
+import io.tidemark.api.proto.RouteCacheRequest;
+import io.tidemark.api.proto.RouteCacheUpdate;
 import io.tidemark.api.proto.RouteVersion;
 import io.tidemark.api.proto.SampleRegionsRequest;
 import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.Optional;
-import java.util.TreeSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Fills the route and leader tables from placement, on one thread. Thread-safe.
@@ -35,21 +38,24 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: however many operations lack a route, at most one RPC is in flight. Misses are most
  * frequent when the cluster is slow, and a lookup for each would slow it further
  * (journal/placement-overload.md). Requests are answered in rounds, each by one that starts later.
+ *
+ * <p>A lookup returns the current route of each requested key, the page around each key that had no
+ * route, and all changes since the previous lookup. There is no polling: a client whose routes are
+ * right makes no calls (journal/route-pages.md).
  */
 final class RouteLoader implements AutoCloseable {
-  private static final int LOOKUP_PAGE_SIZE = 64;
-  private static final int MIRROR_PAGE_SIZE = 10_000;
-  private static final int MAX_ON_DEMAND_BOUNDARIES = 32_768;
   private static final Duration MIN_LOOKUP_INTERVAL = Duration.ofMillis(2);
-  private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(20);
-  private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(250);
+
+  /** Operations on a moving region request its route until the move ends. */
+  private static final Duration MIN_REFRESH_INTERVAL = Duration.ofMillis(20);
+
   private static final Duration RPC_TIMEOUT = Duration.ofSeconds(30);
 
   /** What has been requested since the previous round began. */
   private static final class Round {
-    final NavigableSet<Key> keys = new TreeSet<>();
+    final Set<Key> keys = new LinkedHashSet<>();
+    final Set<Integer> groups = new HashSet<>();
     final CompletableFuture<Boolean> completion = new CompletableFuture<>();
-    boolean needsGroups;
   }
 
   private final PlacementClient placement;
@@ -58,29 +64,14 @@ final class RouteLoader implements AutoCloseable {
   private final PeriodicTask task;
   private Round nextRound = new Round();
 
-  /** Requests the rounds that keep the mirror current. Null until mirroring starts. */
-  private volatile @Nullable PeriodicTask pollTask;
-
-  /** The last change that the mirror includes. Confined to the thread of {@link #task}. */
-  private @Nullable RouteVersion mirroredVersion;
+  /** The last change that has been applied. Confined to the thread of {@link #task}. */
+  private RouteVersion version = RouteVersion.getDefaultInstance();
 
   RouteLoader(PlacementClient placement, RouteTable routes, LeaderTable leaders) {
     this.placement = placement;
     this.routes = routes;
     this.leaders = leaders;
     this.task = PeriodicTask.startOnDemand("route-loader", this::runRound);
-  }
-
-  boolean isMirroring() {
-    return pollTask != null;
-  }
-
-  /** Makes the next round download every route, and each later one apply the changes since. */
-  synchronized Future<Boolean> startMirroring() {
-    if (pollTask == null) {
-      pollTask = PeriodicTask.start("route-poller", MAX_POLL_INTERVAL, task::requestRun);
-    }
-    return requestRound();
   }
 
   /** Returns a future of the caller's own: whether placement answered the round. */
@@ -90,24 +81,20 @@ final class RouteLoader implements AutoCloseable {
     return requestRound();
   }
 
-  /** As {@link #requestRoute}, for the leaders and replicas of all groups. */
+  /** As {@link #requestRoute}, for the leader and replicas of {@code group}. */
   @CanIgnoreReturnValue
-  synchronized Future<Boolean> requestGroups() {
-    nextRound.needsGroups = true;
+  synchronized Future<Boolean> requestGroup(GroupId group) {
+    nextRound.groups.add(group.value());
     return requestRound();
   }
 
-  /** Reads a page on the calling thread, and caches its groups but not its routes. */
-  ListRoutesResponse fetchPage(KeyRange range, int limit, List<Key> keys, Deadline deadline) {
+  /** Reads routes on the calling thread, and caches only their groups. */
+  List<Route> fetchRoutes(KeyRange range, int limit, Deadline deadline) {
     var request =
-        ListRoutesRequest.newBuilder()
-            .setRange(range.toMessage())
-            .setLimit(limit)
-            .addAllKeys(Lists.transform(keys, Key::toByteString))
-            .build();
-    ListRoutesResponse page = placement.callLeader(deadline, stub -> stub.listRoutes(request));
-    page.getGroupsList().forEach(leaders::mergeRoute);
-    return page;
+        ListRoutesRequest.newBuilder().setRange(range.toMessage()).setLimit(limit).build();
+    ListRoutesResponse response = placement.callLeader(deadline, stub -> stub.listRoutes(request));
+    response.getGroupsList().forEach(leaders::mergeRoute);
+    return response.getRoutesList().stream().map(Route::fromMessage).toList();
   }
 
   /** Reads and caches all groups on the calling thread. */
@@ -130,7 +117,6 @@ final class RouteLoader implements AutoCloseable {
   public void close() {
     task.close();
     synchronized (this) {
-      Optional.ofNullable(pollTask).ifPresent(PeriodicTask::close);
       nextRound.completion.completeExceptionally(new TidemarkException("the client is closed"));
     }
   }
@@ -148,74 +134,71 @@ final class RouteLoader implements AutoCloseable {
 
   private void runRound() throws InterruptedException {
     Round round = startRound();
-    boolean mirroring = isMirroring();
+    boolean isRefresh = !round.keys.isEmpty() && round.keys.stream().noneMatch(this::isMissing);
     try {
-      if (round.needsGroups) {
-        fetchGroups(Deadlines.createDeadline(RPC_TIMEOUT));
-      }
-      if (mirroring) {
-        updateMirror();
-      } else {
-        loadRoutes(round.keys);
-      }
+      loadRound(round);
       round.completion.complete(true);
     } catch (UnavailableException _) {
       round.completion.complete(false);
     } catch (RuntimeException e) {
       round.completion.completeExceptionally(e);
     }
-    Thread.sleep(mirroring ? MIN_POLL_INTERVAL : MIN_LOOKUP_INTERVAL);
+    Thread.sleep(isRefresh ? MIN_REFRESH_INTERVAL : MIN_LOOKUP_INTERVAL);
   }
 
-  /** Each call loads the page that starts at the first key, and the routes of the next keys. */
-  private void loadRoutes(NavigableSet<Key> keys) {
-    routes.enforceLimit(MAX_ON_DEMAND_BOUNDARIES);
-    while (!keys.isEmpty()) {
-      Key firstKey = keys.removeFirst();
-      ListRoutesResponse page =
-          loadPage(
-              firstKey,
-              LOOKUP_PAGE_SIZE,
-              keys.stream().limit(Limits.MAX_ROUTE_LOOKUP_KEYS).toList());
-      keys.headSet(page.hasNextStartKey() ? Key.of(page.getNextStartKey()) : Key.MAXIMUM).clear();
-      for (Route route : Lists.transform(page.getKeyRoutesList(), Route::fromMessage)) {
-        routes.putRoute(route);
-        keys.subSet(route.range().startKey(), route.range().endKey()).clear();
-      }
+  private void loadRound(Round round) {
+    Set<Key> missingKeys = new HashSet<>(round.keys);
+    missingKeys.removeIf(key -> !isMissing(key));
+    while (!round.keys.isEmpty() || !round.groups.isEmpty()) {
+      List<Key> keys = round.keys.stream().limit(Limits.MAX_ROUTE_LOOKUP_KEYS).toList();
+      lookUpRoutes(keys, round.groups);
+      round.groups.clear();
+      keys.forEach(round.keys::remove);
+      round.keys.removeIf(key -> missingKeys.contains(key) && !isMissing(key));
     }
   }
 
-  private ListRoutesResponse loadPage(Key startKey, int limit, List<Key> keys) {
-    var range = new KeyRange(startKey, Key.MAXIMUM);
-    ListRoutesResponse page = fetchPage(range, limit, keys, Deadlines.createDeadline(RPC_TIMEOUT));
-    page.getRoutesList().forEach(route -> routes.putRoute(Route.fromMessage(route)));
-    return page;
+  private boolean isMissing(Key key) {
+    return routes.findGroup(key).isEmpty();
   }
 
-  private void downloadTable() {
-    ListRoutesResponse page = loadPage(Key.MINIMUM, MIRROR_PAGE_SIZE, List.of());
-    RouteVersion firstPageVersion = page.getVersion();
-    while (page.hasNextStartKey()) {
-      page = loadPage(Key.of(page.getNextStartKey()), MIRROR_PAGE_SIZE, List.of());
+  private void lookUpRoutes(List<Key> keys, Set<Integer> groups) {
+    var cache = RouteCacheRequest.newBuilder().setSince(version).addAllGroups(groups);
+    keys.stream()
+        .filter(this::isMissing)
+        .limit(Limits.MAX_ROUTE_PAGE_KEYS)
+        .forEach(key -> cache.addMissingKeys(key.toByteString()));
+    Key firstKey = keys.isEmpty() ? Key.MINIMUM : keys.getFirst();
+    var request =
+        ListRoutesRequest.newBuilder()
+            .setRange(new KeyRange(firstKey, firstKey.getSuccessor()).toMessage())
+            .setLimit(1)
+            .addAllKeys(Lists.transform(keys, Key::toByteString))
+            .setCache(cache)
+            .build();
+    Deadline deadline = Deadlines.createDeadline(RPC_TIMEOUT);
+    ListRoutesResponse response = placement.callLeader(deadline, stub -> stub.listRoutes(request));
+    if (response.hasCache()) {
+      applyUpdate(response.getCache());
+    } else if (!groups.isEmpty()) {
+      fetchGroups(deadline); // The server is of a release before 0.5.0.
     }
-    mirroredVersion = firstPageVersion;
+    response.getGroupsList().forEach(leaders::mergeRoute);
+    Iterables.concat(response.getRoutesList(), response.getKeyRoutesList()).forEach(this::putRoute);
   }
 
-  private void updateMirror() {
-    if (mirroredVersion == null) {
-      downloadTable();
-      return;
-    }
-    var request = GetRouteChangesRequest.newBuilder().setSince(mirroredVersion).build();
-    GetRouteChangesResponse changes =
-        placement.callLeader(
-            Deadlines.createDeadline(RPC_TIMEOUT), stub -> stub.getRouteChanges(request));
-    changes.getGroupsList().forEach(leaders::mergeRoute);
-    if (changes.getIsExpired()) {
-      downloadTable();
-    } else {
-      changes.getRoutesList().forEach(route -> routes.putRoute(Route.fromMessage(route)));
-      mirroredVersion = changes.getVersion();
-    }
+  /**
+   * If the changes have expired, as after a placement failover, all routes are kept. The few that
+   * are outdated are each replaced when a group rejects one of their keys.
+   */
+  private void applyUpdate(RouteCacheUpdate update) {
+    update.getChanges().getGroupsList().forEach(leaders::mergeRoute);
+    update.getChanges().getRoutesList().forEach(this::putRoute);
+    update.getPagesList().forEach(page -> routes.putRoutes(RoutePages.decodePage(page)));
+    version = update.getChanges().getVersion();
+  }
+
+  private void putRoute(RangeRoute route) {
+    routes.putRoutes(List.of(Route.fromMessage(route)));
   }
 }

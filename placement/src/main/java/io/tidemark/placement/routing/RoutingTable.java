@@ -3,17 +3,23 @@ package io.tidemark.placement.routing;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
+import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Limits;
 import io.tidemark.api.RegionSet;
 import io.tidemark.api.Route;
 import io.tidemark.api.proto.GetRouteChangesResponse;
 import io.tidemark.api.proto.GroupHeartbeat;
 import io.tidemark.api.proto.GroupRoute;
 import io.tidemark.api.proto.KeyRangeMessage;
+import io.tidemark.api.proto.ListRoutesRequest;
 import io.tidemark.api.proto.ListRoutesResponse;
 import io.tidemark.api.proto.NodeAddress;
+import io.tidemark.api.proto.RangeRoute;
+import io.tidemark.api.proto.RouteCacheRequest;
+import io.tidemark.api.proto.RouteCacheUpdate;
 import io.tidemark.api.proto.RouteVersion;
 import java.time.Duration;
 import java.util.List;
@@ -37,7 +43,7 @@ public final class RoutingTable {
 
   private sealed interface Change {}
 
-  private record RouteChange(Route route) implements Change {}
+  private record RouteChange(RangeRoute route) implements Change {}
 
   private record GroupChange(GroupRoute route) implements Change {}
 
@@ -48,6 +54,7 @@ public final class RoutingTable {
   private final Ticker ticker;
   private final RouteChangeLog<Change> changeLog;
   private final RouteMap routes = new RouteMap();
+  private final RoutePageCache pages = new RoutePageCache(routes::streamRoutes);
   private final Map<GroupId, GroupReport> reports = new TreeMap<>();
 
   /** {@code addressResolver} maps a node name to its address, without blocking. */
@@ -75,7 +82,10 @@ public final class RoutingTable {
     if (previous == null || !hasSameNodes(previous.route(), route)) {
       changeLog.appendChange(new GroupChange(route));
     }
-    changedRoutes.forEach(changed -> changeLog.appendChange(new RouteChange(changed)));
+    for (Route changed : changedRoutes) {
+      changeLog.appendChange(new RouteChange(changed.toMessage()));
+      pages.invalidatePages(changed.range());
+    }
     return true;
   }
 
@@ -99,6 +109,31 @@ public final class RoutingTable {
       response.setNextStartKey(page.getLast().range().endKey().toByteString());
     }
     return response.build();
+  }
+
+  /** Answers {@code request} at one version, with {@code limit} in place of its own. */
+  public synchronized ListRoutesResponse lookUpRoutes(ListRoutesRequest request, int limit) {
+    ListRoutesResponse response =
+        listRoutes(
+            KeyRange.fromMessage(request.getRange()),
+            limit,
+            decodeKeys(request.getKeysList(), Limits.MAX_ROUTE_LOOKUP_KEYS));
+    return request.hasCache()
+        ? response.toBuilder().setCache(createCacheUpdate(request.getCache())).build()
+        : response;
+  }
+
+  private RouteCacheUpdate createCacheUpdate(RouteCacheRequest request) {
+    GetRouteChangesResponse.Builder changes = listChanges(request.getSince()).toBuilder();
+    request.getGroupsList().stream()
+        .distinct()
+        .flatMap(group -> Stream.ofNullable(reports.get(new GroupId(group))))
+        .forEach(report -> changes.addGroups(report.route()));
+    List<Key> missingKeys = decodeKeys(request.getMissingKeysList(), Limits.MAX_ROUTE_PAGE_KEYS);
+    return RouteCacheUpdate.newBuilder()
+        .setChanges(changes)
+        .addAllPages(pages.getPages(missingKeys))
+        .build();
   }
 
   public synchronized List<GroupRoute> listGroupRoutes() {
@@ -134,7 +169,7 @@ public final class RoutingTable {
     }
     for (Change change : changes.get()) {
       switch (change) {
-        case RouteChange(Route route) -> response.addRoutes(route.toMessage());
+        case RouteChange(RangeRoute route) -> response.addRoutes(route);
         case GroupChange(GroupRoute route) -> response.addGroups(route);
       }
     }
@@ -185,6 +220,10 @@ public final class RoutingTable {
     return first.getTerm() == second.getTerm()
         && first.getLeader().equals(second.getLeader())
         && first.getReplicasList().equals(second.getReplicasList());
+  }
+
+  private static List<Key> decodeKeys(List<ByteString> keys, int limit) {
+    return keys.stream().limit(limit).map(Key::of).toList();
   }
 
   private static List<KeyRange> decodeRanges(List<KeyRangeMessage> messages) {

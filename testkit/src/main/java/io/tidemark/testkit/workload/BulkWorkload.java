@@ -58,7 +58,6 @@ public final class BulkWorkload {
             .map(part -> new Payment(Ints.toArray(part), /* amount= */ 1))
             .toList();
     try (var client = TidemarkClient.connect(config)) {
-      client.preloadRoutes();
       while (remainingWrites.get() > 0) {
         ConcurrentCalls.runAll(
             payments,
