@@ -39,8 +39,8 @@ public final class Transfers {
         switch (result.join()) {
           case CommitResult.Committed _ -> committedCount++;
           case CommitResult.Aborted(var cause) -> System.out.println("not applied: " + cause);
-          case CommitResult.Unknown(long commitTs, _) ->
-              System.out.println("applied at " + commitTs + " or not at all");
+          case CommitResult.Unknown(var transaction, _, _) ->
+              System.out.println("answered late: " + client.resolveOutcome(transaction));
         }
       }
       System.out.println(committedCount + " of " + TRANSFER_COUNT + " transfers committed");

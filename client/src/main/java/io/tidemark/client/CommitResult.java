@@ -2,19 +2,9 @@ package io.tidemark.client;
 
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
-import java.util.OptionalLong;
 
 /** The outcome of {@link Transaction#commit}. */
 public sealed interface CommitResult {
-  /** Returns the only timestamp at which the transaction can have committed, if there is one. */
-  default OptionalLong findCommitTs() {
-    return switch (this) {
-      case Committed(long commitTs) -> OptionalLong.of(commitTs);
-      case Unknown(long commitTs, _) -> OptionalLong.of(commitTs);
-      case Aborted _ -> OptionalLong.empty();
-    };
-  }
-
   /** Returns whether the transaction aborted because of a conflict or an outage. */
   default boolean isRetryable() {
     return this instanceof Aborted(TidemarkException cause)
@@ -28,8 +18,10 @@ public sealed interface CommitResult {
   record Aborted(TidemarkException cause) implements CommitResult {}
 
   /**
-   * The commit request was sent but not answered. The transaction commits at {@code commitTs} or
-   * not at all, so repeating its work can apply it twice.
+   * The commit request was sent but not answered. The transaction commits at or above {@code
+   * minCommitTs}, or not at all. A read at that timestamp therefore proves nothing, and repeating
+   * the work can apply it twice. Pass {@code transaction} to {@link TidemarkClient#resolveOutcome}.
    */
-  record Unknown(long commitTs, TidemarkException cause) implements CommitResult {}
+  record Unknown(TransactionId transaction, long minCommitTs, TidemarkException cause)
+      implements CommitResult {}
 }

@@ -2,8 +2,12 @@ package io.tidemark.client;
 
 import com.google.errorprone.annotations.CheckReturnValue;
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.KvOperation;
+import io.tidemark.api.proto.RollbackRequest;
+import io.tidemark.api.proto.TransactionStatus;
 import io.tidemark.client.admin.ClusterAdmin;
 import io.tidemark.client.routing.RouteCache;
 import io.tidemark.runtime.concurrent.Backoff;
@@ -91,6 +95,38 @@ public final class TidemarkClient implements AutoCloseable {
   /** Calls {@link #runTransaction} on a new virtual thread. */
   public CompletableFuture<CommitResult> runTransactionAsync(Consumer<Transaction> body) {
     return CompletableFuture.supplyAsync(() -> runTransaction(body), Thread::startVirtualThread);
+  }
+
+  /**
+   * Returns the final outcome of a {@link CommitResult.Unknown}: committed or aborted. A
+   * transaction that has not committed yet is rolled back, so an aborted one is safe to repeat.
+   * Idempotent.
+   *
+   * @throws UnavailableException if the group of the primary key does not answer; call again
+   * @throws TidemarkException if the transaction is older than {@code store.history_window} and the
+   *     store no longer knows its outcome
+   */
+  public CommitResult resolveOutcome(TransactionId transaction) {
+    var request =
+        RollbackRequest.newBuilder()
+            .setStartTs(transaction.startTs())
+            .setPrimaryKey(transaction.primaryKey().toByteString());
+    TransactionStatus status =
+        context
+            .dispatcher()
+            .executeAtKey(
+                transaction.primaryKey(),
+                () -> KvOperation.newBuilder().setRollback(request),
+                context.createOperationDeadline())
+            .getStatus();
+    return switch (status.getState()) {
+      case COMMITTED -> new CommitResult.Committed(status.getCommitTs());
+      case ROLLED_BACK ->
+          new CommitResult.Aborted(
+              new TransactionConflictException("transaction " + transaction + " was rolled back"));
+      case ABSENT, PENDING, UNRECOGNIZED ->
+          throw new TidemarkException("rollback was answered with state=" + status.getState());
+    };
   }
 
   /** Returns the current state. */

@@ -30,8 +30,8 @@ import java.util.Set;
  * #rollBackKeys}. The commit record of the primary key decides the outcome. Every lock stores that
  * key, so it is the first of the shortest keys.
  *
- * <p>Invariant: at any time at most one commit timestamp can still take effect, because a new one
- * is fetched only after the primary has definitely rejected the previous one.
+ * <p>The primary chooses the commit timestamp, at or above the requested one, so a commit takes one
+ * request however often it is pushed. The other keys use the timestamp that the primary returns.
  */
 final class TwoPhaseCommit {
   /** A larger transaction commits its primary alone, which keeps the deciding request small. */
@@ -105,7 +105,7 @@ final class TwoPhaseCommit {
       } catch (TidemarkException e) {
         // A request may still land, so the locks must stay until the primary decides.
         lease.stopRenewal();
-        return new CommitResult.Unknown(commitTs, e);
+        return new CommitResult.Unknown(new TransactionId(startTs, primaryKey), commitTs, e);
       }
       if (status.getState() == TransactionStatus.State.COMMITTED) {
         lease.stopRenewal();
@@ -117,7 +117,7 @@ final class TwoPhaseCommit {
       if (status.getState() == TransactionStatus.State.ROLLED_BACK) {
         return abortTransaction(createExpiryException());
       }
-      // PENDING: min_commit_ts was pushed above commitTs, and it never falls.
+      // PENDING, only at protocol version 1: min_commit_ts was pushed above commitTs.
     }
   }
 
@@ -151,6 +151,7 @@ final class TwoPhaseCommit {
                 .setPrimaryKey(primaryKey.toByteString())
                 .setPrimaryGroup(primaryGroup.value())
                 .setExpiryTs(lease.computeExpiryTs())
+                .setAllowsLaterCommit(true)
                 .addAllMutations(Lists.transform(keys, this::getMutation)));
   }
 

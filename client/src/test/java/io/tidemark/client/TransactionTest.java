@@ -110,7 +110,7 @@ class TransactionTest {
     assertThat(result).isInstanceOf(CommitResult.Committed.class);
     assertThat(listCommitTimestamps())
         .hasSizeGreaterThan(1)
-        .containsOnly(result.findCommitTs().orElseThrow());
+        .containsOnly(((CommitResult.Committed) result).commitTs());
   }
 
   @Test
@@ -124,7 +124,7 @@ class TransactionTest {
     }
 
     assertThat(result).isInstanceOf(CommitResult.Unknown.class);
-    assertThat(listCommitTimestamps()).containsOnly(result.findCommitTs().orElseThrow());
+    assertThat(listCommitTimestamps()).containsOnly(((CommitResult.Unknown) result).minCommitTs());
     assertThat(cluster.listOperations(KvOperation::hasResolveLocks)).isEmpty();
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.store;
 import com.google.common.collect.Lists;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.store.error.CommandRejectedException;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.CommandResult;
@@ -14,11 +15,12 @@ import java.util.Optional;
 final class CommandDispatcher {
   private CommandDispatcher() {}
 
-  static CommandResult applyCommand(GroupState state, Command command, Optional<Path> sstFile) {
+  static CommandResult applyCommand(
+      GroupState state, Command command, ProtocolVersion version, Optional<Path> sstFile) {
     var result = CommandResult.newBuilder();
     try {
       switch (command.getKindCase()) {
-        case KV -> result.setKv(OperationEvaluator.applyWrite(state, command.getKv()));
+        case KV -> result.setKv(OperationEvaluator.applyWrite(state, command.getKv(), version));
         case CLOSE_TIMESTAMP -> state.watermarks.closeTimestamp(command.getCloseTimestamp());
         case OPEN_STREAM -> result.setStream(state.streams.openStream(command.getOpenStream()));
         case COMMIT_CURSOR -> state.streams.commitCursor(command.getCommitCursor());

@@ -7,6 +7,7 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.RegionSet;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.ChangeBatch;
@@ -96,11 +97,12 @@ public final class GroupStateMachine implements AutoCloseable {
   /** Applies one Raft entry. If present, {@code sstFile} is ingested by its only command. */
   public List<CommandResult> applyBatch(long index, CommandBatch batch, Optional<Path> sstFile) {
     List<CommandResult> results = new ArrayList<>(batch.getCommandsCount());
+    ProtocolVersion version = ProtocolVersion.fromNumber(Math.max(1, batch.getProtocolVersion()));
     updateState(
         state -> {
           state.lineage.recordEntry(index, batch.getEpochId());
           for (Command command : batch.getCommandsList()) {
-            results.add(CommandDispatcher.applyCommand(state, command, sstFile));
+            results.add(CommandDispatcher.applyCommand(state, command, version, sstFile));
           }
           state.changelog.sealChunk();
         });

@@ -1,6 +1,7 @@
 package io.tidemark.store;
 
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.proto.KvError;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
@@ -16,12 +17,13 @@ import io.tidemark.store.transaction.TransactionResolver;
 final class OperationEvaluator {
   private OperationEvaluator() {}
 
-  static KvResult applyWrite(GroupState state, KvOperation operation) {
+  static KvResult applyWrite(GroupState state, KvOperation operation, ProtocolVersion version) {
     var result = KvResult.newBuilder().setId(operation.getId());
     TransactionResolver resolver = state.resolver;
     try {
       switch (operation.getRequestCase()) {
-        case PREWRITE -> result.setStatus(state.prewriter.prewriteKeys(operation.getPrewrite()));
+        case PREWRITE ->
+            result.setStatus(state.prewriter.prewriteKeys(operation.getPrewrite(), version));
         case COMMIT -> result.setStatus(resolver.commitTransaction(operation.getCommit()));
         case ROLLBACK -> result.setStatus(resolver.rollBackTransaction(operation.getRollback()));
         case CHECK_TRANSACTION ->

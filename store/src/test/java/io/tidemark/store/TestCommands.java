@@ -55,6 +55,13 @@ final class TestCommands {
     return createCommand(KvOperation.newBuilder().setPrewrite(request));
   }
 
+  /** As {@link #createPrewrite} with {@code allows_later_commit}, and the primary in group 1. */
+  static Command createLaterCommitPrewrite(long startTs, String primaryKey, String... writes) {
+    Command.Builder command = createPrewrite(startTs, primaryKey, writes).toBuilder();
+    command.getKvBuilder().getPrewriteBuilder().setAllowsLaterCommit(true).setPrimaryGroup(1);
+    return command.build();
+  }
+
   static Command createCommit(long startTs, String primaryKey, long commitTs) {
     var request = CommitRequest.newBuilder().setStartTs(startTs).setPrimaryKey(toBytes(primaryKey));
     return createCommand(KvOperation.newBuilder().setCommit(request.setCommitTs(commitTs)));

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterators;
 import io.tidemark.api.Change;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.feed.Lineage;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.proto.GetRequest;
@@ -30,7 +31,15 @@ import java.util.stream.Stream;
 /** A replica on RocksDB, with shorthands for tests. */
 record TestGroup(int id, GroupStateMachine machine) {
   List<CommandResult> applyEntry(long epochId, Command... commands) {
-    var batch = CommandBatch.newBuilder().setEpochId(epochId).addAllCommands(List.of(commands));
+    return applyEntry(epochId, ProtocolVersion.LATEST.getNumber(), commands);
+  }
+
+  List<CommandResult> applyEntry(long epochId, int protocolVersion, Command... commands) {
+    var batch =
+        CommandBatch.newBuilder()
+            .setEpochId(epochId)
+            .setProtocolVersion(protocolVersion)
+            .addAllCommands(List.of(commands));
     return machine.applyBatch(readLineage().index() + 1, batch.build());
   }
 

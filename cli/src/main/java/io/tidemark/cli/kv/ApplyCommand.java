@@ -5,6 +5,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.cli.option.EncodingOption;
 import io.tidemark.client.CommitResult;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TransactionId;
 import io.tidemark.runtime.text.JsonTimestamp;
 import java.io.IOException;
 import java.util.Optional;
@@ -21,6 +22,7 @@ import tools.jackson.databind.JsonNode;
     description = {
       "Apply JSON Lines from standard input, one atomic transaction per line.",
       "Prints each line's id, outcome (committed, aborted or unknown) and commit_ts as it finishes."
+          + " Pass the transaction field of an unknown outcome to 'kv outcome'."
           + " Conflicts are retried. Stops reading at a malformed line, and exits with status 1"
           + " unless every transaction committed."
     },
@@ -42,7 +44,13 @@ final class ApplyCommand extends ClientCommand {
       JsonNode id,
       Outcome outcome,
       @JsonTimestamp @Nullable Long commitTs,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String error) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @JsonTimestamp @Nullable Long minCommitTs,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String transaction,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String error) {
+    Result(JsonNode id, Outcome outcome, @Nullable Long commitTs, @Nullable String error) {
+      this(id, outcome, commitTs, /* minCommitTs= */ null, /* transaction= */ null, error);
+    }
+  }
 
   @Option(
       names = "--concurrency",
@@ -90,8 +98,17 @@ final class ApplyCommand extends ClientCommand {
           }
           case CommitResult.Aborted(TidemarkException cause) ->
               new Result(line.id(), Outcome.ABORTED, null, cause.getMessage());
-          case CommitResult.Unknown(long commitTs, TidemarkException cause) ->
-              new Result(line.id(), Outcome.UNKNOWN, commitTs, cause.getMessage());
+          case CommitResult.Unknown(
+                  TransactionId transaction,
+                  long minCommitTs,
+                  TidemarkException cause) ->
+              new Result(
+                  line.id(),
+                  Outcome.UNKNOWN,
+                  /* commitTs= */ null,
+                  minCommitTs,
+                  transaction.toString(),
+                  cause.getMessage());
         });
     getOut().flush();
   }

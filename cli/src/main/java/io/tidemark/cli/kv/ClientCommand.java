@@ -6,6 +6,7 @@ import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.option.ClusterOption;
 import io.tidemark.client.CommitResult;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TransactionId;
 import io.tidemark.runtime.text.Durations;
 import io.tidemark.runtime.text.JsonTimestamp;
 import java.time.Duration;
@@ -45,10 +46,10 @@ abstract class ClientCommand extends BaseCommand {
           printResult(new Commit(commitTs), "Committed at " + Timestamps.format(commitTs));
       case CommitResult.Aborted(TidemarkException cause) ->
           throw new TidemarkException("nothing was written: " + cause.getMessage(), cause);
-      case CommitResult.Unknown(long commitTs, TidemarkException cause) ->
+      case CommitResult.Unknown(TransactionId transaction, _, TidemarkException cause) ->
           throw new TidemarkException(
-              "the outcome is unknown; the write commits at %s or not at all: %s"
-                  .formatted(Timestamps.format(commitTs), cause.getMessage()),
+              "the outcome is unknown; run 'tidemark kv outcome %s' before you repeat the write: %s"
+                  .formatted(transaction, cause.getMessage()),
               cause);
     }
   }

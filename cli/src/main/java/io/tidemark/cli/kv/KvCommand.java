@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       PutCommand.class,
       DeleteCommand.class,
       ApplyCommand.class,
+      OutcomeCommand.class,
       ScanCommand.class,
       ChecksumCommand.class
     })

@@ -6,6 +6,7 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.RegionSet;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
@@ -27,6 +28,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** This node's replica of one group: its store, its Raft member and its batcher. Thread-safe. */
 public final class HostedGroup {
@@ -42,6 +44,7 @@ public final class HostedGroup {
   /** Added to the term, it gives an epoch ID that no other start of any replica uses. */
   private final long epochIdBase = new SecureRandom().nextLong();
 
+  private final Supplier<ProtocolVersion> activeVersion;
   private final GroupStateMachine store;
   private final StateMachineAdapter adapter;
   private final Replica<List<CommandResult>> replica;
@@ -53,7 +56,9 @@ public final class HostedGroup {
       StateMachineAdapter adapter,
       Replica<List<CommandResult>> replica,
       Duration batchInterval,
-      BatchExecutors executors) {
+      BatchExecutors executors,
+      Supplier<ProtocolVersion> activeVersion) {
+    this.activeVersion = activeVersion;
     this.store = store;
     this.adapter = adapter;
     this.replica = replica;
@@ -166,6 +171,7 @@ public final class HostedGroup {
         ? replica.awaitReadBarrier().thenApply(_ -> List.of())
         : replica.proposeEntry(
             batch.toBuilder()
+                .setProtocolVersion(activeVersion.get().getNumber())
                 .setEpochId(epochIdBase + replica.findLeaderTerm().orElse(0))
                 .build()
                 .toByteString());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.primitives.Ints;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.tidemark.api.GroupId;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.metadata.topology.GroupAssignment;
 import io.tidemark.node.batch.BatchExecutors;
 import io.tidemark.replication.Replica;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Starts replicas, and owns the memory and threads that they share. */
@@ -27,10 +29,16 @@ final class ReplicaFactory implements AutoCloseable {
   private final ReplicaHost replicaHost;
   private final Path storeDirectory;
   private final StoreConfig config;
+  private final Supplier<ProtocolVersion> activeVersion;
   private final StoreResources resources;
   private final BatchExecutors executors = new BatchExecutors();
 
-  ReplicaFactory(ReplicaHost replicaHost, Path storeDirectory, StoreConfig config) {
+  ReplicaFactory(
+      ReplicaHost replicaHost,
+      Path storeDirectory,
+      StoreConfig config,
+      Supplier<ProtocolVersion> activeVersion) {
+    this.activeVersion = activeVersion;
     this.replicaHost = replicaHost;
     this.storeDirectory = storeDirectory;
     this.config = config;
@@ -56,7 +64,8 @@ final class ReplicaFactory implements AutoCloseable {
     try {
       Replica<List<CommandResult>> replica =
           replicaHost.startReplica(id, members, records, adapter, listener);
-      return new HostedGroup(store, adapter, replica, config.batchInterval(), executors);
+      return new HostedGroup(
+          store, adapter, replica, config.batchInterval(), executors, activeVersion);
     } catch (RuntimeException e) {
       store.close();
       throw e;

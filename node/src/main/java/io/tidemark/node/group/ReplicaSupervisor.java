@@ -81,7 +81,9 @@ public final class ReplicaSupervisor implements AutoCloseable {
     this.groupTable = metadata.getGroupTable();
     this.replicaHost = replicaHost;
     this.storeDirectory = storeDirectory;
-    factory = new ReplicaFactory(replicaHost, storeDirectory, config);
+    factory =
+        new ReplicaFactory(
+            replicaHost, storeDirectory, config, metadata.getClusterVersion()::getActiveVersion);
     rejoinMarker = metadata.getRejoinMarker();
     progress = new ProgressRecorder(nodeName, metadata.getMembership(), PROGRESS_INTERVAL);
     shutdownRecorder = new ShutdownRecorder(nodeName, metadata);

@@ -56,7 +56,7 @@ class ClusterHarness implements StoreHarness {
       public long commitTransaction() {
         CommitResult result = transaction.commit();
         assertThat(result).isInstanceOf(CommitResult.Committed.class);
-        return result.findCommitTs().orElseThrow();
+        return ((CommitResult.Committed) result).commitTs();
       }
 
       @Override

@@ -45,7 +45,12 @@ public final class TimestampOracle {
     leaseEndNanos = ticker.read();
   }
 
-  /** Returns the first of {@code count} consecutive timestamps. Never blocks. */
+  /**
+   * Returns the first of {@code count} consecutive timestamps. Never blocks.
+   *
+   * <p>The timestamp after each batch is never issued. A transaction can commit at the successor of
+   * any issued timestamp, and every timestamp that is issued afterward must still be greater.
+   */
   public synchronized long allocateTimestamps(int count) {
     if (count < 1 || count > MAX_BATCH_SIZE) {
       throw new InvalidInputException(
@@ -59,11 +64,11 @@ public final class TimestampOracle {
               + Timestamps.format(predecessorBoundTs));
     }
     long firstTs = Math.max(lastTs + 1, clockTs);
-    if (firstTs + count - 1 > boundTs || ticker.read() - leaseEndNanos >= 0) {
+    if (firstTs + count > boundTs || ticker.read() - leaseEndNanos >= 0) {
       throw new UnavailableException(
           "placement has not renewed its timestamp lease with the metadata servers");
     }
-    lastTs = firstTs + count - 1;
+    lastTs = firstTs + count;
     return firstTs;
   }
 

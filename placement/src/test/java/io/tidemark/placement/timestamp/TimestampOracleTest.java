@@ -24,12 +24,12 @@ class TimestampOracleTest {
     TimestampOracle oracle = startTerm();
 
     assertThat(oracle.allocateTimestamps(10)).isEqualTo(fromMillis(1_000_000));
-    assertThat(oracle.allocateTimestamps(1)).isEqualTo(fromMillis(1_000_000) + 10);
+    assertThat(oracle.allocateTimestamps(1)).isEqualTo(fromMillis(1_000_000) + 11);
     wallMillis += 5;
     assertThat(oracle.allocateTimestamps(1)).isEqualTo(fromMillis(1_000_005));
     wallMillis -= 60_000;
     oracle.renewLease(this::storeBound);
-    assertThat(oracle.allocateTimestamps(1)).isEqualTo(fromMillis(1_000_005) + 1);
+    assertThat(oracle.allocateTimestamps(1)).isEqualTo(fromMillis(1_000_005) + 2);
   }
 
   @Test
@@ -37,8 +37,10 @@ class TimestampOracleTest {
     TimestampOracle oracle = startTerm();
     wallMillis += LEASE_MILLIS;
 
-    assertThatThrownBy(() -> oracle.allocateTimestamps(2)).hasMessageContaining("not renewed");
-    assertThat(oracle.allocateTimestamps(1)).isEqualTo(storedBoundTs);
+    // The skipped successor of the last timestamp must not exceed the bound either.
+    assertThatThrownBy(() -> oracle.allocateTimestamps(1)).hasMessageContaining("not renewed");
+    wallMillis--;
+    assertThat(oracle.allocateTimestamps(1)).isEqualTo(storedBoundTs - fromMillis(1));
   }
 
   @Test

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param primaryGroup where the client expected the primary; only a routing hint
  * @param minCommitTs the write cannot commit below it; it never decreases
+ * @param allowsLaterCommit whether the client accepts a commit above the timestamp that it requests
  * @param value null for a delete
  * @param cachedRow what the prewrite found under the key, if this replica has kept it. The lock
  *     excludes other writes, so the commit needs no second lookup.
@@ -24,6 +25,7 @@ public record Lock(
     long startTs,
     long minCommitTs,
     long expiryTs,
+    boolean allowsLaterCommit,
     @Nullable ByteString value,
     VersionStore.@Nullable LatestRow cachedRow) {
   /** Approximates the heap that a lock and its index entries take, apart from their bytes. */
@@ -38,12 +40,13 @@ public record Lock(
         info.getStartTs(),
         info.getMinCommitTs(),
         info.getExpiryTs(),
+        message.getAllowsLaterCommit(),
         message.hasValue() ? message.getValue() : null,
         /* cachedRow= */ null);
   }
 
   public LockState toMessage() {
-    var message = LockState.newBuilder().setInfo(toInfo());
+    var message = LockState.newBuilder().setInfo(toInfo()).setAllowsLaterCommit(allowsLaterCommit);
     if (value != null) {
       message.setValue(value);
     }
@@ -74,6 +77,7 @@ public record Lock(
         startTs,
         Math.max(minCommitTs, timestamp),
         expiryTs,
+        allowsLaterCommit,
         value,
         cachedRow);
   }
@@ -86,6 +90,7 @@ public record Lock(
         startTs,
         minCommitTs,
         Math.max(expiryTs, timestamp),
+        allowsLaterCommit,
         value,
         cachedRow);
   }

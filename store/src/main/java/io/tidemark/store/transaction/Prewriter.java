@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.Limits;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.proto.KvError;
 import io.tidemark.api.proto.LockInfo;
 import io.tidemark.api.proto.Mutation;
@@ -48,11 +49,13 @@ public final class Prewriter {
     this.outcomes = outcomes;
   }
 
-  public TransactionStatus prewriteKeys(PrewriteRequest request) {
+  public TransactionStatus prewriteKeys(PrewriteRequest request, ProtocolVersion version) {
     Limits.checkKeySize(request.getPrimaryKey().size());
     Key primaryKey = Key.of(request.getPrimaryKey());
     long startTs = request.getStartTs();
     AccessChecker.checkTimestamp("start_ts", startTs);
+    boolean allowsLaterCommit =
+        request.getAllowsLaterCommit() && version.isAtLeast(ProtocolVersion.V2);
     long largestMinCommitTs = startTs + 1;
     List<Lock> newLocks = new ArrayList<>(request.getMutationsCount());
     Map<Long, LockInfo> blockingLocks = new TreeMap<>();
@@ -65,7 +68,12 @@ public final class Prewriter {
           return TransactionStatuses.ROLLED_BACK;
         }
         lock =
-            createLock(request, primaryKey, key, mutation.hasValue() ? mutation.getValue() : null);
+            createLock(
+                request,
+                primaryKey,
+                key,
+                mutation.hasValue() ? mutation.getValue() : null,
+                allowsLaterCommit);
         newLocks.add(lock);
       } else if (lock.startTs() != startTs) {
         blockingLocks.putIfAbsent(lock.startTs(), lock.toInfo());
@@ -81,7 +89,11 @@ public final class Prewriter {
   }
 
   private Lock createLock(
-      PrewriteRequest request, Key primaryKey, Key key, @Nullable ByteString value) {
+      PrewriteRequest request,
+      Key primaryKey,
+      Key key,
+      @Nullable ByteString value,
+      boolean allowsLaterCommit) {
     long startTs = request.getStartTs();
     access.checkReadable(key, startTs);
     VersionStore.LatestRow row = versions.readLatestRow(key);
@@ -103,6 +115,7 @@ public final class Prewriter {
         startTs,
         minCommitTs,
         request.getExpiryTs(),
+        allowsLaterCommit,
         value,
         isCacheable ? row : null);
   }

@@ -1,5 +1,6 @@
 package io.tidemark.store.transaction;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
@@ -60,16 +61,20 @@ public final class TransactionResolver {
     Map<Key, Lock> namedLocks = findNamedLocks(request.getSecondaryKeysList(), startTs);
     namedLocks.put(primaryKey, primary);
     long minCommitTs = findLargestMinCommitTs(namedLocks.values());
-    if (request.getCommitTs() < minCommitTs) {
+    long commitTs = request.getCommitTs();
+    if (primary.allowsLaterCommit()) {
+      // Other groups rely on the closed timestamp as a floor for this transaction.
+      commitTs = Longs.max(commitTs, minCommitTs, timestamps.getClosedTs() + 1);
+    } else if (commitTs < minCommitTs) {
       // The primary takes over the bound, so it also rejects every duplicate of this request.
       locks.putLock(primary.raiseMinCommitTs(minCommitTs));
       return TransactionStatuses.createPending(minCommitTs);
     }
-    commitLocks(namedLocks.values(), request.getCommitTs());
+    commitLocks(namedLocks.values(), commitTs);
     if (!request.getIncludesAllKeys()) {
-      outcomes.pinCommit(primaryKey, startTs, request.getCommitTs());
+      outcomes.pinCommit(primaryKey, startTs, commitTs);
     }
-    return TransactionStatuses.createCommitted(request.getCommitTs());
+    return TransactionStatuses.createCommitted(commitTs);
   }
 
   public TransactionStatus rollBackTransaction(RollbackRequest request) {

@@ -24,10 +24,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 
@@ -106,35 +105,41 @@ public final class HistoryChecker {
         && !event.putsObject(WINDOW_NAME);
   }
 
-  /** A transaction with an unknown outcome must be present whole if any of its writes is stored. */
+  /**
+   * A transaction with an unknown outcome must be present whole, at one timestamp at or above its
+   * lower bound, if any of its values is stored. A value contains the start timestamp, so it
+   * identifies its transaction.
+   */
   private List<TransactionRecord> listCommittedTransactions() throws IOException {
-    Set<TransactionRecord> transactions = new LinkedHashSet<>();
-    Map<Change, TransactionRecord> unknownByWrite = new HashMap<>();
+    List<TransactionRecord> transactions = new ArrayList<>();
+    Map<Change, TransactionRecord> unknownByValue = new HashMap<>();
     for (TransactionRecord transaction : recording.readTransactions()) {
       if (transaction.outcome() == Outcome.COMMITTED) {
         transactions.add(transaction);
-      } else {
-        transaction
-            .commitTs()
-            .ifPresent(
-                commitTs ->
-                    transaction
-                        .listWrites()
-                        .forEach(
-                            write ->
-                                unknownByWrite.put(
-                                    new Change(write.key(), commitTs, write.value()),
-                                    transaction)));
+      } else if (transaction.outcome() == Outcome.UNKNOWN) {
+        transaction.listWrites().stream()
+            .filter(write -> write.value() != null)
+            .forEach(
+                write ->
+                    unknownByValue.put(new Change(write.key(), 0, write.value()), transaction));
       }
     }
+    Set<Long> foundStartTimestamps = new HashSet<>();
     listTasks().stream()
         .flatMap(task -> listEvents(task).stream())
         .filter(HistoryChecker::putsData)
         .flatMap(event -> openBody(event, encryption).readChanges().stream())
-        .map(unknownByWrite::get)
-        .filter(Objects::nonNull)
-        .forEach(transactions::add);
-    return List.copyOf(transactions);
+        .forEach(
+            change -> {
+              TransactionRecord unknown =
+                  unknownByValue.get(new Change(change.key(), 0, change.value()));
+              if (unknown != null
+                  && change.commitTs() >= unknown.commitTs().orElseThrow()
+                  && foundStartTimestamps.add(unknown.startTs())) {
+                transactions.add(unknown.withCommitTs(change.commitTs()));
+              }
+            });
+    return transactions;
   }
 
   private List<CheckpointWrite> replayEvents(Task task, List<StorageEvent> taskEvents) {

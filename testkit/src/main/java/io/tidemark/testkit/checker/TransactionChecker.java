@@ -5,6 +5,7 @@ import static io.tidemark.testkit.checker.Guarantee.INCREASING_TIMESTAMPS;
 import static java.util.Comparator.comparing;
 
 import io.tidemark.api.Change;
+import io.tidemark.testkit.history.Outcome;
 import io.tidemark.testkit.history.TransactionRecord;
 import io.tidemark.testkit.history.Write;
 import java.util.ArrayDeque;
@@ -40,7 +41,10 @@ record TransactionChecker(List<TransactionRecord> committed, CommitModel model, 
   private void checkTimestamps() {
     var byCompletion =
         new ArrayDeque<>(
-            committed.stream().sorted(comparing(TransactionRecord::completionTime)).toList());
+            committed.stream()
+                .filter(transaction -> transaction.outcome() == Outcome.COMMITTED)
+                .sorted(comparing(TransactionRecord::completionTime))
+                .toList());
     Set<Long> startTimestamps = new HashSet<>();
     long acknowledgedTs = 0;
     for (TransactionRecord transaction :

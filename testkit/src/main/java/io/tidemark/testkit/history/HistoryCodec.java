@@ -24,7 +24,7 @@ final class HistoryCodec {
                 MICROS.between(Instant.EPOCH, record.completionTime()) - invocationMicros);
     switch (record.outcome()) {
       case COMMITTED -> message.setCommitTs(record.commitTs().orElseThrow());
-      case UNKNOWN -> message.setUnknownCommitTs(record.commitTs().orElseThrow());
+      case UNKNOWN -> message.setMinCommitTs(record.commitTs().orElseThrow());
       case ABORTED -> {}
     }
     for (Posting posting : record.postings()) {
@@ -43,8 +43,8 @@ final class HistoryCodec {
     return switch (message.getOutcomeCase()) {
       case COMMIT_TS ->
           decodeRecord(message, Outcome.COMMITTED, OptionalLong.of(message.getCommitTs()));
-      case UNKNOWN_COMMIT_TS ->
-          decodeRecord(message, Outcome.UNKNOWN, OptionalLong.of(message.getUnknownCommitTs()));
+      case MIN_COMMIT_TS ->
+          decodeRecord(message, Outcome.UNKNOWN, OptionalLong.of(message.getMinCommitTs()));
       case OUTCOME_NOT_SET -> decodeRecord(message, Outcome.ABORTED, OptionalLong.empty());
     };
   }

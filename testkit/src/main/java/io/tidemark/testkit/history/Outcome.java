@@ -7,7 +7,7 @@ public enum Outcome {
   COMMITTED,
   /** The transaction has not committed and never will. */
   ABORTED,
-  /** The transaction commits at its recorded commit timestamp or not at all. */
+  /** The transaction commits at or above its recorded commit timestamp, or not at all. */
   UNKNOWN;
 
   public static Outcome of(CommitResult result) {

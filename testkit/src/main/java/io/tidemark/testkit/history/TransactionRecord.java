@@ -10,7 +10,8 @@ import java.util.OptionalLong;
 /**
  * One commit attempt, as its client saw it. A retry after a conflict is a separate record.
  *
- * @param commitTs absent exactly if the outcome is {@link Outcome#ABORTED}
+ * @param commitTs absent exactly if the outcome is {@link Outcome#ABORTED}, and a lower bound if it
+ *     is {@link Outcome#UNKNOWN}
  * @param invocationTime the client's clock before it requested {@code startTs}
  * @param completionTime the client's clock after it learned the outcome
  */
@@ -29,6 +30,12 @@ public record TransactionRecord(
         commitTs,
         outcome);
     postings = List.copyOf(postings);
+  }
+
+  /** Returns this record with the commit timestamp that a stored write has revealed. */
+  public TransactionRecord withCommitTs(long timestamp) {
+    return new TransactionRecord(
+        outcome, startTs, OptionalLong.of(timestamp), invocationTime, completionTime, postings);
   }
 
   /** Returns the exact keys and values that the client sent. Each call computes them again. */

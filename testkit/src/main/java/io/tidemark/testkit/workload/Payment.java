@@ -2,10 +2,12 @@ package io.tidemark.testkit.workload;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.client.CommitResult;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.Transaction;
+import io.tidemark.client.TransactionId;
 import io.tidemark.runtime.concurrent.Backoff;
 import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.testkit.history.AccountState;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -73,16 +76,35 @@ record Payment(int[] accounts, long amount) {
       return new CommitResult.Aborted(e);
     }
     postings.forEach(posting -> bufferWrites(transaction, posting));
-    CommitResult result = finisher.apply(transaction);
+    CommitResult result = resolveIfUnknown(client, finisher.apply(transaction));
     history.accept(
         new TransactionRecord(
             Outcome.of(result),
             transaction.getStartTs(),
-            result.findCommitTs(),
+            findRecordedTs(result),
             invocationTime,
             Instant.now(),
             postings));
     return result;
+  }
+
+  private static CommitResult resolveIfUnknown(TidemarkClient client, CommitResult result) {
+    if (result instanceof CommitResult.Unknown(TransactionId transaction, long minCommitTs, _)) {
+      try {
+        return client.resolveOutcome(transaction);
+      } catch (TidemarkException e) {
+        return new CommitResult.Unknown(transaction, minCommitTs, e);
+      }
+    }
+    return result;
+  }
+
+  private static OptionalLong findRecordedTs(CommitResult result) {
+    return switch (result) {
+      case CommitResult.Committed(long commitTs) -> OptionalLong.of(commitTs);
+      case CommitResult.Unknown(_, long minCommitTs, _) -> OptionalLong.of(minCommitTs);
+      case CommitResult.Aborted _ -> OptionalLong.empty();
+    };
   }
 
   private List<Posting> readPostings(Transaction transaction) {

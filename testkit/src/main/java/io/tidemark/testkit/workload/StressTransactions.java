@@ -80,7 +80,7 @@ record StressTransactions(
       case CommitResult.Committed _ -> {}
       case CommitResult.Aborted(TidemarkException cause) ->
           failureListener.accept("%s transaction aborted: %s".formatted(kind, cause.getMessage()));
-      case CommitResult.Unknown(_, TidemarkException cause) ->
+      case CommitResult.Unknown(_, _, TidemarkException cause) ->
           failureListener.accept(
               "%s transaction has an unknown outcome: %s".formatted(kind, cause.getMessage()));
     }

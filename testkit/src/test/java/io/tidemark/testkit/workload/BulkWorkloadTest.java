@@ -2,8 +2,10 @@ package io.tidemark.testkit.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.Key;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.client.CommitResult;
+import io.tidemark.client.TransactionId;
 import java.util.Iterator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,7 +38,7 @@ class BulkWorkloadTest {
 
   @Test
   void neverRetriesAnUnknownOutcome() {
-    var unknown = new CommitResult.Unknown(1, timeout);
+    var unknown = new CommitResult.Unknown(new TransactionId(1, Key.ofUtf8("a")), 2, timeout);
 
     assertThat(runAttempts(new Attempt(unknown, 4), new Attempt(COMMITTED, 0))).isEqualTo(unknown);
   }
