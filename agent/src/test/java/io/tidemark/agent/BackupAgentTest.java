@@ -444,6 +444,7 @@ class BackupAgentTest {
         .contains(keysetFile.toString());
     assertThat(store.listObjects("")).isEmpty();
 
+    store.putImmutable(createLayout(spec).getCheckpointName(), new byte[1]);
     Keysets.createKeyset(keysetFile);
     awaitOffset(updates, GROUP, 0);
     assertThatThrownBy(() -> readLog(spec)).hasMessageContaining("is encrypted");

@@ -2,6 +2,7 @@ package io.tidemark.archive.keys;
 
 import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.Keyset;
@@ -43,6 +44,7 @@ public final class WriteKeySelector {
    * Returns a writer for one object, which keeps its key even if the keyset file changes.
    *
    * @throws KeysetException if the keyset is unreadable, or its primary key is not permitted
+   * @throws UnavailableException if storage has neither the key record nor the checkpoint
    */
   public BlockFileWriter createWriter() {
     Optional<Keyset> keyset = encryption.findKeyset();
@@ -80,8 +82,16 @@ public final class WriteKeySelector {
         .filter(record -> !openRecordStore().permitsPrimaryKey(record, keyset));
   }
 
+  /** An absent record permits every key, so it counts only in a location with the incarnation. */
   private void readRecord() {
-    openRecordStore().readRecord().ifPresent(record -> lastRecord = record);
+    ObjectStore store = storeSupplier.get();
+    Optional<KeyRecord> stored = new KeyRecordStore(store, layout).readRecord();
+    if (stored.isEmpty() && !hasReadRecord && !store.containsObject(layout.getCheckpointName())) {
+      throw new UnavailableException(
+          "cannot check the keyset, because storage has no %s; check the mount or the S3 endpoint"
+              .formatted(layout.getCheckpointName()));
+    }
+    stored.ifPresent(record -> lastRecord = record);
     hasReadRecord = true;
   }
 

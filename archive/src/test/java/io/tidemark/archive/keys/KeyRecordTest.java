@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.Keyset;
@@ -19,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +39,7 @@ class KeyRecordTest {
   @BeforeEach
   void createKeysets() throws IOException {
     store = ObjectStores.open("file://" + directory);
+    store.putImmutable(LAYOUT.getCheckpointName(), new byte[1]);
     records = new KeyRecordStore(store, LAYOUT);
     Keysets.createKeyset(directory.resolve("original"));
     Keysets.createKeyset(directory.resolve("foreign"));
@@ -85,6 +88,23 @@ class KeyRecordTest {
     assertThatThrownBy(selector::checkKey).isInstanceOf(KeysetException.class);
     store.deleteObjects(List.of(LAYOUT.getRootDirectory() + "keys"));
     assertThatThrownBy(selector::checkKey).isInstanceOf(KeysetException.class);
+  }
+
+  @Test
+  void locationWithoutTheIncarnationPermitsNoKey() throws IOException {
+    records.createRecord(original);
+    try (ObjectStore emptyStore =
+        ObjectStores.open("file://" + Files.createDirectory(directory.resolve("empty")))) {
+      var location = new AtomicReference<>(emptyStore);
+      var selector = new WriteKeySelector(location::get, LAYOUT, foreign);
+      assertThatThrownBy(selector::createWriter)
+          .isInstanceOf(UnavailableException.class)
+          .hasMessageContaining(LAYOUT.getCheckpointName());
+
+      location.set(store);
+
+      assertThatThrownBy(selector::createWriter).isInstanceOf(KeysetException.class);
+    }
   }
 
   @Test
