@@ -51,6 +51,17 @@ The periodic index records stay. They detect two lost disks, which neither new m
 The gate had a similar defect. It refused a vote with an error, so a candidate in a lower term never learned the term. With
 three live members someone else raised it; with two, nobody would. The refusal now carries the term.
 
+## Measurements
+`tidemark chaos --faults dead-node-and-restart,dead-node-and-crash --duration 80s --seed 1 --nodes 3 --rate 200
+--churn-per-minute 200` found no violation. It ran once, on 32 cores with a load average above 40. With three nodes, every
+group is without a quorum while the second node restarts, so the lag includes the start of its JVM.
+
+| Second fault | Maximum lag |
+|---|---|
+| A clean restart right after the death | 7.7 s, 9.9 s |
+| A crash 7 or 8 s after the death | 6.9 s, 6.2 s |
+| A crash 5 s after the death | 12.0 s. It probably preceded a demotion, so that a group waited for the dead node. |
+
 ## Wrong guesses
 - The first read test issued one barrier after the new member had rejoined, and passed without the fix, because the joint
   entry came later. It now issues barriers until the leader steps down.

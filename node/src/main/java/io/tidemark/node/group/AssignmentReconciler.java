@@ -85,7 +85,7 @@ public final class AssignmentReconciler implements AutoCloseable {
       if (assignment.change() != null && replica.isLeader()) {
         completeChange(replica);
       } else if (!assignment.getLostNodes().isEmpty()) {
-        recoverFromLoss(replica, assignment);
+        recoverFromLoss(replica);
       }
     } catch (TidemarkException | CompletionException e) {
       logger.info("Group {} will retry its change: {}", replica.getGroup(), e.getMessage());
@@ -132,7 +132,12 @@ public final class AssignmentReconciler implements AutoCloseable {
   }
 
   /** Applies the operator's override, but only to a group that cannot go on without it. */
-  private void recoverFromLoss(Replica<?> replica, GroupAssignment assignment) {
+  private void recoverFromLoss(Replica<?> replica) {
+    // A cached table can still hold a finished override, and lack the members that joined since.
+    GroupAssignment assignment = groupTable.readValue().findGroup(replica.getGroup()).orElseThrow();
+    if (assignment.getLostNodes().isEmpty()) {
+      return;
+    }
     Optional<LossEvidence> evidence = assignment.findLossEvidence();
     replica.continueAfterLoss(
         new LossDeclaration(
