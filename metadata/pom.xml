@@ -10,6 +10,11 @@
   <artifactId>tidemark-metadata</artifactId>
   <description>Task registry, membership and elections on ZooKeeper.</description>
 
+  <properties>
+    <!-- ZooKeeper keeps part of a server's configuration in static fields. -->
+    <reuseForks>false</reuseForks>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tidemark</groupId>

@@ -7,6 +7,7 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.code_intelligence.jazzer.mutation.annotation.NotNull;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Change;
 import io.tidemark.api.GroupId;
@@ -26,9 +27,9 @@ import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.proto.BlockSummary;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.archive.storage.StoredObject;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,7 +46,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ParserFuzzTest {
   private static final BackupLayout LAYOUT =
       new BackupLayout(new TaskName("payments"), new IncarnationId("first"));
-  private static final ObjectStore UNUSED_STORE = ObjectStores.open("file:///unused");
 
   static Stream<Arguments> listBlockFileSeeds() {
     var change = new Change(Key.ofUtf8("key"), 7, ByteString.copyFromUtf8("value"));
@@ -82,7 +82,10 @@ class ParserFuzzTest {
       parseOrReject(
           () ->
               BlockFileReader.decodeObject(
-                      UNUSED_STORE, "file", new StoredObject(content, "etag"), Encryption.NONE)
+                      serveRanges(content),
+                      "file",
+                      new StoredObject(content, "etag"),
+                      Encryption.NONE)
                   .readChanges());
     }
   }
@@ -116,6 +119,18 @@ class ParserFuzzTest {
         "%s,\"checksum\":\"%08x\"}".formatted(unterminatedJson, checksum).getBytes(UTF_8);
 
     parseOrReject(() -> CheckpointCodec.decodeCheckpoint("checkpoint.json", content));
+  }
+
+  /** Returns a store that answers only the ranged reads with which a reader confirms damage. */
+  private static ObjectStore serveRanges(byte[] content) {
+    return Reflection.newProxy(
+        ObjectStore.class,
+        (_, method, arguments) -> {
+          assertThat(method.getName()).isEqualTo("getRange");
+          int start = (int) Math.min(content.length, (long) arguments[1]);
+          int end = (int) Math.min(content.length, (long) start + (int) arguments[2]);
+          return Optional.of(Arrays.copyOfRange(content, start, end));
+        });
   }
 
   private static void parseOrReject(Supplier<?> parser) {
