@@ -15,6 +15,7 @@ record ClientContext(
     RouteCache routes,
     KvDispatcher dispatcher,
     LockResolver lockResolver,
+    ReservationClient reservations,
     BackgroundTasks background)
     implements AutoCloseable {
 
@@ -30,6 +31,7 @@ record ClientContext(
         routes,
         dispatcher,
         new LockResolver(dispatcher, timestamps, routes),
+        new ReservationClient(dispatcher),
         new BackgroundTasks(config.lockTtl()));
   }
 

@@ -260,7 +260,9 @@ final class KvDispatcher implements AutoCloseable {
               call.node(),
               error.hasLeaderNode() ? Optional.of(error.getLeaderNode()) : Optional.empty());
       case LOCKED, OVERLOADED, WRONG_GROUP -> {}
-      case WRITE_CONFLICT -> throw new TransactionConflictException(error.getMessage());
+      case WRITE_CONFLICT ->
+          throw new TransactionConflictException(
+              error.getMessage(), error.getKey().isEmpty() ? null : Key.of(error.getKey()));
       case INVALID_ARGUMENT -> throw new InvalidInputException(error.getMessage());
       case TIMESTAMP_TOO_OLD, RESTORING, UNRECOGNIZED ->
           throw new TidemarkException(error.getMessage());

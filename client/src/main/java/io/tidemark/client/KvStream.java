@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -35,6 +36,9 @@ final class KvStream implements ClientResponseObserver<KvRequestBatch, KvRespons
 
   /** Includes abandoned operations, which still occupy the node until it answers them. */
   private final Map<Long, CompletableFuture<KvResult>> resultsById = new ConcurrentHashMap<>();
+
+  /** The unanswered requests for reservations. Their wait is no sign of load. */
+  private final Set<Long> reservationRequestIds = ConcurrentHashMap.newKeySet();
 
   private final ClientCallStreamObserver<KvRequestBatch> call;
   private final SendWindow window = new SendWindow();
@@ -95,10 +99,11 @@ final class KvStream implements ClientResponseObserver<KvRequestBatch, KvRespons
   @Override
   public void onNext(KvResponseBatch batch) {
     lastResponseNanos = OptionalLong.of(System.nanoTime());
-    int unansweredCount = resultsById.size();
+    int unansweredCount = countOperationsInProgress();
     for (KvResult result : batch.getResultsList()) {
       window.recordResult(result, unansweredCount, nextId.get());
       CompletableFuture<KvResult> future = resultsById.remove(result.getId());
+      reservationRequestIds.remove(result.getId());
       if (future != null) {
         future.complete(result);
       }
@@ -124,19 +129,26 @@ final class KvStream implements ClientResponseObserver<KvRequestBatch, KvRespons
     int byteCount = 0;
     while (batch.getOperationsCount() < maxCount
         && byteCount < TARGET_BATCH_BYTES
-        && window.admitsCompletion(resultsById.size())) {
-      Request request = queue.pollRequest(window.admitsNewWork(resultsById.size()));
+        && window.admitsCompletion(countOperationsInProgress())) {
+      Request request = queue.pollRequest(window.admitsNewWork(countOperationsInProgress()));
       if (request == null) {
         break;
       }
       if (!request.result().isDone()) {
         KvOperation operation = request.operation().setId(nextId.getAndIncrement()).build();
         resultsById.put(operation.getId(), request.result());
+        if (operation.hasReserveKey()) {
+          reservationRequestIds.add(operation.getId());
+        }
         batch.addOperations(operation);
         byteCount += operation.getSerializedSize();
       }
     }
     return batch.build();
+  }
+
+  private int countOperationsInProgress() {
+    return resultsById.size() - reservationRequestIds.size();
   }
 
   private void failResults(TidemarkException cause) {

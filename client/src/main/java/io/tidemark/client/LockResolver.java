@@ -65,8 +65,7 @@ public final class LockResolver {
   LockHandler createReadHandler(long readTs) {
     return (group, locks, deadline) -> {
       List<LockInfo> remainingLocks = resolveLocks(group, locks, readTs, Mode.PUSH, deadline);
-      // After the deadline, the error must name the lock instead of placement.
-      if (!remainingLocks.isEmpty() && !deadline.isExpired()) {
+      if (!remainingLocks.isEmpty()) {
         removeFinishedLocks(group, remainingLocks, deadline);
       }
     };
@@ -79,7 +78,8 @@ public final class LockResolver {
         if (lock.getStartTs() < startTs) {
           throw new TransactionConflictException(
               "key '%s' is locked by the transaction with start_ts=%d"
-                  .formatted(Key.of(lock.getKey()), lock.getStartTs()));
+                  .formatted(Key.of(lock.getKey()), lock.getStartTs()),
+              Key.of(lock.getKey()));
         }
       }
     };
@@ -88,7 +88,10 @@ public final class LockResolver {
   @CanIgnoreReturnValue
   private List<LockInfo> removeFinishedLocks(
       GroupId group, List<LockInfo> locks, Deadline deadline) {
-    return resolveLocks(group, locks, timestamps.fetchTimestamp(deadline), Mode.CHECK, deadline);
+    // After the deadline, the error must name the lock instead of placement.
+    return deadline.isExpired()
+        ? locks
+        : resolveLocks(group, locks, timestamps.fetchTimestamp(deadline), Mode.CHECK, deadline);
   }
 
   private List<LockInfo> resolveLocks(

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Batches the operations for one node. An operation is sent immediately if nothing was sent during
- * the last batch interval, and otherwise with the others at the end of that interval. Thread-safe.
+ * the last batch interval or if it is urgent, and otherwise with the others at the end of that
+ * interval. Thread-safe.
  */
 final class NodeConnection implements AutoCloseable {
 
@@ -24,7 +25,7 @@ final class NodeConnection implements AutoCloseable {
   private static final Duration IDLE_INTERVAL = Duration.ofSeconds(30);
 
   private final Channel channel;
-  private final Duration batchInterval;
+  private final BatchDelay batchDelay;
   private final RequestQueue queue = new RequestQueue();
   private final RateLimiter cleanupLimiter = RateLimiter.create(1);
   private final Stopwatch idleTime = Stopwatch.createStarted();
@@ -35,17 +36,21 @@ final class NodeConnection implements AutoCloseable {
 
   NodeConnection(Channel channel, Duration batchInterval) {
     this.channel = channel;
-    this.batchInterval = batchInterval;
+    this.batchDelay = new BatchDelay(batchInterval);
     this.sender = PeriodicTask.start("kv-sender", IDLE_INTERVAL, this::sendQueuedRequests);
   }
 
   /** Queues {@code operation} and takes ownership of it. Never blocks. */
   CompletableFuture<KvResult> submitOperation(KvOperation.Builder operation) {
     var result = new CompletableFuture<KvResult>();
+    boolean isUrgent = operation.getIsUrgent();
     if (!queue.offerRequest(new KvStream.Request(operation, result))) {
       result.completeExceptionally(
           new UnavailableException(
               RequestQueue.CAPACITY_PER_KIND + " operations are already queued"));
+    }
+    if (isUrgent) {
+      batchDelay.skipDelay();
     }
     sender.requestRun();
     return result;
@@ -69,6 +74,7 @@ final class NodeConnection implements AutoCloseable {
   }
 
   private void sendQueuedRequests() throws InterruptedException {
+    batchDelay.startBatch();
     discardFailedOrIdleStream();
     if (queue.countRequests() == 0) {
       return;
@@ -83,7 +89,7 @@ final class NodeConnection implements AutoCloseable {
     if (queue.countRequests() > 0 && cleanupLimiter.tryAcquire()) {
       queue.removeAbandonedRequests();
     }
-    Thread.sleep(batchInterval);
+    batchDelay.awaitNextBatch();
   }
 
   private void resumeSending() {

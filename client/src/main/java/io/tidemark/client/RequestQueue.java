@@ -28,7 +28,8 @@ final class RequestQueue {
   /** Returns false if the queue is full. */
   boolean offerRequest(KvStream.Request request) {
     return switch (request.operation().getRequestCase()) {
-      case GET, SCAN, CHECKSUM -> reads.offer(request);
+      case GET, SCAN, CHECKSUM ->
+          (request.operation().getIsUrgent() ? prewrites : reads).offer(request);
       case PREWRITE -> prewrites.offer(request);
       default -> completions.offer(request);
     };

@@ -33,10 +33,12 @@ public final class Snapshot {
 
   private final ClientContext context;
   private final long readTs;
+  private final AttemptPriority priority;
 
-  Snapshot(ClientContext context, long readTs) {
+  Snapshot(ClientContext context, long readTs, AttemptPriority priority) {
     this.context = context;
     this.readTs = readTs;
+    this.priority = priority;
   }
 
   public long getTimestamp() {
@@ -97,7 +99,8 @@ public final class Snapshot {
   }
 
   private KvOperation.Builder buildGet(Key key) {
-    return KvOperation.newBuilder()
+    return priority
+        .createOperation()
         .setGet(GetRequest.newBuilder().setKey(key.toByteString()).setReadTs(readTs));
   }
 

@@ -10,7 +10,6 @@ import io.tidemark.api.proto.RollbackRequest;
 import io.tidemark.api.proto.TransactionStatus;
 import io.tidemark.client.admin.ClusterAdmin;
 import io.tidemark.client.routing.RouteCache;
-import io.tidemark.runtime.concurrent.Backoff;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
 import java.util.concurrent.CompletableFuture;
@@ -69,7 +68,7 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** Starts a transaction that sees every transaction committed so far. */
   public Transaction beginTransaction() {
-    return new Transaction(context, fetchTimestamp());
+    return new Transaction(context, fetchTimestamp(), AttemptPriority.NONE);
   }
 
   /**
@@ -79,17 +78,23 @@ public final class TidemarkClient implements AutoCloseable {
    */
   @CheckReturnValue
   public CommitResult runTransaction(Consumer<Transaction> body) {
-    var backoff = Backoff.forClientTraffic(context.createOperationDeadline());
-    CommitResult result;
-    do {
-      try (Transaction transaction = beginTransaction()) {
-        body.accept(transaction);
-        result = transaction.commit();
-      } catch (TransactionConflictException | UnavailableException e) {
-        result = new CommitResult.Aborted(e);
-      }
-    } while (result.isRetryable() && backoff.tryAwaitRetry());
-    return result;
+    try (TransactionAttempts attempts = startAttempts()) {
+      CommitResult result;
+      do {
+        try (Transaction transaction = attempts.beginTransaction()) {
+          body.accept(transaction);
+          result = transaction.commit();
+        } catch (TransactionConflictException | UnavailableException e) {
+          result = new CommitResult.Aborted(e);
+        }
+      } while (attempts.tryAwaitRetry(result));
+      return result;
+    }
+  }
+
+  /** Returns the retry loop of {@link #runTransaction}, for a caller that runs each attempt. */
+  public TransactionAttempts startAttempts() {
+    return new TransactionAttempts(context);
   }
 
   /** Calls {@link #runTransaction} on a new virtual thread. */
@@ -131,7 +136,7 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** Returns the current state. */
   public Snapshot openSnapshot() {
-    return new Snapshot(context, fetchTimestamp());
+    return new Snapshot(context, fetchTimestamp(), AttemptPriority.NONE);
   }
 
   /**
@@ -146,7 +151,7 @@ public final class TidemarkClient implements AutoCloseable {
           "timestamp %s is in the future; the cluster's time is %s"
               .formatted(Timestamps.format(timestamp), Timestamps.format(currentTs)));
     }
-    return new Snapshot(context, timestamp);
+    return new Snapshot(context, timestamp, AttemptPriority.NONE);
   }
 
   public ClusterAdmin getAdmin() {

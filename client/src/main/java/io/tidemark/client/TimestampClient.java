@@ -27,12 +27,14 @@ public final class TimestampClient implements AutoCloseable {
   private final ClientConfig config;
   private final BlockingQueue<CompletableFuture<Long>> requests =
       new LinkedBlockingQueue<>(MAX_QUEUED_REQUESTS);
+  private final BatchDelay batchDelay;
   private final PeriodicTask sender;
   private volatile boolean closed;
 
   public TimestampClient(PlacementClient placement, ClientConfig config) {
     this.placement = placement;
     this.config = config;
+    this.batchDelay = new BatchDelay(config.batchInterval());
     this.sender = PeriodicTask.startOnDemand("timestamps", this::sendBatch);
   }
 
@@ -43,7 +45,16 @@ public final class TimestampClient implements AutoCloseable {
 
   /** Returns a new timestamp, or throws {@link UnavailableException} at {@code deadline}. */
   public long fetchTimestamp(Deadline deadline) {
-    return Deadlines.awaitResult(fetchTimestampAsync(), deadline)
+    return fetchTimestamp(deadline, /* isUrgent= */ false);
+  }
+
+  /** An urgent request does not wait for {@code client.batch_interval}. */
+  long fetchTimestamp(Deadline deadline, boolean isUrgent) {
+    CompletableFuture<Long> request = fetchTimestampAsync();
+    if (isUrgent) {
+      batchDelay.skipDelay();
+    }
+    return Deadlines.awaitResult(request, deadline)
         .orElseThrow(() -> new UnavailableException("timed out: " + placement.describeFailure()));
   }
 
@@ -71,6 +82,7 @@ public final class TimestampClient implements AutoCloseable {
   }
 
   private void sendBatch() throws InterruptedException {
+    batchDelay.startBatch();
     List<CompletableFuture<Long>> batch = drainRequests();
     if (batch.isEmpty()) {
       return;
@@ -86,7 +98,7 @@ public final class TimestampClient implements AutoCloseable {
     } catch (RuntimeException e) {
       batch.forEach(future -> future.completeExceptionally(e));
     }
-    Thread.sleep(config.batchInterval());
+    batchDelay.awaitNextBatch();
   }
 
   private void failQueuedRequests() {

@@ -33,6 +33,7 @@ public final class Transaction implements AutoCloseable {
   }
 
   private final ClientContext context;
+  private final AttemptPriority priority;
   private final Snapshot snapshot;
   private final Stopwatch age = Stopwatch.createStarted();
   private final NavigableMap<Key, Mutation> mutations = new TreeMap<>();
@@ -42,9 +43,10 @@ public final class Transaction implements AutoCloseable {
   /** Set once a transaction that has writes is prepared. */
   private @Nullable TwoPhaseCommit protocol;
 
-  Transaction(ClientContext context, long startTs) {
+  Transaction(ClientContext context, long startTs, AttemptPriority priority) {
     this.context = context;
-    this.snapshot = new Snapshot(context, startTs);
+    this.priority = priority;
+    this.snapshot = new Snapshot(context, startTs, priority);
   }
 
   public long getStartTs() {
@@ -101,7 +103,8 @@ public final class Transaction implements AutoCloseable {
     checkActive();
     state = State.FINISHED; // Unless the prewrite succeeds.
     if (!mutations.isEmpty()) {
-      protocol = new TwoPhaseCommit(context, getStartTs(), age, mutations);
+      checkContention();
+      protocol = new TwoPhaseCommit(context, getStartTs(), age, mutations, priority);
       protocol.prewriteKeys();
     }
     state = State.PREPARED;
@@ -136,6 +139,25 @@ public final class Transaction implements AutoCloseable {
   @Override
   public void close() {
     rollback();
+  }
+
+  /** Returns whether a commit request that names {@code key} as the primary has been answered. */
+  boolean hasCommittedPrimary(Key key) {
+    return protocol != null && protocol.hasCommittedPrimary(key);
+  }
+
+  /** Sends a first attempt to the wait queue of a contended key before it takes any lock. */
+  private void checkContention() {
+    if (priority.reservationId() == getStartTs()) {
+      context
+          .reservations()
+          .findContendedKey(mutations.keySet())
+          .ifPresent(
+              key -> {
+                throw new TransactionConflictException(
+                    "other transactions are waiting for key '%s'".formatted(key), key);
+              });
+    }
   }
 
   private void addMutation(Key key, Mutation mutation) {

@@ -28,7 +28,8 @@ import java.util.Set;
 /**
  * The commit protocol of one transaction: {@link #prewriteKeys}, then {@link #commitKeys} or {@link
  * #rollBackKeys}. The commit record of the primary key decides the outcome. Every lock stores that
- * key, so it is the first of the shortest keys.
+ * key, so it is the first of the shortest keys. A reserved key is the primary of a small
+ * transaction, because the primary is unlocked first.
  *
  * <p>The primary chooses the commit timestamp, at or above the requested one, so a commit takes one
  * request however often it is pushed. The other keys use the timestamp that the primary returns.
@@ -42,6 +43,7 @@ final class TwoPhaseCommit {
   private final NavigableMap<Key, Mutation> mutations;
   private final Key primaryKey;
   private final LockLease lease;
+  private final AttemptPriority priority;
 
   /**
    * The secondary keys that every commit request so far has named. The set only shrinks, because
@@ -52,12 +54,25 @@ final class TwoPhaseCommit {
   /** The largest min_commit_ts that a prewrite returned. The primary knows only its own. */
   private long minCommitTs;
 
+  private boolean isCommitted;
+
   TwoPhaseCommit(
-      ClientContext context, long startTs, Stopwatch age, NavigableMap<Key, Mutation> mutations) {
+      ClientContext context,
+      long startTs,
+      Stopwatch age,
+      NavigableMap<Key, Mutation> mutations,
+      AttemptPriority priority) {
     this.context = context;
     this.startTs = startTs;
     this.mutations = mutations;
-    this.primaryKey = Collections.min(mutations.keySet(), Comparator.comparingInt(Key::size));
+    this.priority = priority;
+    Key reservedKey = priority.reservedKey();
+    this.primaryKey =
+        reservedKey != null
+                && mutations.containsKey(reservedKey)
+                && mutations.size() <= MAX_KEYS_IN_COMMIT
+            ? reservedKey
+            : Collections.min(mutations.keySet(), Comparator.comparingInt(Key::size));
     this.lease = new LockLease(context, startTs, age, primaryKey);
     if (mutations.size() <= MAX_KEYS_IN_COMMIT) {
       colocatedKeys.addAll(getSecondaryKeys());
@@ -108,6 +123,7 @@ final class TwoPhaseCommit {
         return new CommitResult.Unknown(new TransactionId(startTs, primaryKey), commitTs, e);
       }
       if (status.getState() == TransactionStatus.State.COMMITTED) {
+        isCommitted = true;
         lease.stopRenewal();
         if (!includesAllKeys()) {
           context.background().startTask(() -> commitSecondaries(status));
@@ -129,8 +145,12 @@ final class TwoPhaseCommit {
     context.background().startTask(() -> resolveKeys(mutations.keySet(), status));
   }
 
+  boolean hasCommittedPrimary(Key key) {
+    return isCommitted && primaryKey.equals(key);
+  }
+
   private long fetchCommitTs(Deadline deadline) {
-    long commitTs = context.timestamps().fetchTimestamp(deadline);
+    long commitTs = context.timestamps().fetchTimestamp(deadline, priority.isUrgent());
     if (commitTs < minCommitTs) {
       throw new UnavailableException(
           "placement issued timestamp %d, below min_commit_ts=%d".formatted(commitTs, minCommitTs));
@@ -144,7 +164,8 @@ final class TwoPhaseCommit {
   }
 
   private KvOperation.Builder buildPrewrite(List<Key> keys, GroupId primaryGroup) {
-    return KvOperation.newBuilder()
+    return priority
+        .createOperation()
         .setPrewrite(
             PrewriteRequest.newBuilder()
                 .setStartTs(startTs)
@@ -172,7 +193,8 @@ final class TwoPhaseCommit {
   private KvOperation.Builder buildCommit(long commitTs, Deadline deadline) {
     GroupId primaryGroup = context.routes().findGroup(primaryKey, deadline);
     colocatedKeys.removeIf(key -> !context.routes().findGroup(key, deadline).equals(primaryGroup));
-    return KvOperation.newBuilder()
+    return priority
+        .createOperation()
         .setCommit(
             CommitRequest.newBuilder()
                 .setStartTs(startTs)

@@ -151,6 +151,10 @@ public final class GroupStateMachine implements AutoCloseable {
         : readInBulk(state -> OperationEvaluator.prepareScan(state, operation));
   }
 
+  public boolean isKeyLocked(Key key) {
+    return readState(state -> state.locks.findLock(key) != null);
+  }
+
   public Watermark readWatermark() {
     return readState(state -> state.watermarks.readWatermark());
   }

@@ -31,7 +31,7 @@ final class OperationEvaluator {
         case RESOLVE_LOCKS -> resolver.resolveLocks(operation.getResolveLocks());
         case HEARTBEAT -> result.setStatus(resolver.extendExpiry(operation.getHeartbeat()));
         case FORGET_TRANSACTION -> resolver.forgetTransaction(operation.getForgetTransaction());
-        case GET, SCAN, CHECKSUM, REQUEST_NOT_SET ->
+        case GET, SCAN, CHECKSUM, RESERVE_KEY, RELEASE_KEY, REQUEST_NOT_SET ->
             throw new InvalidInputException(
                 "request " + operation.getRequestCase() + " is not a write");
       }

@@ -39,6 +39,9 @@ public final class CommandBatcher implements AutoCloseable {
   /** While this many entries are uncommitted, commands accumulate into a larger entry. */
   static final int MAX_ENTRIES_IN_FLIGHT = 4;
 
+  /** While this many entries are uncommitted, an expedited command is paced. */
+  static final int MAX_EXPEDITED_ENTRIES_IN_FLIGHT = 2;
+
   private static final int MIN_BULK_BYTES = 64 << 10;
   private static final int SUBMISSION_OVERHEAD_BYTES = 64;
   private static final int INTERVALS_PER_DEFERRAL = 20;
@@ -186,10 +189,7 @@ public final class CommandBatcher implements AutoCloseable {
     if (queue.isEmpty() || entriesInFlight.size() >= MAX_ENTRIES_IN_FLIGHT) {
       return;
     }
-    Urgency urgency =
-        queuedBytes >= TARGET_ENTRY_BYTES
-            ? Urgency.IMMEDIATE
-            : Collections.max(queuedUrgencies.elementSet());
+    Urgency urgency = getQueueUrgency();
     if (scheduledProposal != null) {
       if (urgency.compareTo(scheduledUrgency) <= 0) {
         return;
@@ -200,10 +200,20 @@ public final class CommandBatcher implements AutoCloseable {
         switch (urgency) {
           case DEFERRED -> deferralNanos;
           case PACED -> pacer.getDelayNanos(System.nanoTime());
-          case IMMEDIATE -> 0;
+          case EXPEDITED, IMMEDIATE -> 0;
         };
     scheduledUrgency = delayNanos == 0 ? Urgency.IMMEDIATE : urgency;
     scheduledProposal = proposer.schedule(this::proposeEntry, delayNanos, NANOSECONDS);
+  }
+
+  private Urgency getQueueUrgency() {
+    if (queuedBytes >= TARGET_ENTRY_BYTES) {
+      return Urgency.IMMEDIATE;
+    }
+    Urgency urgency = Collections.max(queuedUrgencies.elementSet());
+    return urgency == Urgency.EXPEDITED && entriesInFlight.size() >= MAX_EXPEDITED_ENTRIES_IN_FLIGHT
+        ? Urgency.PACED
+        : urgency;
   }
 
   /** Runs on the single proposer thread, which keeps the entries in order. */

@@ -13,6 +13,13 @@ public enum Urgency {
 
   /** Waits for up to one batch interval, to share an entry with other commands. */
   PACED,
+
+  /**
+   * Waits only for a Raft round, so the entry rate follows the speed of the replicas. For commands
+   * that the transactions in the wait queue of a key wait for.
+   */
+  EXPEDITED,
+
   /** Starts an entry at once. For commands that the checkpoint or a released region waits for. */
   IMMEDIATE
 }

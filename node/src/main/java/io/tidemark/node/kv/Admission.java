@@ -45,6 +45,12 @@ final class Admission {
       LockUsage locks,
       long lockBudgetBytes,
       ConcurrencyLimit limit) {
+    return checkRoute(operation, regions)
+        .or(() -> checkCapacity(operation, locks, lockBudgetBytes, limit));
+  }
+
+  /** Returns the error for an operation whose key is in another group. */
+  static Optional<KvError> checkRoute(KvOperation operation, RegionSet regions) {
     for (ByteString bytes : listRoutedKeys(operation)) {
       Key key = Key.of(bytes);
       if (key.size() <= Limits.MAX_KEY_BYTES
@@ -57,6 +63,11 @@ final class Admission {
                 .build());
       }
     }
+    return Optional.empty();
+  }
+
+  private static Optional<KvError> checkCapacity(
+      KvOperation operation, LockUsage locks, long lockBudgetBytes, ConcurrencyLimit limit) {
     if (operation.hasPrewrite() && locks.heapBytes() >= lockBudgetBytes) {
       return Optional.of(
           KvError.newBuilder()
@@ -85,6 +96,7 @@ final class Admission {
           Lists.transform(operation.getPrewrite().getMutationsList(), Mutation::getKey);
       case COMMIT -> List.of(operation.getCommit().getPrimaryKey());
       case RESOLVE_LOCKS -> operation.getResolveLocks().getKeysList();
+      case RESERVE_KEY -> List.of(operation.getReserveKey().getKey());
       default -> List.of();
     };
   }

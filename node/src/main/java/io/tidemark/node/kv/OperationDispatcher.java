@@ -3,6 +3,7 @@ package io.tidemark.node.kv;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.KvOperation;
+import io.tidemark.api.proto.KvResult;
 import io.tidemark.node.batch.CommandBatcher;
 import io.tidemark.node.batch.OverloadedException;
 import io.tidemark.node.batch.Urgency;
@@ -30,6 +31,7 @@ final class OperationDispatcher implements AutoCloseable {
 
   private final HostedGroups groups;
   private final LockGracePeriod gracePeriod = new LockGracePeriod();
+  private final KeyReservations reservations = new KeyReservations();
 
   /** Keeps scans from delaying commits. The flow control of the sessions bounds its queue. */
   private final ExecutorService scanExecutor =
@@ -55,6 +57,7 @@ final class OperationDispatcher implements AutoCloseable {
 
   @Override
   public void close() {
+    reservations.close();
     scanExecutor.shutdownNow();
   }
 
@@ -68,12 +71,20 @@ final class OperationDispatcher implements AutoCloseable {
     long lockBudgetBytes = groups.getLockBudgetBytes();
     List<KvOperation> admitted = new ArrayList<>();
     for (KvOperation operation : partition.getOperations()) {
-      Admission.admitOperation(
-              operation,
-              group.getAppliedRegions(),
-              group.getLockUsage(),
-              lockBudgetBytes,
-              group.getConcurrencyLimit())
+      if (operation.hasReserveKey() || operation.hasReleaseKey()) {
+        updateReservation(group, operation, session);
+        continue;
+      }
+      reservations
+          .checkPrewrite(group, operation)
+          .or(
+              () ->
+                  Admission.admitOperation(
+                      operation,
+                      group.getAppliedRegions(),
+                      group.getLockUsage(),
+                      lockBudgetBytes,
+                      group.getConcurrencyLimit()))
           .ifPresentOrElse(
               error -> session.addResult(KvErrors.createResult(operation, error)),
               () -> admitted.add(operation));
@@ -83,6 +94,18 @@ final class OperationDispatcher implements AutoCloseable {
     }
     if (admitted.size() < partition.getOperations().size()) {
       session.flushResults();
+    }
+  }
+
+  private void updateReservation(HostedGroup group, KvOperation operation, KvSession session) {
+    if (operation.hasReleaseKey()) {
+      reservations.releaseKey(group, operation);
+      session.addResult(KvResult.newBuilder().setId(operation.getId()).build());
+    } else {
+      Admission.checkRoute(operation, group.getAppliedRegions())
+          .ifPresentOrElse(
+              error -> session.addResult(KvErrors.createResult(operation, error)),
+              () -> reservations.reserveKey(group, operation, session));
     }
   }
 
@@ -97,8 +120,12 @@ final class OperationDispatcher implements AutoCloseable {
     long startNanos = System.nanoTime();
     CommandBatcher batcher = group.getBatcher();
     Executor executor = batcher.getCompletionExecutor();
+    boolean isAwaited =
+        operations.stream()
+            .anyMatch(
+                operation -> operation.getIsUrgent() || reservations.isAwaited(group, operation));
     batcher
-        .submitCommands(commands, Urgency.PACED)
+        .submitCommands(commands, isAwaited ? Urgency.EXPEDITED : Urgency.PACED)
         .whenCompleteAsync(
             (results, failure) -> {
               group
@@ -107,6 +134,7 @@ final class OperationDispatcher implements AutoCloseable {
               // The flush runs after the entry's other completions: one message per entry.
               executor.execute(session::flushResults);
               if (failure == null) {
+                operations.forEach(operation -> reservations.handleApplied(group, operation));
                 finishOperations(
                     group.getStore(),
                     operations,
@@ -117,6 +145,7 @@ final class OperationDispatcher implements AutoCloseable {
               }
             },
             executor);
+    operations.forEach(operation -> reservations.handleSubmitted(group, operation));
   }
 
   private void finishOperations(

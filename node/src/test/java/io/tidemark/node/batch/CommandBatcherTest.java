@@ -101,6 +101,21 @@ class CommandBatcherTest {
   }
 
   @Test
+  void expeditedCommandsShareTheEntryAfterThoseInFlight() throws InterruptedException {
+    List<Proposal> inFlight = new ArrayList<>();
+    while (inFlight.size() < CommandBatcher.MAX_EXPEDITED_ENTRIES_IN_FLIGHT) {
+      assertThat(submitCommands(Urgency.EXPEDITED, 0)).isNotDone();
+      inFlight.add(takeProposal());
+    }
+    assertThat(submitCommands(Urgency.EXPEDITED, 1)).isNotDone();
+    assertThat(submitCommands(Urgency.EXPEDITED, 2)).isNotDone();
+
+    inFlight.getFirst().commitEntry();
+
+    assertThat(takeProposal().batch().getCommandsCount()).isEqualTo(2);
+  }
+
+  @Test
   void refusesOnlyPacedBulkCommandsAtByteLimit() throws InterruptedException {
     var file =
         IngestFile.newBuilder()

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 
 /** Creates deadlines and waits under them. An interrupt is not a retryable failure here. */
@@ -33,6 +34,15 @@ public final class Deadlines {
       throw propagateInterrupt(e);
     } catch (ExecutionException e) {
       throw Futures.unwrapFailure(e);
+    }
+  }
+
+  /** Returns whether {@code permitCount} permits were acquired before {@code deadline}. */
+  public static boolean tryAcquire(Semaphore semaphore, int permitCount, Deadline deadline) {
+    try {
+      return semaphore.tryAcquire(permitCount, deadline.timeRemaining(NANOSECONDS), NANOSECONDS);
+    } catch (InterruptedException e) {
+      throw propagateInterrupt(e);
     }
   }
 

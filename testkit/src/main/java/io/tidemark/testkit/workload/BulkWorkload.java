@@ -94,10 +94,7 @@ public final class BulkWorkload {
   private void commitPayment(TidemarkClient client, Payment payment) {
     CommitResult result =
         retryWhileOthersCommit(
-            () ->
-                payment.commitWithRetries(
-                    client, config.client().operationTimeout(), _ -> {}, () -> {}),
-            committedWrites::get);
+            () -> payment.commitWithRetries(client, _ -> {}, () -> {}), committedWrites::get);
     switch (result) {
       case CommitResult.Committed _ -> committedWrites.addAndGet(payment.getWriteCount());
       case CommitResult.Aborted aborted -> throw aborted.cause();

@@ -133,8 +133,7 @@ public final class LedgerWorkload {
         executor.tryStartTask(
             () -> {
               CommitResult result =
-                  payment.commitWithRetries(
-                      client, config.client().operationTimeout(), history, statistics::recordRetry);
+                  payment.commitWithRetries(client, history, statistics::recordRetry);
               statistics.recordOutcome(
                   payment, isShared, Outcome.of(result), arrivalNanos, schedule.getElapsedNanos());
             });

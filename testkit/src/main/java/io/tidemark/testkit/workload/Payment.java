@@ -7,16 +7,14 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.client.CommitResult;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.Transaction;
+import io.tidemark.client.TransactionAttempts;
 import io.tidemark.client.TransactionId;
-import io.tidemark.runtime.concurrent.Backoff;
-import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.testkit.history.AccountState;
 import io.tidemark.testkit.history.LedgerKeys;
 import io.tidemark.testkit.history.Outcome;
 import io.tidemark.testkit.history.Posting;
 import io.tidemark.testkit.history.TransactionRecord;
 import io.tidemark.testkit.history.Write;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +23,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -42,35 +41,38 @@ record Payment(int[] accounts, long amount) {
     return accounts.length * Posting.WRITE_COUNT;
   }
 
-  /** Repeats an aborted attempt until {@code timeout}, and returns the result of the last one. */
+  /**
+   * Repeats an aborted attempt until the client's timeout, and returns the result of the last one.
+   */
   CommitResult commitWithRetries(
-      TidemarkClient client,
-      Duration timeout,
-      Consumer<TransactionRecord> history,
-      Runnable retryListener) {
-    var backoff = Backoff.forClientTraffic(Deadlines.createDeadline(timeout));
-    CommitResult result = attemptCommit(client, Transaction::commit, history);
-    while (result.isRetryable() && backoff.tryAwaitRetry()) {
-      retryListener.run();
-      result = attemptCommit(client, Transaction::commit, history);
+      TidemarkClient client, Consumer<TransactionRecord> history, Runnable retryListener) {
+    try (TransactionAttempts attempts = client.startAttempts()) {
+      CommitResult result =
+          attemptCommit(client, attempts::beginTransaction, Transaction::commit, history);
+      while (attempts.tryAwaitRetry(result)) {
+        retryListener.run();
+        result = attemptCommit(client, attempts::beginTransaction, Transaction::commit, history);
+      }
+      return result;
     }
-    return result;
   }
 
   /**
    * Makes one attempt, and passes it to {@code history} unless it fails before its first write.
    *
+   * @param starter begins the transaction on {@code client}
    * @param finisher commits the transaction, or ends it in some other way
    */
   CommitResult attemptCommit(
       TidemarkClient client,
+      Supplier<Transaction> starter,
       Function<Transaction, CommitResult> finisher,
       Consumer<TransactionRecord> history) {
     Instant invocationTime = Instant.now();
     Transaction transaction;
     List<Posting> postings;
     try {
-      transaction = client.beginTransaction();
+      transaction = starter.get();
       postings = readPostings(transaction);
     } catch (UnavailableException e) {
       return new CommitResult.Aborted(e);

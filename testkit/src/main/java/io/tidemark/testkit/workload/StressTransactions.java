@@ -51,7 +51,10 @@ record StressTransactions(
           "long",
           createPayment(2, random)
               .attemptCommit(
-                  client, transaction -> commitAfterDelay(transaction, duration), history));
+                  client,
+                  client::beginTransaction,
+                  transaction -> commitAfterDelay(transaction, duration),
+                  history));
     }
   }
 
@@ -60,7 +63,11 @@ record StressTransactions(
     while (schedule.sleepFor(interval)) {
       try (var orphanClient = TidemarkClient.connect(config)) {
         createPayment(2, random)
-            .attemptCommit(orphanClient, StressTransactions::abandonLocks, history);
+            .attemptCommit(
+                orphanClient,
+                orphanClient::beginTransaction,
+                StressTransactions::abandonLocks,
+                history);
       }
     }
   }
@@ -71,7 +78,7 @@ record StressTransactions(
       reportFailure(
           "bulk",
           createPayment(BULK_WRITE_COUNT / Posting.WRITE_COUNT, random)
-              .attemptCommit(client, Transaction::commit, history));
+              .attemptCommit(client, client::beginTransaction, Transaction::commit, history));
     }
   }
 

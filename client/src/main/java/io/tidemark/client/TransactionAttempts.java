@@ -1,0 +1,98 @@
+package io.tidemark.client;
+
+import com.google.errorprone.annotations.CheckReturnValue;
+import io.grpc.Deadline;
+import io.tidemark.api.Key;
+import io.tidemark.runtime.concurrent.Backoff;
+import io.tidemark.runtime.concurrent.Deadlines;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The retry loop of one transaction, for callers that need the result of every attempt. Others use
+ * {@link TidemarkClient#runTransaction}. Not thread-safe.
+ *
+ * <p>After a conflict, the next attempt waits until all older transactions that write that key have
+ * run. It holds no lock and no timestamp meanwhile.
+ *
+ * {@snippet :
+ * try (TransactionAttempts attempts = client.startAttempts()) {
+ *   CommitResult result;
+ *   do {
+ *     try (Transaction transaction = attempts.beginTransaction()) {
+ *       transaction.put(key, value);
+ *       result = transaction.commit();
+ *     }
+ *   } while (attempts.tryAwaitRetry(result));
+ * }
+ * }
+ */
+public final class TransactionAttempts implements AutoCloseable {
+  private final ClientContext context;
+  private final Deadline deadline;
+  private final Backoff backoff;
+  private long reservationId;
+  private @Nullable Key reservedKey;
+  private @Nullable Transaction lastAttempt;
+
+  TransactionAttempts(ClientContext context) {
+    this.context = context;
+    deadline = context.createOperationDeadline();
+    backoff = Backoff.forClientTraffic(deadline);
+  }
+
+  /** Starts the next attempt, which sees every transaction committed so far. */
+  public Transaction beginTransaction() {
+    long startTs =
+        context.timestamps().fetchTimestamp(context.createOperationDeadline(), reservedKey != null);
+    if (reservationId == 0) {
+      reservationId = startTs;
+    }
+    lastAttempt =
+        new Transaction(context, startTs, new AttemptPriority(reservationId, reservedKey));
+    return lastAttempt;
+  }
+
+  /**
+   * Waits until the next attempt is due. Returns false if {@code result} is final, or if {@code
+   * client.operation_timeout} has passed since the first attempt.
+   */
+  @CheckReturnValue
+  public boolean tryAwaitRetry(CommitResult result) {
+    Key conflictKey =
+        result instanceof CommitResult.Aborted(TransactionConflictException conflict)
+            ? conflict.findKey().orElse(null)
+            : null;
+    // A new request for the same key replaces the reservation, and a release could overtake it.
+    if (conflictKey == null || !conflictKey.equals(reservedKey)) {
+      releaseReservation();
+    }
+    if (!result.isRetryable() || !backoff.tryAwaitRetry()) {
+      return false;
+    }
+    boolean isReserved =
+        conflictKey != null
+            && context.reservations().tryReserveKey(conflictKey, reservationId, deadline);
+    reservedKey = isReserved ? conflictKey : null;
+    lastAttempt = null;
+    return !deadline.isExpired();
+  }
+
+  /** Lets the next transaction run, if this one still holds a reservation. */
+  @Override
+  public void close() {
+    releaseReservation();
+  }
+
+  private void releaseReservation() {
+    Key key = reservedKey;
+    reservedKey = null;
+    // The commit of the reserved key as the primary has passed the reservation on.
+    if (key != null && (lastAttempt == null || !lastAttempt.hasCommittedPrimary(key))) {
+      long id = reservationId;
+      Deadline releaseDeadline = Deadlines.createDeadline(context.config().attemptTimeout());
+      context
+          .background()
+          .startTask(() -> context.reservations().releaseKey(key, id, releaseDeadline));
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package io.tidemark.node.kv;
+
+import com.google.protobuf.ByteString;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.snapshots.Unit;
+import io.tidemark.api.Key;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.KvError;
+import io.tidemark.api.proto.KvOperation;
+import io.tidemark.api.proto.KvResult;
+import io.tidemark.api.proto.Mutation;
+import io.tidemark.api.proto.ReserveKeyResponse;
+import io.tidemark.node.group.HostedGroup;
+import io.tidemark.node.kv.ReservationQueue.Answer;
+import io.tidemark.runtime.LatencyHistograms;
+import io.tidemark.runtime.concurrent.PeriodicTask;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * The wait queues of the contended keys on this node. They only decide who tries next: the state
+ * machine still checks every conflict, so they are neither replicated nor kept across a leader
+ * change. See journal/hot-keys.md. Thread-safe; no method blocks.
+ */
+final class KeyReservations implements AutoCloseable {
+  private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(50);
+
+  private static final Histogram WAIT_SECONDS =
+      LatencyHistograms.createBuilder("tidemark_node_reservation_wait_seconds")
+          .help("Time from a request for the reservation of a contended key until its answer.")
+          .register();
+
+  private record GroupKey(HostedGroup group, ByteString key) {}
+
+  /** Holds no empty queue. A queue is accessed only within an atomic update of its entry. */
+  private final Map<GroupKey, ReservationQueue> queues = new ConcurrentHashMap<>();
+
+  private final PeriodicTask timer = PeriodicTask.startOnDemand("reservations", this::runTimer);
+
+  /** Answers a {@code reserve_key} operation when it is granted, or at the poll timeout. */
+  void reserveKey(HostedGroup group, KvOperation operation, KvSession session) {
+    long startNanos = System.nanoTime();
+    Consumer<Answer> callback =
+        answer -> {
+          WAIT_SECONDS.observe(Unit.nanosToSeconds(System.nanoTime() - startNanos));
+          session.addResult(createResult(operation, answer));
+          session.flushResults();
+        };
+    var key = new GroupKey(group, operation.getReserveKey().getKey());
+    queues.compute(
+        key,
+        (_, existing) -> {
+          var queue = existing == null ? new ReservationQueue(startNanos) : existing;
+          queue.addWaiter(operation.getReservationId(), callback, startNanos);
+          return queue;
+        });
+    scheduleAdvance(key);
+    timer.requestRun();
+  }
+
+  void releaseKey(HostedGroup group, KvOperation operation) {
+    var key = new GroupKey(group, operation.getReleaseKey().getKey());
+    updateQueue(key, queue -> queue.releaseKey(operation.getReservationId(), System.nanoTime()));
+    scheduleAdvance(key);
+  }
+
+  /** Refuses a prewrite that would overtake a reservation, if its client can wait for one. */
+  Optional<KvError> checkPrewrite(HostedGroup group, KvOperation operation) {
+    long id = operation.getReservationId();
+    if (id == 0 || queues.isEmpty()) {
+      return Optional.empty();
+    }
+    for (Mutation mutation : operation.getPrewrite().getMutationsList()) {
+      boolean[] isReserved = {false};
+      updateQueue(
+          new GroupKey(group, mutation.getKey()),
+          queue -> isReserved[0] = queue.hasOlderTransaction(id));
+      if (isReserved[0]) {
+        return Optional.of(
+            KvError.newBuilder()
+                .setCode(KvError.Code.WRITE_CONFLICT)
+                .setKey(mutation.getKey())
+                .setMessage(
+                    "key '%s' is reserved for an older transaction"
+                        .formatted(Key.of(mutation.getKey())))
+                .build());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns whether {@code operation} unlocks a key that has a queue. */
+  boolean isAwaited(HostedGroup group, KvOperation operation) {
+    return !listAwaitedKeys(group, operation).isEmpty();
+  }
+
+  /**
+   * Passes a reservation on as soon as its holder's commit is in the batcher. The next holder's
+   * start timestamp is issued later, and its read and its prewrite queue behind that commit.
+   */
+  void handleSubmitted(HostedGroup group, KvOperation operation) {
+    if (operation.hasCommit() && operation.getIsUrgent()) {
+      updateQueue(
+          new GroupKey(group, operation.getCommit().getPrimaryKey()),
+          queue -> queue.passReservation(operation.getReservationId(), System.nanoTime()));
+    }
+  }
+
+  /** Advances the queues of the keys that {@code operation} has unlocked. */
+  void handleApplied(HostedGroup group, KvOperation operation) {
+    listAwaitedKeys(group, operation).forEach(this::scheduleAdvance);
+  }
+
+  @Override
+  public void close() {
+    timer.close();
+  }
+
+  private List<GroupKey> listAwaitedKeys(HostedGroup group, KvOperation operation) {
+    if (queues.isEmpty() || !(operation.hasCommit() || operation.hasResolveLocks())) {
+      return List.of();
+    }
+    Stream<ByteString> keys =
+        operation.hasCommit()
+            ? Stream.concat(
+                Stream.of(operation.getCommit().getPrimaryKey()),
+                operation.getCommit().getSecondaryKeysList().stream())
+            : operation.getResolveLocks().getKeysList().stream();
+    return keys.map(key -> new GroupKey(group, key)).filter(queues::containsKey).toList();
+  }
+
+  private void runTimer() throws InterruptedException {
+    while (!queues.isEmpty()) {
+      Thread.sleep(TIMEOUT_CHECK_INTERVAL);
+      queues.keySet().forEach(this::advanceQueue);
+    }
+  }
+
+  /** Reading a lock can wait for the state machine, which the event loop must not do. */
+  private void scheduleAdvance(GroupKey key) {
+    key.group().getBatcher().getCompletionExecutor().execute(() -> advanceQueue(key));
+  }
+
+  private void advanceQueue(GroupKey key) {
+    try {
+      key.group().checkLeader();
+      boolean isLocked = key.group().getStore().isKeyLocked(Key.of(key.key()));
+      updateQueue(key, queue -> queue.advanceQueue(isLocked, System.nanoTime()));
+    } catch (TidemarkException _) {
+      // The waiters ask again, and are redirected.
+      updateQueue(key, ReservationQueue::clearQueue);
+    }
+  }
+
+  private void updateQueue(GroupKey key, Consumer<ReservationQueue> update) {
+    queues.computeIfPresent(
+        key,
+        (_, queue) -> {
+          update.accept(queue);
+          return queue.isEmpty() ? null : queue;
+        });
+  }
+
+  private static KvResult createResult(KvOperation operation, Answer answer) {
+    return KvResult.newBuilder()
+        .setId(operation.getId())
+        .setReserveKey(
+            ReserveKeyResponse.newBuilder()
+                .setIsGranted(answer != Answer.NOT_GRANTED)
+                .setIsContended(answer != Answer.GRANTED))
+        .build();
+  }
+}

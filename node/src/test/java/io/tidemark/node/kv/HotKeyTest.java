@@ -1,0 +1,81 @@
+package io.tidemark.node.kv;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.Key;
+import io.tidemark.client.CommitResult;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.Transaction;
+import io.tidemark.node.InProcessCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Increments counters from two clients at once. */
+class HotKeyTest {
+  private static final int TRANSACTION_COUNT = 200;
+
+  @RegisterExtension
+  static final InProcessCluster cluster =
+      new InProcessCluster(Map.of("client.operation_timeout", "90s"));
+
+  private final AtomicInteger attemptCount = new AtomicInteger();
+
+  @Test
+  void concurrentIncrementsAllCommitInFewAttempts() {
+    Key counter = Key.ofUtf8("counter");
+
+    runConcurrently(transaction -> incrementCounter(transaction, counter));
+
+    assertThat(readCounter(counter)).isEqualTo(TRANSACTION_COUNT);
+    assertThat(attemptCount).hasValueLessThan(3 * TRANSACTION_COUNT);
+  }
+
+  @Test
+  void transactionsThatWriteTwoOfThreeHotKeysAllCommit() {
+    List<Key> counters = List.of(Key.ofUtf8("a"), Key.ofUtf8("b"), Key.ofUtf8("c"));
+
+    runConcurrently(
+        transaction -> {
+          int firstIndex = attemptCount.get();
+          incrementCounter(transaction, counters.get(firstIndex % 3));
+          incrementCounter(transaction, counters.get((firstIndex + 1) % 3));
+        });
+
+    assertThat(counters.stream().mapToInt(HotKeyTest::readCounter).sum())
+        .isEqualTo(2 * TRANSACTION_COUNT);
+  }
+
+  private void runConcurrently(Consumer<Transaction> body) {
+    try (var secondClient = TidemarkClient.connect(cluster.getConfig())) {
+      List<CompletableFuture<CommitResult>> results = new ArrayList<>();
+      for (int index = 0; index < TRANSACTION_COUNT; index++) {
+        results.add(
+            (index % 2 == 0 ? cluster.getClient() : secondClient)
+                .runTransactionAsync(body.andThen(_ -> attemptCount.incrementAndGet())));
+      }
+      assertThat(results)
+          .map(CompletableFuture::join)
+          .hasOnlyElementsOfType(CommitResult.Committed.class);
+    }
+  }
+
+  private static void incrementCounter(Transaction transaction, Key key) {
+    int value = transaction.get(key).map(HotKeyTest::parseCounter).orElse(0);
+    transaction.put(key, ByteString.copyFromUtf8(Integer.toString(value + 1)));
+  }
+
+  private static int readCounter(Key key) {
+    return parseCounter(cluster.getClient().openSnapshot().get(key).orElseThrow());
+  }
+
+  private static int parseCounter(ByteString value) {
+    return Integer.parseInt(value.toStringUtf8());
+  }
+}

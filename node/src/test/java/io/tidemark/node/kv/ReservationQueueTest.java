@@ -1,0 +1,76 @@
+package io.tidemark.node.kv;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReservationQueueTest {
+  private static final long GRANT_TIMEOUT_NANOS = ReservationQueue.GRANT_TIMEOUT.toNanos();
+
+  private final ReservationQueue queue = new ReservationQueue(0);
+  private final List<String> answers = new ArrayList<>();
+
+  @Test
+  void grantsOneReservationAtATimeToTheOldestTransaction() {
+    addWaiters(30, 10, 20);
+
+    queue.advanceQueue(false, 0);
+    queue.advanceQueue(false, 0);
+    assertThat(answers).containsExactly("10 GRANTED");
+
+    queue.passReservation(20, 0);
+    queue.passReservation(10, 0);
+    assertThat(answers).containsExactly("10 GRANTED", "20 GRANTED_AFTER_WAIT");
+  }
+
+  @Test
+  void waitsUntilTheKeyIsUnlocked() {
+    addWaiters(10);
+
+    queue.advanceQueue(true, GRANT_TIMEOUT_NANOS - 1);
+    assertThat(answers).isEmpty();
+
+    queue.advanceQueue(false, GRANT_TIMEOUT_NANOS - 1);
+    assertThat(answers).containsExactly("10 GRANTED_AFTER_WAIT");
+  }
+
+  @Test
+  void deadHolderAndAbandonedLockDelayTheQueueOnlyForTheTimeout() {
+    addWaiters(10, 20);
+    queue.advanceQueue(false, 0);
+
+    queue.advanceQueue(true, GRANT_TIMEOUT_NANOS);
+    assertThat(answers).containsExactly("10 GRANTED", "20 GRANTED_AFTER_WAIT");
+
+    queue.advanceQueue(true, 2 * GRANT_TIMEOUT_NANOS);
+    assertThat(queue.isEmpty()).isTrue();
+  }
+
+  @Test
+  void answersEveryRequestOnceWithinThePollTimeout() {
+    addWaiters(10, 20, 20);
+
+    queue.advanceQueue(true, ReservationQueue.POLL_TIMEOUT.toNanos());
+
+    assertThat(answers).containsExactly("20 NOT_GRANTED", "10 GRANTED", "20 NOT_GRANTED");
+  }
+
+  @Test
+  void onlyTheHolderAndOlderTransactionsMayLockTheKey() {
+    addWaiters(20);
+    queue.advanceQueue(false, 0);
+    addWaiters(10);
+
+    assertThat(List.of(5L, 15L, 20L, 25L))
+        .map(queue::hasOlderTransaction)
+        .containsExactly(false, true, false, true);
+  }
+
+  private void addWaiters(long... ids) {
+    for (long id : ids) {
+      queue.addWaiter(id, answer -> answers.add(id + " " + answer), 0);
+    }
+  }
+}
