@@ -14,6 +14,8 @@ import io.tidemark.node.bootstrap.ClusterInitializer;
 import io.tidemark.node.bootstrap.MetadataRebuildService;
 import io.tidemark.node.bootstrap.MetadataRebuildService.LocalReplicas;
 import io.tidemark.node.bootstrap.NodeInventories;
+import io.tidemark.node.feed.FloorClient;
+import io.tidemark.node.feed.FloorService;
 import io.tidemark.node.feed.StoreFeed;
 import io.tidemark.node.feed.TimestampCloser;
 import io.tidemark.node.group.AssignmentReconciler;
@@ -109,7 +111,7 @@ public final class Node implements Closeable {
     startComparer(supervisor, probe);
     parts.register(new AssignmentReconciler(name, groups, metadata, config.store(), probe)::close);
 
-    var closer = new TimestampCloser(client, config.store());
+    TimestampCloser closer = startCloser();
     var maintenance = new NodeMaintenance(context, metadata, groups, closer, client);
     parts.register(maintenance::close);
     feed =
@@ -189,6 +191,17 @@ public final class Node implements Closeable {
     var comparer = new ReplicaComparer(supervisor, metadata, probe, schedule);
     parts.register(comparer::close);
     context.getRpcServer().addService(comparer.getService(), Role.NODE);
+  }
+
+  private TimestampCloser startCloser() {
+    var service = new FloorService(groups);
+    context.getRpcServer().addService(service, Role.NODE);
+    return new TimestampCloser(
+        client,
+        config.store(),
+        metadata.getClusterVersion()::getActiveVersion,
+        service,
+        new FloorClient(service, metadata.getGroupTable(), this::findChannel));
   }
 
   private void startKvService() {

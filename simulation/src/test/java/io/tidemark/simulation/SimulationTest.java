@@ -63,6 +63,7 @@ class SimulationTest {
             "commits PENDING",
             "commits ROLLED_BACK",
             "reads",
+            "floor responses",
             "move aborts",
             "collected commit records",
             "move finishes",

@@ -23,6 +23,7 @@ import io.tidemark.store.transaction.LockTable;
 import io.tidemark.store.transaction.OutcomeStore;
 import io.tidemark.store.transaction.Prewriter;
 import io.tidemark.store.transaction.TransactionResolver;
+import io.tidemark.store.watermark.FloorReader;
 import io.tidemark.store.watermark.LineageTracker;
 import io.tidemark.store.watermark.WatermarkTracker;
 import java.util.stream.LongStream;
@@ -39,6 +40,7 @@ final class GroupState {
   final StreamTable streams;
   final LineageTracker lineage;
   final WatermarkTracker watermarks;
+  final FloorReader floorReader;
   final Prewriter prewriter;
   final TransactionResolver resolver;
   final VersionReader reader;
@@ -63,6 +65,7 @@ final class GroupState {
     streams = new StreamTable(changelog, timestamps, snapshot);
     lineage = new LineageTracker(timestamps, snapshot);
     watermarks = new WatermarkTracker(timestamps, regions, locks, changelog, lineage, snapshot);
+    floorReader = new FloorReader(timestamps, regions, locks, outcomes, watermarks);
     splitKeyFinder = new SplitKeyFinder(storage, regions);
 
     var access = new AccessChecker(regions, fences, timestamps);

@@ -29,6 +29,8 @@ import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.CommandBatch;
 import io.tidemark.store.proto.CommandResult;
 import io.tidemark.store.proto.ComputeDigest;
+import io.tidemark.store.proto.FloorRequest;
+import io.tidemark.store.proto.FloorResponse;
 import io.tidemark.store.proto.GroupSnapshot;
 import io.tidemark.store.proto.IncomingMove;
 import io.tidemark.store.proto.MovePosition;
@@ -39,7 +41,10 @@ import io.tidemark.store.storage.PreparedRead;
 import io.tidemark.store.storage.Storage;
 import io.tidemark.store.storage.StorageSnapshot;
 import io.tidemark.store.storage.Table;
+import io.tidemark.store.transaction.LockTable;
+import io.tidemark.store.transaction.LockedTransaction;
 import io.tidemark.store.transaction.OutcomeStore;
+import io.tidemark.store.watermark.Floors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -156,7 +161,22 @@ public final class GroupStateMachine implements AutoCloseable {
   }
 
   public Watermark readWatermark() {
-    return readState(state -> state.watermarks.readWatermark());
+    return readWatermark(Floors.NONE);
+  }
+
+  /** Returns the watermark, in which no lock holds a region below its transaction's floor. */
+  public Watermark readWatermark(Floors floors) {
+    return readState(state -> state.watermarks.readWatermark(floors));
+  }
+
+  /** Answers the floor request of a group that has locks whose primaries are in this one. */
+  public FloorResponse readFloors(FloorRequest request) {
+    return readState(state -> state.floorReader.readFloors(request));
+  }
+
+  /** See {@link LockTable#listUnboundedTransactions}. */
+  public List<LockedTransaction> listUnboundedTransactions(long timestamp) {
+    return readState(state -> state.locks.listUnboundedTransactions(timestamp));
   }
 
   /** Returns an earlier {@code watermark} of this replica as it would be at {@code retentionTs}. */
@@ -180,11 +200,12 @@ public final class GroupStateMachine implements AutoCloseable {
   }
 
   /** Implements {@link SnapshotSource#scanSnapshot}. */
-  public SnapshotPage scanSnapshot(KeyRanges ranges, long snapshotTs, int maxBytes) {
-    return readInBulk(state -> state.reader.prepareSnapshotScan(ranges, snapshotTs, maxBytes));
+  public SnapshotPage scanSnapshot(KeyRanges ranges, long snapshotTs, Floors floors, int maxBytes) {
+    return readInBulk(
+        state -> state.reader.prepareSnapshotScan(ranges, snapshotTs, floors, maxBytes));
   }
 
-  /** Returns one lock of each transaction that holds a watermark below {@code timestamp}. */
+  /** Returns one lock of each transaction that blocks a read at {@code timestamp}. */
   public List<LockInfo> listBlockingLocks(long timestamp) {
     return readState(state -> state.locks.listBlockingLocks(List.of(KeyRange.ALL), timestamp));
   }

@@ -23,6 +23,7 @@ import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.LockInfo;
 import io.tidemark.api.proto.ScanRequest;
 import io.tidemark.api.proto.ScanResponse;
+import io.tidemark.store.watermark.Floors;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -110,15 +111,16 @@ class ScanTest extends GroupTestBase {
   @Test
   void baseSnapshotSkipsRegionsWhoseWatermarkIsTooLow() {
     group.applyCommands(createPrewrite(35, "e", "e=1"), createClose(39));
-    assertThat(group.machine().scanSnapshot(KeyRanges.ALL, 40, 1000).coveredRanges()).isEmpty();
+    assertThat(group.machine().scanSnapshot(KeyRanges.ALL, 40, Floors.NONE, 1000).coveredRanges())
+        .isEmpty();
 
     group.applyCommands(createClose(40));
-    SnapshotPage page = group.machine().scanSnapshot(KeyRanges.ALL, 40, 1000);
+    SnapshotPage page = group.machine().scanSnapshot(KeyRanges.ALL, 40, Floors.NONE, 1000);
     assertThat(page.coveredRanges()).hasToString("[..c, t..]");
     assertThat(TestGroup.formatChanges(page.changes())).containsExactly("a=1@10", "u=4@10");
 
     group.applyCommands(createRetention(41, 0));
-    assertThatThrownBy(() -> group.machine().scanSnapshot(KeyRanges.ALL, 40, 1000))
+    assertThatThrownBy(() -> group.machine().scanSnapshot(KeyRanges.ALL, 40, Floors.NONE, 1000))
         .isInstanceOf(HistoryUnavailableException.class);
   }
 

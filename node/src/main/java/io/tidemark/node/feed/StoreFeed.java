@@ -119,6 +119,7 @@ public final class StoreFeed implements ChangeFeed, SnapshotSource {
 
   @Override
   public SnapshotPage scanSnapshot(GroupId group, KeyRanges ranges, long snapshotTs, int maxBytes) {
-    return groups.getGroup(group).getStore().scanSnapshot(ranges, snapshotTs, maxBytes);
+    HostedGroup replica = groups.getGroup(group);
+    return replica.getStore().scanSnapshot(ranges, snapshotTs, closer.getFloors(replica), maxBytes);
   }
 }

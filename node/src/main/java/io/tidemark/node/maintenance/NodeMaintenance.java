@@ -8,6 +8,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.feed.LockPusher;
 import io.tidemark.node.feed.TimestampCloser;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
@@ -22,7 +23,7 @@ import java.util.List;
 /** Schedules a node's periodic work. Each job has its own thread, so one cannot delay another. */
 public final class NodeMaintenance implements AutoCloseable {
 
-  private static final Duration MIN_CLOSE_INTERVAL = Duration.ofMillis(250);
+  private static final Duration MIN_CLOSE_INTERVAL = Duration.ofMillis(25);
   private static final Duration SHORT_INTERVAL = Duration.ofSeconds(2);
   private static final Duration LONG_INTERVAL = Duration.ofSeconds(30);
 
@@ -51,6 +52,7 @@ public final class NodeMaintenance implements AutoCloseable {
             reserve,
             metadata.getTaskRegistry(),
             client::fetchTimestamp);
+    var pusher = new LockPusher(client);
     var commitRecords = new CommitRecordCollector(client, metadata);
     var abortedImports = new AbortedImportCollector(client.getAdmin());
     var taskCopy = new TaskRecordCopy(metadata.getTaskRegistry(), context.getDataDirectory());
@@ -65,12 +67,13 @@ public final class NodeMaintenance implements AutoCloseable {
                 () -> groups.forEachLedGroup(this::splitLargeRegions)),
             PeriodicTask.start(
                 "close-timestamps",
-                Comparators.max(MIN_CLOSE_INTERVAL, context.getConfig().store().lockPushAge()),
-                () -> groups.forEachLedGroup(closer::refreshClosedTimestamp)),
+                Comparators.max(
+                    MIN_CLOSE_INTERVAL, context.getConfig().store().lockPushAge().dividedBy(2)),
+                () -> closer.refreshClosedTimestamps(groups.listLedGroups())),
             PeriodicTask.start(
                 "abandoned-locks",
-                LONG_INTERVAL,
-                () -> groups.forEachLedGroup(closer::resolveAbandonedLocks)),
+                SHORT_INTERVAL,
+                () -> groups.forEachLedGroup(pusher::resolveAbandonedLocks)),
             PeriodicTask.start(
                 "backlog-limit", SHORT_INTERVAL, () -> limiter.enforceLimit(groups.listGroups())),
             PeriodicTask.start(

@@ -7,12 +7,17 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.Watermark;
+import io.tidemark.api.proto.KvOperation;
+import io.tidemark.api.proto.PrewriteRequest;
 import io.tidemark.client.CommitResult;
 import io.tidemark.client.Transaction;
+import io.tidemark.client.TransactionId;
 import io.tidemark.node.InProcessCluster;
+import io.tidemark.node.batch.Urgency;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.config.StoreConfig;
+import io.tidemark.store.proto.Command;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -26,29 +31,77 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TimestampCloserTest {
   private static final GroupId GROUP = InProcessCluster.GROUPS.getFirst();
 
-  // As with the defaults, a pushed lock is old again at the next flush.
+  // As with the defaults, a floor is old again at the next flush.
   @RegisterExtension
   static final InProcessCluster cluster =
       new InProcessCluster(Map.of("client.lock_ttl", "10m", "store.lock_push_age", "1ms"));
 
   @Test
-  void pushesEveryOpenTransactionWhenTheyExceedTheLimitOfOnePush() {
+  void watermarkPassesEveryOpenTransactionAndAllCommit() {
     List<Transaction> transactions =
-        IntStream.range(0, 4 * TimestampCloser.MAX_TRANSACTIONS_PER_PUSH)
+        IntStream.range(0, 1024)
             .boxed()
             .gather(Gatherers.mapConcurrent(64, TimestampCloserTest::prepareTransaction))
             .toList();
     long preparedTs = cluster.getClient().fetchTimestamp();
 
-    InProcessCluster.waitUpToTimeout()
-        .atMost(InProcessCluster.TIMEOUT.dividedBy(2))
-        .ignoreExceptionsInstanceOf(UnavailableException.class)
-        .untilAsserted(
-            () ->
-                assertThat(closeTimestamp().lockedRegions())
-                    .allMatch(region -> region.resolvedTs() >= preparedTs));
+    awaitWatermarks(preparedTs);
 
-    assertThat(transactions.getLast().commit()).isInstanceOf(CommitResult.Committed.class);
+    assertThat(transactions.stream().map(Transaction::commit))
+        .allMatch(
+            result ->
+                result instanceof CommitResult.Committed(long commitTs) && commitTs > preparedTs);
+  }
+
+  @Test
+  void absentPrimaryInAnIdleGroupDoesNotHoldTheWatermark() {
+    long startTs = cluster.getClient().fetchTimestamp();
+    // The hint names a group that does not exist.
+    prewriteKey(
+        GROUP,
+        "a-orphan",
+        PrewriteRequest.newBuilder()
+            .setStartTs(startTs)
+            .setPrimaryKey(toBytes("z-absent"))
+            .setPrimaryGroup(99)
+            .setAllowsLaterCommit(true));
+
+    awaitWatermarks(cluster.getClient().fetchTimestamp());
+
+    assertThat(cluster.awaitLeaderReplica(GROUP).getStore().listBlockingLocks(Long.MAX_VALUE))
+        .anyMatch(lock -> lock.getStartTs() == startTs);
+  }
+
+  @Test
+  void transactionOfAnEarlierClientIsPushed() {
+    long startTs = cluster.getClient().fetchTimestamp();
+    var request =
+        PrewriteRequest.newBuilder()
+            .setStartTs(startTs)
+            .setPrimaryKey(toBytes("a-exact"))
+            .setPrimaryGroup(GROUP.value());
+    prewriteKey(GROUP, "a-exact", request);
+
+    awaitWatermarks(cluster.getClient().fetchTimestamp());
+  }
+
+  @Test
+  void outcomeLookupIsFinal() {
+    Transaction committed = prepareTransaction(-2);
+    CommitResult result = committed.commit();
+    Transaction undecided = prepareTransaction(-3);
+
+    assertThat(
+            cluster
+                .getClient()
+                .resolveOutcome(new TransactionId(committed.getStartTs(), Key.ofUtf8("z-2"))))
+        .isEqualTo(result);
+    assertThat(
+            cluster
+                .getClient()
+                .resolveOutcome(new TransactionId(undecided.getStartTs(), Key.ofUtf8("z-3"))))
+        .isInstanceOf(CommitResult.Aborted.class);
+    assertThat(undecided.commit()).isInstanceOf(CommitResult.Aborted.class);
   }
 
   @Test
@@ -66,20 +119,45 @@ class TimestampCloserTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"250, 0", "400, 50", "1000, 250", "60000, 290"})
-  void waitsLongerForThePushOfAnOlderLock(long lockAgeMillis, long expectedWaitMillis) {
+  @CsvSource({"20, 40", "200, 100", "60000, 250"})
+  void waitsLongerForTheFloorOfAnOlderLock(long excessAgeMillis, long expectedWaitMillis) {
     StoreConfig config =
         ClusterConfig.create("test", List.of("127.0.0.1:1"), List.of(), List.of()).store();
 
-    assertThat(TimestampCloser.computePushWait(config, Duration.ofMillis(lockAgeMillis)))
+    assertThat(TimestampCloser.computeFloorTimeout(config, Duration.ofMillis(excessAgeMillis)))
         .hasMillis(expectedWaitMillis);
   }
 
   private static Transaction prepareTransaction(int index) {
     Transaction transaction = cluster.getClient().beginTransaction();
-    transaction.put(Key.ofUtf8("a" + index), ByteString.EMPTY);
+    transaction.put(Key.ofUtf8("z" + index), ByteString.EMPTY);
+    transaction.put(Key.ofUtf8("a-secondary" + index), ByteString.EMPTY);
     transaction.prepare();
     return transaction;
+  }
+
+  private static void prewriteKey(GroupId group, String key, PrewriteRequest.Builder request) {
+    request.setExpiryTs(Long.MAX_VALUE).addMutationsBuilder().setKey(toBytes(key));
+    var command = Command.newBuilder().setKv(KvOperation.newBuilder().setPrewrite(request));
+    assertThat(
+            cluster
+                .awaitLeaderReplica(group)
+                .executeCommand(command, Urgency.PACED)
+                .getKv()
+                .hasStatus())
+        .isTrue();
+  }
+
+  private static ByteString toBytes(String text) {
+    return ByteString.copyFromUtf8(text);
+  }
+
+  /** Flushes only {@link #GROUP}, as if the other groups were outside the task. */
+  private static void awaitWatermarks(long timestamp) {
+    InProcessCluster.waitUpToTimeout()
+        .atMost(InProcessCluster.TIMEOUT.dividedBy(2))
+        .ignoreExceptionsInstanceOf(UnavailableException.class)
+        .untilAsserted(() -> assertThat(closeTimestamp().getLowestTs()).isGreaterThan(timestamp));
   }
 
   private static Watermark closeTimestamp() {

@@ -138,7 +138,8 @@ final class AgentRun {
           watermarks.add(
               replica
                   .getMachine()
-                  .raiseRetention(replica.getMachine().readWatermark(), task.holdTs())
+                  .raiseRetention(
+                      replica.getMachine().readWatermark(replica.getFloors()), task.holdTs())
                   .foldRecentLocks(backup.getSpec().ranges()));
           finishGroup();
         });

@@ -197,6 +197,7 @@ final class SimulatedDriver {
               .scanSnapshot(
                   backup.getMissingSnapshotRanges(),
                   backup.getSpec().startTs(),
+                  replica.getFloors(),
                   /* maxBytes= */ 150));
     } catch (HistoryUnavailableException _) {
       // Correct for an ended task. For a live one, the stall fails the liveness check.

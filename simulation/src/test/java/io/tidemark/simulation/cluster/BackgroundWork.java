@@ -22,13 +22,21 @@ import java.util.function.Supplier;
 public record BackgroundWork(Environment environment, Cluster cluster) {
   private static final Duration OLD_LOCK_AGE = Duration.ofMillis(250);
 
+  /** Readers push some locks. The others stay long enough for their floors to matter. */
+  private static final double PUSH_PROBABILITY = 0.3;
+
   public void scheduleWork(Supplier<RegistryState> registry, Path scratchDirectory) {
     new CleanupJobs(environment, cluster).scheduleWork();
     for (Group group : cluster.listGroups()) {
       environment.scheduleRepeatedly(1000, () -> injectFaults(group, scratchDirectory));
       environment.scheduleRepeatedly(5000, group::replicateLog);
       environment.scheduleRepeatedly(1000, () -> resolveOldLocks(group));
-      environment.scheduleRepeatedly(1000, () -> refreshClosedTimestamp(group));
+      environment.scheduleRepeatedly(
+          1000,
+          () ->
+              group
+                  .listActingLeaders()
+                  .forEach(replica -> new FloorRound(environment, cluster, replica).startRound()));
       environment.scheduleRepeatedly(2000, () -> advanceRetention(group, registry.get()));
       environment.scheduleRepeatedly(
           500, () -> group.listActingLeaders().forEach(this::driveMoves));
@@ -54,17 +62,13 @@ public record BackgroundWork(Environment environment, Cluster cluster) {
         .forEach(new MoveAttempt(environment, cluster, replica)::copyPhase);
   }
 
-  private void refreshClosedTimestamp(Group group) {
-    if (group.getLeaderMachine().getStatus().lockCount() > 0) {
-      cluster.sendCommand(
-          group, Command.newBuilder().setCloseTimestamp(environment.issueTimestamp()));
-    }
-  }
-
   private void resolveOldLocks(Group group) {
     long currentTs = environment.issueTimestamp();
     for (LockInfo lock :
         group.getLeaderMachine().listBlockingLocks(Timestamps.minus(currentTs, OLD_LOCK_AGE))) {
+      if (!environment.drawChance(PUSH_PROBABILITY)) {
+        continue;
+      }
       var check =
           CheckTransactionRequest.newBuilder()
               .setStartTs(lock.getStartTs())

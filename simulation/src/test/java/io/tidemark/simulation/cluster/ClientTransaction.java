@@ -1,5 +1,7 @@
 package io.tidemark.simulation.cluster;
 
+import static io.tidemark.simulation.check.Violations.checkProperty;
+
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
 import io.tidemark.api.Timestamps;
@@ -36,6 +38,7 @@ final class ClientTransaction {
   private final List<Mutation> mutations;
   private final Key primaryKey;
   private final List<KvResult> prewriteResults = new ArrayList<>();
+  private final boolean allowsLaterCommit;
   private long minCommitTs;
 
   ClientTransaction(Environment environment, Cluster cluster, CommitHistory history) {
@@ -49,6 +52,7 @@ final class ClientTransaction {
             .map(this::drawMutation)
             .toList();
     primaryKey = Key.of(mutations.getFirst().getKey());
+    allowsLaterCommit = environment.drawChance(0.8);
     history.recordTransaction(startTs, mutations);
   }
 
@@ -62,6 +66,8 @@ final class ClientTransaction {
             .setStartTs(startTs)
             .setPrimaryKey(primaryKey.toByteString())
             .setExpiryTs(Timestamps.plus(startTs, LOCK_TTL))
+            .setPrimaryGroup(cluster.findGroup(primaryKey).getId().value())
+            .setAllowsLaterCommit(allowsLaterCommit)
             .addMutations(mutation);
     cluster.executeOperation(
         Key.of(mutation.getKey()),
@@ -112,9 +118,17 @@ final class ClientTransaction {
         KvOperation.newBuilder().setCommit(request),
         result -> {
           if (isPending(result)) {
+            checkProperty(!allowsLaterCommit, "the commit of transaction %d was rejected", startTs);
             minCommitTs = result.getStatus().getMinCommitTs();
             commitPrimary();
           } else if (result.hasStatus()) {
+            long commitTs = result.getStatus().getCommitTs();
+            checkProperty(
+                allowsLaterCommit || commitTs == 0 || commitTs == request.getCommitTs(),
+                "transaction %d asked for %d and committed at %d",
+                startTs,
+                request.getCommitTs(),
+                commitTs);
             resolveKeys(result.getStatus(), 1);
           }
         });

@@ -4,6 +4,7 @@ import static io.tidemark.simulation.check.Violations.checkProperty;
 
 import com.google.common.collect.Lists;
 import io.tidemark.api.GroupId;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.feed.Watermark;
 import io.tidemark.simulation.environment.Environment;
 import io.tidemark.store.GroupStateMachine;
@@ -54,6 +55,10 @@ public final class Group {
   /** Returns the state machine that has applied every committed entry. */
   public GroupStateMachine getLeaderMachine() {
     return leader.getMachine();
+  }
+
+  int getEntryCount() {
+    return log.size();
   }
 
   List<Replica> listReplicas() {
@@ -115,6 +120,7 @@ public final class Group {
     var batch =
         CommandBatch.newBuilder()
             .setEpochId(term)
+            .setProtocolVersion(ProtocolVersion.LATEST.getNumber())
             .addAllCommands(Lists.transform(committed, Proposal::command))
             .build();
     List<CommandResult> results = leader.applyEntry(batch);

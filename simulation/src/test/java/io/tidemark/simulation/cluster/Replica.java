@@ -5,11 +5,16 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.tidemark.store.GroupStateMachine;
 import io.tidemark.store.proto.CommandBatch;
 import io.tidemark.store.proto.CommandResult;
+import io.tidemark.store.watermark.FloorTracker;
+import io.tidemark.store.watermark.Floors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** One node's copy of a group. It has applied some prefix of the group's log. */
 public final class Replica {
@@ -18,6 +23,8 @@ public final class Replica {
   private final MachineFactory machineFactory;
   private GroupStateMachine machine;
   private int appliedCount;
+  private FloorTracker floorTracker = new FloorTracker();
+  private final NavigableMap<Integer, Floors> floorsByEntryCount = new TreeMap<>();
 
   Replica(Group group, String node, MachineFactory machineFactory) {
     this.machineFactory = machineFactory;
@@ -38,6 +45,20 @@ public final class Replica {
     return machine;
   }
 
+  /** Returns the latest floors whose closing entry this replica has applied. */
+  public Floors getFloors() {
+    Map.Entry<Integer, Floors> entry = floorsByEntryCount.floorEntry(appliedCount);
+    return entry == null ? Floors.NONE : entry.getValue();
+  }
+
+  FloorTracker getFloorTracker() {
+    return floorTracker;
+  }
+
+  void addFloors(int entryCount, Floors floors) {
+    floorsByEntryCount.put(entryCount, floors);
+  }
+
   int getAppliedCount() {
     return appliedCount;
   }
@@ -53,6 +74,8 @@ public final class Replica {
       Path snapshot = Files.createTempDirectory(scratchDirectory, "snapshot");
       source.machine.startSnapshot(snapshot).run();
       machine.close();
+      floorTracker = new FloorTracker();
+      floorsByEntryCount.clear();
       machine = openMachine();
       machine.loadSnapshot(snapshot);
       appliedCount = source.appliedCount;

@@ -23,6 +23,7 @@ import io.tidemark.store.storage.PreparedRead;
 import io.tidemark.store.storage.Storage;
 import io.tidemark.store.transaction.Lock;
 import io.tidemark.store.transaction.LockTable;
+import io.tidemark.store.watermark.Floors;
 import io.tidemark.store.watermark.WatermarkTracker;
 import java.util.ArrayList;
 import java.util.List;
@@ -99,10 +100,12 @@ public final class VersionReader {
    * snapshotTs}, which makes the page right on any replica, however stale.
    */
   public PreparedRead<SnapshotPage> prepareSnapshotScan(
-      KeyRanges ranges, long snapshotTs, int maxBytes) {
+      KeyRanges ranges, long snapshotTs, Floors floors, int maxBytes) {
     RangeScan scan =
         RangeScan.planScan(
-            regions, ranges, region -> watermarks.computeResolvedTs(region.range()) >= snapshotTs);
+            regions,
+            ranges,
+            region -> watermarks.computeResolvedTs(region.range(), floors) >= snapshotTs);
     try {
       scan.ranges().forEach(range -> access.checkReadable(range, snapshotTs));
     } catch (OperationFailedException exception) {

@@ -59,6 +59,11 @@ public final class RegionTable {
         : null;
   }
 
+  /** Returns the lowest start key of a region that is above {@code key}. */
+  public @Nullable Key findNextStartKey(Key key) {
+    return regionsByStartKey.higherKey(key);
+  }
+
   public @Nullable Region findRegionEndingAt(Key endKey) {
     Map.Entry<Key, Region> entry = regionsByStartKey.lowerEntry(endKey);
     return entry != null && entry.getValue().range().endKey().equals(endKey)

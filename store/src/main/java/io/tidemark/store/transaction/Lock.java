@@ -64,6 +64,10 @@ public record Lock(
         .build();
   }
 
+  boolean isPrimary() {
+    return key.equals(primaryKey);
+  }
+
   /** Returns whether the write may still commit at or below {@code timestamp}. */
   public boolean blocksTimestamp(long timestamp) {
     return minCommitTs <= timestamp;

@@ -4,20 +4,21 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
-import com.google.common.collect.SetMultimap;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.proto.LockInfo;
 import io.tidemark.store.proto.GroupSnapshot;
+import io.tidemark.store.region.Region;
 import io.tidemark.store.region.RegionTable;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,11 @@ public final class LockTable {
 
   private final RegionTable regions;
   private final NavigableMap<Key, Lock> locksByKey = new TreeMap<>();
-  private final SetMultimap<Long, Key> keysByStartTs = HashMultimap.create();
+  private final Map<Long, TransactionLocks> transactionsByStartTs = new HashMap<>();
+
+  /** The primary locks that commit at the requested timestamp or not at all. */
+  private final NavigableMap<Long, Lock> exactPrimariesByStartTs = new TreeMap<>();
+
   private long heapBytes;
 
   public LockTable(RegionTable regions, GroupSnapshot snapshot) {
@@ -57,11 +62,61 @@ public final class LockTable {
 
   /** Returns a transaction's locks on held keys, in key order so that all replicas agree. */
   List<Lock> listTransactionLocks(long startTs) {
-    return keysByStartTs.get(startTs).stream()
-        .filter(regions::holdsKey)
-        .sorted()
-        .map(key -> requireNonNull(locksByKey.get(key)))
-        .toList();
+    TransactionLocks transaction = transactionsByStartTs.get(startTs);
+    return transaction == null
+        ? List.of()
+        : transaction.getLocksByKey().values().stream()
+            .filter(lock -> regions.holdsKey(lock.key()))
+            .toList();
+  }
+
+  /**
+   * Returns the transactions with a {@code min_commit_ts} at or below {@code timestamp}, except
+   * those that are certain to commit above the group's closed timestamp.
+   */
+  public List<LockedTransaction> listUnboundedTransactions(long timestamp) {
+    List<LockedTransaction> result = new ArrayList<>();
+    for (TransactionLocks transaction : transactionsByStartTs.values()) {
+      long minCommitTs = transaction.getLowestMinCommitTs();
+      if (minCommitTs <= timestamp && !commitsAboveClosedTs(transaction)) {
+        result.add(new LockedTransaction(transaction.getFirstLock(), minCommitTs));
+      }
+    }
+    return result;
+  }
+
+  /** Returns whether the primary of {@code lock} is in this group and allows a later commit. */
+  public boolean commitsAboveClosedTs(Lock lock) {
+    return commitsAboveClosedTs(getTransaction(lock.startTs()));
+  }
+
+  private boolean commitsAboveClosedTs(TransactionLocks transaction) {
+    Lock primary = transaction.getPrimaryLock();
+    return primary != null && primary.allowsLaterCommit() && regions.holdsKey(primary.key());
+  }
+
+  /** Returns the held regions in which a transaction has locks. It visits one lock of each. */
+  public List<KeyRange> listLockedRegions(long startTs) {
+    NavigableSet<Key> keys = getTransaction(startTs).getLocksByKey().navigableKeySet();
+    List<KeyRange> ranges = new ArrayList<>();
+    Key key = keys.first();
+    while (key != null) {
+      Region region = regions.findRegion(key);
+      if (region == null) {
+        Key nextStartKey = regions.findNextStartKey(key);
+        key = nextStartKey == null ? null : keys.ceiling(nextStartKey);
+      } else {
+        ranges.add(region.range());
+        key = keys.ceiling(region.range().endKey());
+      }
+    }
+    return ranges;
+  }
+
+  /** Returns the primary locks that do not allow a later commit, up to {@code maxStartTs}. */
+  public Collection<Lock> findExactPrimaries(long maxStartTs) {
+    return Collections.unmodifiableCollection(
+        exactPrimariesByStartTs.headMap(maxStartTs, /* inclusive= */ true).values());
   }
 
   /**
@@ -86,9 +141,13 @@ public final class LockTable {
   public void putLock(Lock lock) {
     Lock previous = locksByKey.put(lock.key(), lock);
     heapBytes += lock.estimateHeapBytes();
-    if (previous == null) {
-      keysByStartTs.put(lock.startTs(), lock.key());
-    } else {
+    transactionsByStartTs
+        .computeIfAbsent(lock.startTs(), _ -> new TransactionLocks())
+        .putLock(lock);
+    if (lock.isPrimary() && !lock.allowsLaterCommit()) {
+      exactPrimariesByStartTs.put(lock.startTs(), lock);
+    }
+    if (previous != null) {
       checkState(
           previous.startTs() == lock.startTs(),
           "key '%s' is locked by start_ts=%s and by start_ts=%s",
@@ -101,7 +160,14 @@ public final class LockTable {
 
   void removeLock(Lock lock) {
     locksByKey.remove(lock.key());
-    keysByStartTs.remove(lock.startTs(), lock.key());
+    TransactionLocks transaction = getTransaction(lock.startTs());
+    transaction.removeLock(lock);
+    if (transaction.getLocksByKey().isEmpty()) {
+      transactionsByStartTs.remove(lock.startTs());
+    }
+    if (lock.isPrimary() && !lock.allowsLaterCommit()) {
+      exactPrimariesByStartTs.remove(lock.startTs());
+    }
     heapBytes -= lock.estimateHeapBytes();
   }
 
@@ -122,7 +188,7 @@ public final class LockTable {
       return new LockUsage(heapBytes, List.of());
     }
     Map<Long, Long> bytesByStartTs =
-        Maps.toMap(keysByStartTs.keySet(), this::estimateTransactionBytes);
+        Maps.toMap(transactionsByStartTs.keySet(), this::estimateTransactionBytes);
     return new LockUsage(
         heapBytes,
         bytesByStartTs.entrySet().stream()
@@ -134,9 +200,13 @@ public final class LockTable {
 
   /** Extrapolates from one lock, so that the cost does not depend on the lock count. */
   private long estimateTransactionBytes(long startTs) {
-    Set<Key> keys = keysByStartTs.get(startTs);
-    return (long) keys.size()
-        * requireNonNull(findLock(keys.iterator().next())).estimateHeapBytes();
+    TransactionLocks transaction = getTransaction(startTs);
+    return (long) transaction.getLocksByKey().size()
+        * transaction.getFirstLock().estimateHeapBytes();
+  }
+
+  private TransactionLocks getTransaction(long startTs) {
+    return requireNonNull(transactionsByStartTs.get(startTs));
   }
 
   public void saveState(GroupSnapshot.Builder snapshot) {

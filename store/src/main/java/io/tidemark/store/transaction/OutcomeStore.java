@@ -3,6 +3,7 @@ package io.tidemark.store.transaction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.proto.ForgetTransactionRequest;
@@ -19,12 +20,16 @@ import io.tidemark.store.storage.StorageReader;
 import io.tidemark.store.storage.Table;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +45,20 @@ import org.jspecify.annotations.Nullable;
  * collection timestamp does that instead.
  */
 public final class OutcomeStore {
+  /** A pinned commit. Pins sort by commit timestamp. */
+  public record Pin(long commitTs, long startTs) implements Comparable<Pin> {
+    @Override
+    public int compareTo(Pin other) {
+      int order = Long.compare(commitTs, other.commitTs);
+      return order != 0 ? order : Long.compare(startTs, other.startTs);
+    }
+  }
+
   private final Storage storage;
   private final VersionStore versions;
   private final GroupTimestamps timestamps;
   private final NavigableMap<Key, Long> pinnedCommitTsByRowKey = new TreeMap<>();
+  private final NavigableSet<Pin> pinsByCommitTs = new TreeSet<>();
 
   public OutcomeStore(
       Storage storage, VersionStore versions, GroupTimestamps timestamps, GroupSnapshot snapshot) {
@@ -79,14 +94,26 @@ public final class OutcomeStore {
   }
 
   void pinCommit(Key primaryKey, long startTs, long commitTs) {
-    pinnedCommitTsByRowKey.put(ExpiringRows.encodeRowKey(primaryKey, startTs), commitTs);
+    putPin(ExpiringRows.encodeRowKey(primaryKey, startTs), commitTs);
   }
 
   void unpinCommit(Key primaryKey, long startTs) {
     Key rowKey = ExpiringRows.encodeRowKey(primaryKey, startTs);
-    if (pinnedCommitTsByRowKey.remove(rowKey) == null && !isRolledBack(primaryKey, startTs)) {
+    if (removePin(rowKey) == null && !isRolledBack(primaryKey, startTs)) {
       storage.deleteRow(Table.OUTCOMES, rowKey);
     }
+  }
+
+  /**
+   * Returns the pins that committed above {@code afterTs} and at or below {@code maxCommitTs}.
+   * Those at or below the garbage collection timestamp may be missing.
+   */
+  public Collection<Pin> findPinsBetween(long afterTs, long maxCommitTs) {
+    return afterTs >= maxCommitTs
+        ? List.of()
+        : Collections.unmodifiableSet(
+            pinsByCommitTs.subSet(
+                new Pin(afterTs, Long.MAX_VALUE), new Pin(maxCommitTs, Long.MAX_VALUE)));
   }
 
   /** Moves old pins to storage. Those of keys that are not held stay, as a move is copying them. */
@@ -98,7 +125,7 @@ public final class OutcomeStore {
             .filter(rowKey -> regions.holdsKey(ExpiringRows.decodeKey(rowKey)))
             .toList();
     for (Key rowKey : rowKeys) {
-      byte[] commitTs = Longs.toByteArray(requireNonNull(pinnedCommitTsByRowKey.remove(rowKey)));
+      byte[] commitTs = Longs.toByteArray(requireNonNull(removePin(rowKey)));
       storage.putRow(Table.OUTCOMES, rowKey, ExpiringRows.encodeRowValue(Long.MAX_VALUE, commitTs));
     }
   }
@@ -139,16 +166,31 @@ public final class OutcomeStore {
   }
 
   public void importPin(PinnedCommit pin) {
-    pinnedCommitTsByRowKey.put(Key.of(pin.getRowKey()), pin.getCommitTs());
+    putPin(Key.of(pin.getRowKey()), pin.getCommitTs());
   }
 
   public void eraseRange(KeyRange range) {
-    findPins(range).clear();
+    List.copyOf(findPins(range).keySet()).forEach(this::removePin);
     storage.deleteRanges(Table.OUTCOMES, List.of(ExpiringRows.encodeRange(range)));
   }
 
   public void saveState(GroupSnapshot.Builder snapshot) {
     snapshot.addAllPinnedCommits(exportPins(KeyRange.ALL));
+  }
+
+  private void putPin(Key rowKey, long commitTs) {
+    pinnedCommitTsByRowKey.put(rowKey, commitTs);
+    pinsByCommitTs.add(new Pin(commitTs, ExpiringRows.decodeTimestamp(rowKey)));
+  }
+
+  /** Returns the commit timestamp of the removed pin, if there was one. */
+  @CanIgnoreReturnValue
+  private @Nullable Long removePin(Key rowKey) {
+    Long commitTs = pinnedCommitTsByRowKey.remove(rowKey);
+    if (commitTs != null) {
+      pinsByCommitTs.remove(new Pin(commitTs, ExpiringRows.decodeTimestamp(rowKey)));
+    }
+    return commitTs;
   }
 
   private SortedMap<Key, Long> findPins(KeyRange range) {

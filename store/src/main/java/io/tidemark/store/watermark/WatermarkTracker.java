@@ -1,5 +1,7 @@
 package io.tidemark.store.watermark;
 
+import static java.util.Comparator.comparing;
+
 import com.google.common.collect.Lists;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.KeyRange;
@@ -18,15 +20,17 @@ import io.tidemark.store.region.Region;
 import io.tidemark.store.region.RegionTable;
 import io.tidemark.store.transaction.Lock;
 import io.tidemark.store.transaction.LockTable;
+import io.tidemark.store.transaction.LockedTransaction;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
- * Computes a group's {@link Watermark}, at a cost that follows its locks and its recent moves but
- * not its region count.
+ * Computes a group's {@link Watermark}, at a cost that follows its open transactions and its recent
+ * moves, but neither its lock count nor its region count.
  *
  * <p>Predecessors are kept by key range and not by region. Splits and merges therefore leave them
  * alone, and a predecessor never gates more keys than it had when it was created.
@@ -78,23 +82,40 @@ public final class WatermarkTracker {
     predecessors.removeIf(predecessor -> predecessor.handoffTs() <= timestamps.getRetentionTs());
   }
 
+  /** Returns a closed timestamp after which the group has released no region. */
+  long getLastReleaseTs() {
+    return releasedRegions.isEmpty()
+        ? Timestamps.minus(timestamps.getClosedTs(), FINAL_WATERMARK_LIFETIME)
+        : releasedRegions.getLast().releaseTs();
+  }
+
   /** Returns the timestamp at or below which no further write to a held range can commit. */
-  public long computeResolvedTs(KeyRange range) {
+  public long computeResolvedTs(KeyRange range, Floors floors) {
     long resolvedTs = timestamps.getClosedTs();
     for (Lock lock : locks.findLocks(range)) {
-      resolvedTs = Math.min(resolvedTs, lock.minCommitTs() - 1);
+      if (!locks.commitsAboveClosedTs(lock)) {
+        resolvedTs = Math.min(resolvedTs, floors.computeBound(lock.startTs(), lock.minCommitTs()));
+      }
     }
     return resolvedTs;
   }
 
-  public Watermark readWatermark() {
+  public Watermark readWatermark(Floors floors) {
+    long closedTs = timestamps.getClosedTs();
+    Map<KeyRange, Long> resolvedTsByRange = new HashMap<>();
+    for (LockedTransaction transaction : locks.listUnboundedTransactions(closedTs)) {
+      long startTs = transaction.lock().startTs();
+      long boundTs = floors.computeBound(startTs, transaction.minCommitTs());
+      if (boundTs < closedTs) {
+        locks
+            .listLockedRegions(startTs)
+            .forEach(range -> resolvedTsByRange.merge(range, boundTs, Math::min));
+      }
+    }
     List<RegionWatermark> lockedRegions =
-        locks.findLocks(KeyRange.ALL).stream()
-            .filter(lock -> lock.blocksTimestamp(timestamps.getClosedTs()))
-            .flatMap(lock -> Stream.ofNullable(regions.findRegion(lock.key())))
-            .map(Region::range)
-            .distinct()
-            .map(range -> new RegionWatermark(range, computeResolvedTs(range)))
+        resolvedTsByRange.entrySet().stream()
+            .map(entry -> new RegionWatermark(entry.getKey(), entry.getValue()))
+            .sorted(comparing(region -> region.range().startKey()))
             .toList();
     return new Watermark(
         group,
@@ -113,7 +134,8 @@ public final class WatermarkTracker {
     closeTimestamp(releaseTs);
     KeyRange range = region.range();
     List<Predecessor> inherited = extractPredecessors(range);
-    var finalWatermark = new FinalWatermark(range, computeResolvedTs(range), inherited);
+    var finalWatermark =
+        new FinalWatermark(range, computeResolvedTs(range, Floors.NONE), inherited);
     releasedRegions.add(new ReleasedRegion(finalWatermark, timestamps.getClosedTs()));
     regions.removeRegion(region);
     long offset = changelog.getOffsets().last();

@@ -1,0 +1,58 @@
+package io.tidemark.simulation.cluster;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.simulation.environment.Environment;
+import io.tidemark.simulation.environment.Network;
+import io.tidemark.store.proto.FloorRequest;
+import io.tidemark.store.proto.FloorResponse;
+import io.tidemark.store.watermark.FloorTracker;
+
+/** One leader's collection of floors, from replicas that lag by any amount, and its close. */
+record FloorRound(Environment environment, Cluster cluster, Replica replica) {
+  private static final int MAX_WAIT_MILLIS = 300;
+
+  void startRound() {
+    FloorTracker tracker = replica.getFloorTracker();
+    long targetTs = environment.issueTimestamp();
+    tracker.beginRound(replica.getMachine().listUnboundedTransactions(targetTs), targetTs);
+    sendChecks(tracker);
+    environment.scheduleWithin(MAX_WAIT_MILLIS, () -> closeTimestamp(tracker));
+  }
+
+  private void sendChecks(FloorTracker tracker) {
+    for (Group group : cluster.listGroups()) {
+      tracker.takeCheck(group.getId()).ifPresent(check -> sendCheck(tracker, group, check));
+    }
+  }
+
+  private void sendCheck(FloorTracker tracker, Group group, FloorTracker.Check check) {
+    FloorRequest request = check.buildRequest();
+    Replica target = environment.drawElement(group.listReplicas());
+    new Network(environment)
+        .<FloorResponse>sendRequest(
+            replySender -> replySender.accept(target.getMachine().readFloors(request)),
+            reply -> reply.ifPresent(response -> applyResponse(tracker, check, response)));
+  }
+
+  private void applyResponse(
+      FloorTracker tracker, FloorTracker.Check check, FloorResponse response) {
+    environment.incrementCounter("floor responses");
+    for (FloorTracker.MovedPrimary moved : tracker.applyResponse(check, response)) {
+      GroupId group = cluster.findGroup(moved.primaryKey()).getId();
+      tracker.relocatePrimary(moved.startTs(), group);
+    }
+    sendChecks(tracker);
+  }
+
+  private void closeTimestamp(FloorTracker tracker) {
+    Group group = replica.getGroup();
+    FloorTracker.Close close = tracker.prepareClose(environment.issueTimestamp());
+    close.commands().stream()
+        .filter(command -> !command.hasCloseTimestamp())
+        .forEach(command -> cluster.sendCommand(group, command.toBuilder()));
+    cluster.sendCommand(
+        group,
+        close.commands().getLast().toBuilder(),
+        reply -> reply.ifPresent(_ -> replica.addFloors(group.getEntryCount(), close.floors())));
+  }
+}

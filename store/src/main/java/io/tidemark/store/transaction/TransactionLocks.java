@@ -1,0 +1,55 @@
+package io.tidemark.store.transaction;
+
+import io.tidemark.api.Key;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The locks of one transaction in one group. No query takes time in proportion to their number. */
+final class TransactionLocks {
+  private final NavigableMap<Key, Lock> locksByKey = new TreeMap<>();
+  private final NavigableMap<Long, Integer> lockCountsByMinCommitTs = new TreeMap<>();
+  private @Nullable Lock primaryLock;
+
+  void putLock(Lock lock) {
+    Lock previous = locksByKey.put(lock.key(), lock);
+    lockCountsByMinCommitTs.merge(lock.minCommitTs(), 1, Integer::sum);
+    if (previous != null) {
+      decrementCount(previous);
+    }
+    if (lock.isPrimary()) {
+      primaryLock = lock;
+    }
+  }
+
+  void removeLock(Lock lock) {
+    Lock removed = locksByKey.remove(lock.key());
+    if (removed != null) {
+      decrementCount(removed);
+    }
+    if (lock.isPrimary()) {
+      primaryLock = null;
+    }
+  }
+
+  NavigableMap<Key, Lock> getLocksByKey() {
+    return locksByKey;
+  }
+
+  Lock getFirstLock() {
+    return locksByKey.firstEntry().getValue();
+  }
+
+  @Nullable Lock getPrimaryLock() {
+    return primaryLock;
+  }
+
+  long getLowestMinCommitTs() {
+    return lockCountsByMinCommitTs.firstKey();
+  }
+
+  private void decrementCount(Lock lock) {
+    lockCountsByMinCommitTs.computeIfPresent(
+        lock.minCommitTs(), (_, count) -> count == 1 ? null : count - 1);
+  }
+}

@@ -1,0 +1,54 @@
+package io.tidemark.store.watermark;
+
+import io.tidemark.api.Key;
+import io.tidemark.store.mvcc.GroupTimestamps;
+import io.tidemark.store.proto.FloorRequest;
+import io.tidemark.store.proto.FloorResponse;
+import io.tidemark.store.region.RegionTable;
+import io.tidemark.store.transaction.Lock;
+import io.tidemark.store.transaction.LockTable;
+import io.tidemark.store.transaction.OutcomeStore;
+
+/**
+ * Answers a {@link FloorRequest} from memory.
+ *
+ * <p>The closed timestamp is a floor in every state of a primary but two. An absent primary would
+ * be locked above it, a primary that allows a later commit commits above it, and one that is rolled
+ * back never commits. The exceptions are a commit and any other locked primary.
+ */
+public record FloorReader(
+    GroupTimestamps timestamps,
+    RegionTable regions,
+    LockTable locks,
+    OutcomeStore outcomes,
+    WatermarkTracker watermarks) {
+  public FloorResponse readFloors(FloorRequest request) {
+    long closedTs = timestamps.getClosedTs();
+    var response =
+        FloorResponse.newBuilder()
+            .setClosedTs(closedTs)
+            .setGcTs(timestamps.getGcTs())
+            .setLastReleaseTs(watermarks.getLastReleaseTs());
+    for (OutcomeStore.Pin pin : outcomes.findPinsBetween(request.getLowestFloorTs(), closedTs)) {
+      if (pin.startTs() <= request.getMaxStartTs()) {
+        response
+            .addExceptionsBuilder()
+            .setStartTs(pin.startTs())
+            .setFloorTs(pin.commitTs() - 1)
+            .setIsCommitted(true);
+      }
+    }
+    for (Lock primary : locks.findExactPrimaries(request.getMaxStartTs())) {
+      response
+          .addExceptionsBuilder()
+          .setStartTs(primary.startTs())
+          .setFloorTs(primary.minCommitTs() - 1);
+    }
+    for (int index = 0; index < request.getPrimaryKeysCount(); index++) {
+      if (!regions.holdsKey(Key.of(request.getPrimaryKeys(index)))) {
+        response.addUnheldKeyIndexes(index);
+      }
+    }
+    return response.build();
+  }
+}
