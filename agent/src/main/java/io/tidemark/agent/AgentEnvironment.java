@@ -1,5 +1,6 @@
 package io.tidemark.agent;
 
+import io.tidemark.agent.upload.RelayPeers;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.feed.ChangeFeed;
@@ -28,4 +29,5 @@ public record AgentEnvironment(
     Function<String, ObjectStore> storeFactory,
     int maxObjectBytes,
     Supplier<ProtocolVersion> activeVersion,
-    BiConsumer<IncarnationId, String> taskFailer) {}
+    BiConsumer<IncarnationId, String> taskFailer,
+    RelayPeers relayPeers) {}

@@ -14,6 +14,8 @@ import io.tidemark.api.proto.FlushNowRequest;
 import io.tidemark.api.proto.FlushNowResponse;
 import io.tidemark.api.proto.ProbeStorageRequest;
 import io.tidemark.api.proto.ProbeStorageResponse;
+import io.tidemark.api.proto.RelaySegmentRequest;
+import io.tidemark.api.proto.RelaySegmentResponse;
 import io.tidemark.api.proto.SnapshotRangesRequest;
 import io.tidemark.api.proto.SnapshotRangesResponse;
 import io.tidemark.api.proto.SubscribeRequest;
@@ -53,6 +55,21 @@ final class AgentService extends AgentGrpc.AgentImplBase {
               .applyFeedback(feedback);
           return AcknowledgeUploadsResponse.getDefaultInstance();
         });
+  }
+
+  @Override
+  public void relaySegment(
+      RelaySegmentRequest request, StreamObserver<RelaySegmentResponse> observer) {
+    RpcErrors.respond(
+        observer,
+        () ->
+            RelaySegmentResponse.newBuilder()
+                .setObjectName(
+                    agentLookup
+                        .apply(new IncarnationId(request.getIncarnation()))
+                        .getCombiner()
+                        .storeSegment(request))
+                .build());
   }
 
   @Override

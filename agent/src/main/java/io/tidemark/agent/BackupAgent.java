@@ -9,6 +9,7 @@ import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.RateLimiter;
 import io.grpc.BindableService;
 import io.grpc.Deadline;
+import io.tidemark.agent.upload.RelayPeers;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
@@ -18,6 +19,7 @@ import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.metadata.topology.Member;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.concurrent.Futures;
@@ -26,6 +28,7 @@ import io.tidemark.runtime.rpc.Role;
 import java.io.Closeable;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -65,12 +68,26 @@ public final class BackupAgent implements AutoCloseable {
             () -> agents.values().forEach(agent -> agent.getFlushLoop().handleNewLeadership()));
   }
 
-  /** Starts an agent for a store, and serves its API on the RPC port of {@code context}. */
+  /** Starts an agent that uploads each of its segments directly. */
   public static Closeable start(
       ServerContext context,
       TaskRegistry registry,
       ChangeFeed feed,
       SnapshotSource snapshotSource) {
+    return start(context, registry, feed, snapshotSource, List::of);
+  }
+
+  /**
+   * Starts an agent for a store, and serves its API on the RPC port of {@code context}.
+   *
+   * @param nodes returns, without I/O, the nodes whose agents may combine their uploads
+   */
+  public static Closeable start(
+      ServerContext context,
+      TaskRegistry registry,
+      ChangeFeed feed,
+      SnapshotSource snapshotSource,
+      Supplier<List<Member>> nodes) {
     int maxObjectBytes =
         (int)
             Math.min(
@@ -84,7 +101,9 @@ public final class BackupAgent implements AutoCloseable {
             ObjectStores::open,
             maxObjectBytes,
             registry::getActiveVersion,
-            registry::failTask);
+            registry::failTask,
+            new RelayPeers(
+                nodes, node -> context.getChannelPool().getChannel(node.name(), node.address())));
     var agent = new BackupAgent(environment, registry::getCachedState);
     context.getRpcServer().addService(agent.createService(), Role.NODE);
     feed.monitorUploads(agent::getUploadAges);

@@ -5,6 +5,8 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.tidemark.agent.check.ViolationLatch;
 import io.tidemark.agent.flush.FlushLoop;
 import io.tidemark.agent.flush.FlushRun;
+import io.tidemark.agent.upload.SegmentCombiner;
+import io.tidemark.agent.upload.SegmentRouter;
 import io.tidemark.agent.upload.Uploader;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.KeyRange;
@@ -30,6 +32,7 @@ import java.util.concurrent.atomic.AtomicReference;
 final class TaskAgent implements AutoCloseable {
 
   private final Uploader uploader;
+  private final SegmentCombiner combiner;
   private final ReportPublisher publisher;
   private final SnapshotWriter snapshotWriter;
   private final FlushLoop flushLoop;
@@ -41,6 +44,7 @@ final class TaskAgent implements AutoCloseable {
     TaskSpec spec = initialTask.spec();
     BackupConfig config = environment.config();
     uploader = new Uploader(spec, config, environment.storeFactory());
+    combiner = new SegmentCombiner(environment.node(), spec.flushInterval(), uploader);
     publisher = new ReportPublisher(config);
     var violationLatch =
         new ViolationLatch(reason -> environment.taskFailer().accept(spec.incarnation(), reason));
@@ -53,7 +57,7 @@ final class TaskAgent implements AutoCloseable {
             spec.startTs(),
             environment.node(),
             environment.maxObjectBytes(),
-            config.deltaReports() ? FlushRun.FULL_REPORT_INTERVAL : 1);
+            config.deltaReports() ? FlushRun.computeFullReportInterval(spec.flushInterval()) : 1);
     flushLoop =
         new FlushLoop(
             environment.feed(),
@@ -62,6 +66,13 @@ final class TaskAgent implements AutoCloseable {
             task::get,
             settings,
             uploader,
+            new SegmentRouter(
+                environment.node(),
+                config,
+                environment.activeVersion(),
+                environment.relayPeers(),
+                uploader,
+                combiner),
             violationLatch,
             publisher::publishUploads);
   }
@@ -76,6 +87,10 @@ final class TaskAgent implements AutoCloseable {
 
   String getTaskName() {
     return uploader.getLayout().task().value();
+  }
+
+  SegmentCombiner getCombiner() {
+    return combiner;
   }
 
   FlushLoop getFlushLoop() {
@@ -112,6 +127,7 @@ final class TaskAgent implements AutoCloseable {
   public void close() {
     callExecutor.shutdownNow();
     flushLoop.close();
+    combiner.close();
     uploader.close();
   }
 

@@ -15,6 +15,7 @@ import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Server;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.tidemark.agent.upload.RelayPeers;
 import io.tidemark.api.Change;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
@@ -111,14 +112,15 @@ class BackupAgentTest {
     var environment =
         new AgentEnvironment(
             "node-1",
-            new BackupConfig(true, false, true, Long.MAX_VALUE),
+            new BackupConfig(true, true, false, true, Long.MAX_VALUE),
             feed,
             (group, ranges, snapshotTs, maxBytes) ->
                 snapshotSource.scanSnapshot(group, ranges, snapshotTs, maxBytes),
             _ -> createInterceptedStore(),
             MAX_OBJECT_BYTES,
             () -> activeVersion,
-            (_, reason) -> failureReasons.add(reason));
+            (_, reason) -> failureReasons.add(reason),
+            new RelayPeers(List::of, _ -> channel));
     agent = new BackupAgent(environment, registry::get);
     server =
         NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))

@@ -9,7 +9,9 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -21,11 +23,13 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
    */
   public static final Duration MAX_REPORT_CHAIN_SPAN = Duration.ofMinutes(10);
 
+  private static final String COMBINED_SUFFIX = ".combined.segment";
   private static final DateTimeFormatter SEAL_TIME_FORMAT =
       DateTimeFormatter.ofPattern("uuuuMMdd/HHmm/ssSSS", Locale.ROOT).withZone(ZoneOffset.UTC);
 
   private static final Pattern SEGMENT_FILE_NAME =
-      Pattern.compile("\\d+-(?<run>(?<node>.+)-\\p{XDigit}{16})-\\p{XDigit}{12}\\.segment");
+      Pattern.compile(
+          "\\d+-(?<run>(?<node>.+)-\\p{XDigit}{16})-\\p{XDigit}{12}(\\.combined)?\\.segment");
 
   private static final Pattern SNAPSHOT_OBJECT_NAME =
       Pattern.compile(
@@ -84,14 +88,35 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
   }
 
   /**
-   * Returns the name of a segment. Names sort by {@code sealTime}, which must not decrease within a
-   * run, so that a delta report is listed after its parent. It is the time of the flush's largest
-   * closed timestamp.
+   * Returns the name of an object that holds one segment. Names sort by {@code sealTime}, the time
+   * of the run's largest closed timestamp, so that a reader can stop early.
    *
    * @param sequence increases with each segment of the run
    */
   public String getSegmentName(Instant sealTime, String node, long runId, long sequence) {
     return "%s-%s-%016x-%012x.segment".formatted(getLogPosition(sealTime), node, runId, sequence);
+  }
+
+  /**
+   * Returns a new, unique name for a combined object. Objects that hold the same runs have the same
+   * {@linkplain #findSegmentRun run part}, so the last object of each run part includes the last
+   * segment of each run.
+   *
+   * @param sealTime the latest seal time of the segments
+   */
+  public String generateCombinedName(Instant sealTime, String uploader, Set<Long> runIds) {
+    long runDigest = runIds.stream().mapToLong(Long::longValue).sum(); // The IDs are random.
+    return "%s-%s-%016x-%012x%s"
+        .formatted(
+            getLogPosition(sealTime),
+            uploader,
+            runDigest,
+            ThreadLocalRandom.current().nextLong(1L << 48),
+            COMBINED_SUFFIX);
+  }
+
+  public static boolean isCombinedName(String name) {
+    return name.endsWith(COMBINED_SUFFIX);
   }
 
   /** Returns false for a foreign file in the log directory, such as {@code Thumbs.db}. */

@@ -4,10 +4,12 @@ import static java.util.stream.Collectors.toMap;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Sets;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.agent.check.ViolationLatch;
 import io.tidemark.agent.flush.WatermarkCollector.ClosedStream;
 import io.tidemark.agent.metrics.AgentCounters;
 import io.tidemark.agent.metrics.FlushStage;
+import io.tidemark.agent.upload.SegmentRouter;
 import io.tidemark.agent.upload.Uploader;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.ProtocolVersion;
@@ -59,6 +61,8 @@ public final class FlushLoop implements AutoCloseable {
   private final FlushRun.Settings settings;
   private final FlushSchedule schedule;
   private final Uploader uploader;
+  private final SegmentRouter router;
+  private final boolean allowsStaggering;
   private final ViolationLatch violationLatch;
   private final Consumer<RunUploads> uploadConsumer;
   private final Supplier<ProtocolVersion> activeVersion;
@@ -88,6 +92,7 @@ public final class FlushLoop implements AutoCloseable {
       Supplier<TaskRecord> currentTask,
       FlushRun.Settings settings,
       Uploader uploader,
+      SegmentRouter router,
       ViolationLatch violationLatch,
       Consumer<RunUploads> uploadConsumer) {
     this.feed = feed;
@@ -95,14 +100,13 @@ public final class FlushLoop implements AutoCloseable {
     this.currentTask = currentTask;
     this.settings = settings;
     this.uploader = uploader;
+    this.router = router;
+    allowsStaggering = config.staggeredFlushes();
     this.violationLatch = violationLatch;
     this.uploadConsumer = uploadConsumer;
     ledger = new UploadLedger(settings.node(), /* runId= */ 0, hasUncheckedCursors(), null);
     TaskSpec spec = currentTask.get().spec();
-    schedule =
-        config.staggeredFlushes()
-            ? FlushSchedule.createStaggered(spec.flushInterval())
-            : FlushSchedule.createAligned(spec.flushInterval());
+    schedule = FlushSchedule.createWithRandomPhase(spec.flushInterval());
     collector = new WatermarkCollector(feed, currentTask, executor);
     cursorCommitter = new CursorCommitter(feed, spec.incarnation());
     runTask = PeriodicTask.start("flush-" + spec.name(), RETRY_DELAY, this::executeRun);
@@ -172,7 +176,8 @@ public final class FlushLoop implements AutoCloseable {
   /** Flushes every led group, and retries those that fail, until a flush is due or requested. */
   private void flushAndAwaitNextFlush(FlushRun run)
       throws InterruptedException, ExecutionException {
-    schedule.beginFlush(System.nanoTime(), Instant.now());
+    schedule.beginFlush(
+        System.nanoTime(), Instant.now(), allowsStaggering && !router.isCombining());
     flushRequests.drainPermits();
     Set<GroupId> failedGroups = flushGroups(run, listActiveGroups());
     while (!failedGroups.isEmpty()
@@ -198,7 +203,6 @@ public final class FlushLoop implements AutoCloseable {
    */
   private Set<GroupId> flushGroups(FlushRun run, Set<GroupId> dueGroups)
       throws InterruptedException, ExecutionException {
-    long startNanos = System.nanoTime();
     Map<GroupId, ClosedStream> streams;
     try (var _ = FlushStage.CLOSE.startTimer()) {
       streams = collector.closeStreams(dueGroups);
@@ -210,9 +214,6 @@ public final class FlushLoop implements AutoCloseable {
     streams.forEach(
         (group, stream) ->
             run.resumeStream(group, ledger.limitStoredOffsets(group, stream.storedOffsets())));
-    streams
-        .values()
-        .forEach(stream -> schedule.recordWatermark(startNanos - stream.lockLag().toNanos()));
     run.beginFlush(streams.values().stream().map(ClosedStream::watermark).toList());
     uploadSegments(run);
     runError = null;
@@ -253,14 +254,23 @@ public final class FlushLoop implements AutoCloseable {
     }
     AgentCounters.RECORDS.inc(segment.changes().size());
     String name = segment.getObjectName(uploader.getLayout());
-    ledger.addSegment(segment, uploader.getLayout().toRelativeName(name));
+    UploadLedger runLedger = ledger;
+    runLedger.addSegment(segment, uploader.getLayout().toRelativeName(name));
     long sequence = segment.sequence();
     // The rest of a backlog is limited by throughput, which hedging would only reduce.
     Uploader.Mode mode =
         segment.footer().hasReport() ? Uploader.Mode.LOW_LATENCY : Uploader.Mode.BULK;
+    var upload =
+        new SegmentRouter.Upload(
+            name,
+            UnsafeByteOperations.unsafeWrap(content),
+            segment.runId(),
+            segment.closedTs(),
+            schedule.getTick(),
+            mode);
     return () -> {
       try (var _ = FlushStage.UPLOAD.startTimer()) {
-        uploader.uploadObject(name, content, mode);
+        runLedger.setObjectName(sequence, router.storeSegment(upload));
       }
       AgentCounters.SEGMENTS.inc();
       AgentCounters.SEGMENT_BYTES.inc(content.length);

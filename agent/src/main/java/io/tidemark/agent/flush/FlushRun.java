@@ -21,6 +21,7 @@ import io.tidemark.api.feed.Watermark;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.coverage.ReportCodec;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -47,8 +48,16 @@ import org.jspecify.annotations.Nullable;
  * the run are stored. Each stream resumes at a committed cursor, so it then has no hole in storage.
  */
 public final class FlushRun {
-  /** Limits how many later footers become undecodable if one segment is lost. */
-  public static final int FULL_REPORT_INTERVAL = 30;
+  /**
+   * Limits how many later footers become undecodable if one segment is lost, and how many objects a
+   * new owner checks.
+   */
+  private static final int MIN_FULL_REPORT_INTERVAL = 30;
+
+  /** Short flush intervals get longer chains, so that full reports stay a small part of the log. */
+  private static final Duration MIN_FULL_REPORT_PERIOD = Duration.ofSeconds(30);
+
+  private static final int MAX_FULL_REPORT_INTERVAL = 120;
 
   private static final int MAX_READ_BYTES = 1 << 20;
 
@@ -103,6 +112,14 @@ public final class FlushRun {
     this.settings = settings;
     this.runId = runId;
     regionFilter = new RegionFilter(settings.ranges());
+  }
+
+  /** Returns the {@link Settings#fullReportInterval} for a task with {@code flushInterval}. */
+  public static int computeFullReportInterval(Duration flushInterval) {
+    return Math.clamp(
+        MIN_FULL_REPORT_PERIOD.dividedBy(flushInterval),
+        MIN_FULL_REPORT_INTERVAL,
+        MAX_FULL_REPORT_INTERVAL);
   }
 
   /**

@@ -5,72 +5,47 @@ import java.time.Instant;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * Decides when a node flushes. There is one flush for each tick, and the ticks are at the
- * wall-clock times {@code phase + n * interval}.
+ * Decides when a node flushes: at the wall-clock times {@code phase + n * interval}. It skips the
+ * ticks that pass during a slow flush.
  *
- * <p>A flush comes before its tick if locks left the previous watermark behind, so that their age
- * does not add to the lag. It replaces the flush at that tick, so it costs no additional PUT. See
- * journal/early-flush.md.
- *
- * <p>Times are {@link System#nanoTime} values, so a step of the wall clock cannot postpone a flush.
- * Not thread-safe.
+ * <p>Delays are measured with {@link System#nanoTime} values, so a step of the wall clock cannot
+ * postpone a flush. Not thread-safe.
  */
 final class FlushSchedule {
-  /** A watermark that stays behind gets no more than this many flushes ahead of their ticks. */
-  static final int MAX_ADVANCED_TICKS = 3;
-
-  /** A watermark may be behind by this fraction of the interval without advancing a flush. */
-  private static final int TOLERANCE_DIVISOR = 6;
-
   private final Duration interval;
-  private final Duration phase;
-  private long tickNanos;
-  private long dueNanos;
+  private final Duration staggeredPhase;
+  private long tick;
+  private long nextTickNanos;
 
-  FlushSchedule(Duration interval, Duration phase, long nowNanos) {
+  FlushSchedule(Duration interval, Duration staggeredPhase) {
     this.interval = interval;
-    this.phase = phase;
-    tickNanos = nowNanos;
-    dueNanos = nowNanos;
+    this.staggeredPhase = staggeredPhase;
   }
 
-  /** Returns ticks that coincide on all nodes, so the checkpoint rises right after each one. */
-  static FlushSchedule createAligned(Duration interval) {
-    return new FlushSchedule(interval, Duration.ZERO, System.nanoTime());
+  static FlushSchedule createWithRandomPhase(Duration interval) {
+    return new FlushSchedule(
+        interval, Duration.ofMillis(ThreadLocalRandom.current().nextLong(interval.toMillis())));
   }
 
-  /** Returns ticks at a random phase. */
-  static FlushSchedule createStaggered(Duration interval) {
-    Duration phase = Duration.ofMillis(ThreadLocalRandom.current().nextLong(interval.toMillis()));
-    return new FlushSchedule(interval, phase, System.nanoTime());
+  /**
+   * Records that a flush begins.
+   *
+   * @param isStaggered whether the next tick is at this node's own phase, or coincides on all nodes
+   */
+  void beginFlush(long nowNanos, Instant wallTime, boolean isStaggered) {
+    long millis = wallTime.minus(isStaggered ? staggeredPhase : Duration.ZERO).toEpochMilli();
+    tick = Math.floorDiv(millis, interval.toMillis());
+    nextTickNanos =
+        nowNanos + interval.minusMillis(Math.floorMod(millis, interval.toMillis())).toNanos();
   }
 
-  /** Records that a flush begins. One that was requested before it was due uses no tick. */
-  void beginFlush(long nowNanos, Instant wallTime) {
-    if (nowNanos - tickNanos >= 0) {
-      long elapsedMillis = Math.floorMod(wallTime.minus(phase).toEpochMilli(), interval.toMillis());
-      tickNanos = nowNanos + interval.minusMillis(elapsedMillis).toNanos();
-    } else if (nowNanos - dueNanos >= 0) {
-      tickNanos += interval.toNanos();
-    }
-    dueNanos = tickNanos;
-    recordWatermark(nowNanos);
-  }
-
-  /** Records that the current flush covers some range only up to {@code watermarkNanos}. */
-  void recordWatermark(long watermarkNanos) {
-    long deadlineNanos =
-        watermarkNanos + interval.plus(interval.dividedBy(TOLERANCE_DIVISOR)).toNanos();
-    long advanceNanos =
-        Math.clamp(
-            tickNanos - deadlineNanos,
-            tickNanos - dueNanos,
-            interval.multipliedBy(MAX_ADVANCED_TICKS).toNanos());
-    dueNanos = tickNanos - advanceNanos;
+  /** Returns the number of the last tick at or before the start of the current flush. */
+  long getTick() {
+    return tick;
   }
 
   /** Returns the time until the next flush is due, which is negative if it is overdue. */
   Duration getDelay(long nowNanos) {
-    return Duration.ofNanos(dueNanos - nowNanos);
+    return Duration.ofNanos(nextTickNanos - nowNanos);
   }
 }

@@ -27,7 +27,7 @@ public final class UploadLedger {
   /** Bounds the memory while no owner records offsets. The next run uploads those records again. */
   private static final int MAX_SEGMENT_COUNT = 4096;
 
-  private record SealedSegment(SegmentReference reference, boolean hasFullReport) {}
+  private record SealedSegment(SegmentReference.Builder reference, boolean hasFullReport) {}
 
   private final String node;
   private final long runId;
@@ -87,13 +87,21 @@ public final class UploadLedger {
     }
     sealedSegments.add(
         new SealedSegment(
-            reference.build(), footer.hasReport() && !footer.getReport().hasParentSequence()));
+            reference, footer.hasReport() && !footer.getReport().hasParentSequence()));
+  }
+
+  /** Records which object holds a sealed segment. Call it before {@link #recordUpload}. */
+  public synchronized void setObjectName(long sequence, String objectName) {
+    sealedSegments.stream()
+        .map(SealedSegment::reference)
+        .filter(reference -> reference.getSequence() == sequence)
+        .forEach(reference -> reference.setObjectName(objectName));
   }
 
   /** Records that the oldest sealed segment is stored, and returns the state to send to owners. */
   public synchronized RunUploads recordUpload(FlushRun.Progress progress) {
     SealedSegment segment = sealedSegments.remove();
-    storedSegments.add(segment.reference());
+    storedSegments.add(segment.reference().build());
     newestReport = progress.report().or(() -> newestReport);
     if (segment.hasFullReport()) {
       fullReportSequence = segment.reference().getSequence();

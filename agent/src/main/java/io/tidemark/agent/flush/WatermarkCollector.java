@@ -7,7 +7,6 @@ import io.tidemark.api.feed.ChangeFeed;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.feed.Watermark;
 import io.tidemark.metadata.task.TaskRecord;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,9 +30,8 @@ final class WatermarkCollector {
    * A fresh watermark of one stream.
    *
    * @param storedOffsets what the stream had in storage when it was last opened
-   * @param lockLag how far locks in the task's ranges hold the watermark back
    */
-  record ClosedStream(OffsetRange storedOffsets, Watermark watermark, Duration lockLag) {}
+  record ClosedStream(OffsetRange storedOffsets, Watermark watermark) {}
 
   private final ChangeFeed feed;
   private final Supplier<TaskRecord> currentTask;
@@ -84,9 +82,7 @@ final class WatermarkCollector {
       Watermark watermark = feed.closeTimestamp(group, task.holdTs());
       KeyRanges ranges = task.spec().ranges();
       errors.remove(group);
-      return Optional.of(
-          new ClosedStream(
-              storedOffsets, watermark.foldRecentLocks(ranges), watermark.computeLockLag(ranges)));
+      return Optional.of(new ClosedStream(storedOffsets, watermark.foldRecentLocks(ranges)));
     } catch (TidemarkException e) {
       if (errors.put(group, String.valueOf(e.getMessage())) == null) {
         logger.info("Cannot flush group {} of task {}: {}", group, task.getName(), e.getMessage());

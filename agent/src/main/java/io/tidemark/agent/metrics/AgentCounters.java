@@ -12,6 +12,18 @@ public final class AgentCounters {
       registerCounter("failed_uploads", "Upload attempts that failed and were retried");
   public static final Counter HEDGED_UPLOADS =
       registerCounter("hedged_uploads", "Second PUTs sent for slow uploads");
+  public static final Counter LOG_PUTS =
+      registerCounter("log_puts", "PUTs of log objects, including failed and hedged ones");
+  public static final Counter COMBINED_OBJECTS =
+      registerCounter("combined_objects", "Combined objects stored as an uploader");
+  public static final Counter INCOMPLETE_BATCHES =
+      registerCounter(
+          "incomplete_batches", "Combined objects that waited for a node until the timeout");
+  public static final Counter RELAYED_BYTES =
+      registerCounter("relayed_bytes", "Size of the segments handed to uploaders");
+  public static final Counter HEDGED_RELAYS =
+      registerCounter(
+          "hedged_relays", "Segments sent on another route because an uploader was slow");
   public static final Counter SNAPSHOT_BYTES =
       registerCounter("snapshot_bytes", "Size of the keys and values scanned for base snapshots");
 

@@ -4,7 +4,7 @@ import io.prometheus.metrics.core.datapoints.Timer;
 import io.prometheus.metrics.core.metrics.Histogram;
 import java.util.Locale;
 
-/** The consecutive stages of a flush. Their sum is the agent's share of the checkpoint lag. */
+/** The stages of a flush. The sum of the first four is the agent's share of the checkpoint lag. */
 public enum FlushStage {
   /** Resolves locks and closes a timestamp in every led group. */
   CLOSE,
@@ -13,7 +13,11 @@ public enum FlushStage {
   /** Compresses, checksums and encrypts one segment. */
   ENCODE,
   /** Stores one segment, including retries. */
-  UPLOAD;
+  UPLOAD,
+  /** The part of an upload in which the uploader waits for the rest of its team. */
+  COMBINE,
+  /** The part of an upload in which the uploader stores a combined object. */
+  PUT;
 
   private static final Histogram DURATION_SECONDS =
       Histogram.builder()

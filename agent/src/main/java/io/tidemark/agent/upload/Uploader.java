@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import dev.failsafe.Failsafe;
 import dev.failsafe.RetryPolicy;
 import dev.failsafe.function.CheckedRunnable;
+import dev.failsafe.function.CheckedSupplier;
 import io.tidemark.agent.metrics.AgentCounters;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
@@ -106,7 +107,11 @@ public final class Uploader implements AutoCloseable {
    * Blocks until the storage URL leads to the owner's location. That counts as a pending upload.
    */
   public void awaitOwnerLocation() {
-    retryOperation(() -> ownerLocation.checkStore(openStore(), getLayout()));
+    retryOperation(this::checkOwnerLocation);
+  }
+
+  void checkOwnerLocation() {
+    ownerLocation.checkStore(openStore(), getLayout());
   }
 
   /** Returns a writer for one object, with the task's encryption. */
@@ -116,11 +121,24 @@ public final class Uploader implements AutoCloseable {
 
   /** Blocks until storage holds exactly {@code content} under {@code name}. */
   public void uploadObject(String name, byte[] content, Mode mode) {
-    Runnable request = () -> openStore().putImmutable(name, content);
-    retryOperation(
-        mode == Mode.LOW_LATENCY && config.hedgedUploads()
-            ? () -> hedger.sendRequest(request)
-            : request::run);
+    retryOperation(() -> attemptUpload(name, content, mode));
+  }
+
+  /** Makes one attempt of {@link #uploadObject}, which does not count as a pending upload. */
+  void attemptUpload(String name, byte[] content, Mode mode) throws InterruptedException {
+    Runnable request =
+        () -> {
+          ObjectStore current = openStore();
+          if (name.startsWith(getLayout().getLogDirectory())) {
+            AgentCounters.LOG_PUTS.inc();
+          }
+          current.putImmutable(name, content);
+        };
+    if (mode == Mode.LOW_LATENCY && config.hedgedUploads()) {
+      hedger.sendRequest(request);
+    } else {
+      request.run();
+    }
   }
 
   /**
@@ -129,7 +147,7 @@ public final class Uploader implements AutoCloseable {
    */
   public void probeDestination() {
     keySelector.get().checkKey();
-    ownerLocation.checkStore(openStore(), getLayout());
+    checkOwnerLocation();
     UploadProbe.uploadProbe(openStore(), getLayout());
   }
 
@@ -178,14 +196,24 @@ public final class Uploader implements AutoCloseable {
   }
 
   private void retryOperation(CheckedRunnable operation) {
+    var _ =
+        retryUntilSuccess(
+            () -> {
+              operation.run();
+              return true;
+            });
+  }
+
+  /** Repeats {@code operation}, which counts as a pending upload, until it returns. */
+  <T> T retryUntilSuccess(CheckedSupplier<T> operation) {
     var pending = new PendingOperation();
     pendingOperations.add(pending);
     try {
-      Failsafe.with(RETRY_POLICY)
-          .run(
+      return Failsafe.with(RETRY_POLICY)
+          .get(
               () -> {
                 try {
-                  operation.run();
+                  return operation.get();
                 } catch (RuntimeException e) {
                   recordFailure(pending, e);
                   throw e;

@@ -23,10 +23,14 @@ public final class BlockFileReader {
   static final int MAX_FOOTER_BYTES = 256 << 20;
 
   private static final int MAX_BLOCK_BYTES = 2 << 20;
-  private static final int FOOTER_PREFETCH_BYTES = 16 << 10;
+  public static final int FOOTER_PREFETCH_BYTES = 16 << 10;
 
   private final ObjectStore store;
   private final String name;
+
+  /** Where the file's blocks start in the object: 0, unless that is a combined object. */
+  private final long baseOffset;
+
   private final byte[] tail;
   private final long tailOffset;
   private final FrameCodec codec;
@@ -61,7 +65,7 @@ public final class BlockFileReader {
     return Rereads.readIntact(
         () ->
             new BlockFileReader(
-                store, name, fetchRange(store, name, offset, length), offset, encryption));
+                store, name, 0, fetchRange(store, name, offset, length), offset, encryption));
   }
 
   /** Downloads a whole object of unknown size, such as a manifest. */
@@ -77,16 +81,26 @@ public final class BlockFileReader {
   /** Reads an object that the caller has downloaded from {@code store}. */
   public static BlockFileReader decodeObject(
       ObjectStore store, String name, StoredObject object, Encryption encryption) {
-    return new BlockFileReader(store, name, object.content(), 0, encryption);
+    return new BlockFileReader(store, name, 0, object.content(), 0, encryption);
   }
 
-  private BlockFileReader(
-      ObjectStore store, String name, byte[] tail, long tailOffset, Encryption encryption) {
+  /** Decodes the file whose bytes from {@code tailOffset} to its end are {@code tail}. */
+  BlockFileReader(
+      ObjectStore store,
+      String name,
+      long baseOffset,
+      byte[] tail,
+      long tailOffset,
+      Encryption encryption) {
     this.store = store;
     this.name = name;
+    this.baseOffset = baseOffset;
     this.tail = tail;
     this.tailOffset = tailOffset;
     Trailer trailer = Trailer.decode(name, tail);
+    if (trailer.isCombined()) {
+      throw new DamagedObjectException(name, "is a combined object; expected a block file");
+    }
     if (trailer.isEncrypted() != encryption.isEnabled()) {
       // Accepting a cleartext object in an encrypted backup would let anyone forge its content.
       throw new KeysetException(
@@ -171,7 +185,9 @@ public final class BlockFileReader {
       return Rereads.readIntact(
           () ->
               decodeBlock(
-                  index, ByteBuffer.wrap(fetchRange(store, name, blockOffsets[index], length))));
+                  index,
+                  ByteBuffer.wrap(
+                      fetchRange(store, name, baseOffset + blockOffsets[index], length))));
     }
   }
 
@@ -195,13 +211,14 @@ public final class BlockFileReader {
     if (offset >= tailOffset) {
       return ByteBuffer.wrap(tail).slice((int) (offset - tailOffset), length);
     }
-    byte[] head = fetchRange(store, name, offset, (int) Math.min(length, tailOffset - offset));
+    byte[] head =
+        fetchRange(store, name, baseOffset + offset, (int) Math.min(length, tailOffset - offset));
     return head.length == length
         ? ByteBuffer.wrap(head)
         : ByteBuffer.allocate(length).put(head).put(tail, 0, length - head.length).flip();
   }
 
-  private static byte[] fetchRange(ObjectStore store, String name, long offset, int length) {
+  static byte[] fetchRange(ObjectStore store, String name, long offset, int length) {
     if (length == 0) {
       return new byte[0];
     }

@@ -5,19 +5,24 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.zip.CRC32C;
 
-/** The fixed-size, unencrypted end of a block file, which locates the footer. */
-record Trailer(long fileId, int footerBytes, boolean isEncrypted) {
+/** The fixed-size, unencrypted end of a block file or combined object, which locates the footer. */
+record Trailer(long fileId, int footerBytes, boolean isEncrypted, short formatVersion) {
+  static final short BLOCK_FILE_VERSION = 1;
+  static final short COMBINED_OBJECT_VERSION = 2;
   static final int SIZE_BYTES = 24;
 
   private static final int MAGIC = 0x46424d54; // "TMBF"
-  private static final short FORMAT_VERSION = 1;
   private static final int CHECKED_BYTES = SIZE_BYTES - Integer.BYTES;
+
+  Trailer(long fileId, int footerBytes, boolean isEncrypted) {
+    this(fileId, footerBytes, isEncrypted, BLOCK_FILE_VERSION);
+  }
 
   byte[] encode() {
     byte[] bytes = new byte[SIZE_BYTES];
     ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     buffer.putLong(fileId).putInt(footerBytes).putShort((short) (isEncrypted ? 1 : 0));
-    buffer.putShort(FORMAT_VERSION).putInt(MAGIC);
+    buffer.putShort(formatVersion).putInt(MAGIC);
     buffer.putInt(computeChecksum(bytes, 0));
     return bytes;
   }
@@ -29,17 +34,21 @@ record Trailer(long fileId, int footerBytes, boolean isEncrypted) {
       throw new DamagedObjectException(name, "is truncated to " + tail.length + " bytes");
     }
     ByteBuffer buffer = ByteBuffer.wrap(tail, start, SIZE_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-    var trailer = new Trailer(buffer.getLong(), buffer.getInt(), buffer.getShort() != 0);
-    short formatVersion = buffer.getShort();
+    var trailer =
+        new Trailer(buffer.getLong(), buffer.getInt(), buffer.getShort() != 0, buffer.getShort());
     if (buffer.getInt() != MAGIC || buffer.getInt() != computeChecksum(tail, start)) {
       throw new DamagedObjectException(name, "is truncated or has a corrupt trailer");
     }
-    if (formatVersion != FORMAT_VERSION) {
+    if (trailer.formatVersion != BLOCK_FILE_VERSION && !trailer.isCombined()) {
       throw new TidemarkException(
-          "object %s has format version %d; this release reads version %d"
-              .formatted(name, formatVersion, FORMAT_VERSION));
+          "object %s has format version %d; this release reads versions %d and %d"
+              .formatted(name, trailer.formatVersion, BLOCK_FILE_VERSION, COMBINED_OBJECT_VERSION));
     }
     return trailer;
+  }
+
+  boolean isCombined() {
+    return formatVersion == COMBINED_OBJECT_VERSION;
   }
 
   private static int computeChecksum(byte[] bytes, int start) {

@@ -4,6 +4,7 @@ import com.google.common.io.Closer;
 import io.tidemark.agent.BackupAgent;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.topology.Member;
+import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.node.Node;
 import io.tidemark.restore.worker.RestoreWorkerService;
 import io.tidemark.runtime.ServerContext;
@@ -45,7 +46,12 @@ final class NodeServerCommand extends RoleCommand {
     parts.register(metadata::close);
     Node node = parts.register(Node.start(context, metadata, createLabels(context)));
     parts.register(
-        BackupAgent.start(context, metadata.getTaskRegistry(), node.getFeed(), node.getFeed()));
+        BackupAgent.start(
+            context,
+            metadata.getTaskRegistry(),
+            node.getFeed(),
+            node.getFeed(),
+            () -> metadata.getMembership().getCachedMembers(MemberRole.NODE)));
     RestoreWorkerService.registerService(context, node.getRestoreSink());
     return parts;
   }

@@ -50,7 +50,7 @@ final class TaskStartCommand extends NamedTaskCommand {
   @Option(
       names = "--flush-interval",
       paramLabel = "DURATION",
-      description = "How often each node uploads a segment. Default: 2s.")
+      description = "How often each node uploads a segment. Default: 250ms.")
   private @Nullable Duration flushInterval;
 
   @Option(

@@ -10,7 +10,7 @@ import java.time.Duration;
 
 /** The settings of a new task. Immutable. */
 public final class TaskOptions {
-  private static final Duration DEFAULT_FLUSH_INTERVAL = Duration.ofSeconds(2);
+  public static final Duration DEFAULT_FLUSH_INTERVAL = Duration.ofMillis(250);
 
   private final StartTaskRequest request;
 

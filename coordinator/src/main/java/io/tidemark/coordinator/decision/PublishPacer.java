@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.decision;
 
+import com.google.common.collect.Comparators;
 import io.tidemark.api.Timestamps;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -9,14 +10,20 @@ import java.util.OptionalLong;
  *
  * <p>The reports of one flush raise the minimum in many small steps and then one large step. Writes
  * are serial, so publishing a small step would delay the large one. A large gain is therefore
- * published at once, and a small one only if it has waited. Either way there are at most about ten
- * publishes a second.
+ * published at once, and a small one only if it has waited. A flush is a large gain at any
+ * interval.
  */
 final class PublishPacer {
+  static final Duration MAX_THRESHOLD = Duration.ofMillis(100);
+
   /** The smallest gain that is published at once, and how long a smaller one waits. */
-  static final Duration THRESHOLD = Duration.ofMillis(100);
+  private final Duration threshold;
 
   private OptionalLong pendingSinceNanos = OptionalLong.empty();
+
+  PublishPacer(Duration flushInterval) {
+    threshold = Comparators.min(MAX_THRESHOLD, flushInterval.dividedBy(2));
+  }
 
   /** Returns whether to publish {@code minimumTs} now, at the monotonic time {@code nowNanos}. */
   boolean shouldPublish(OptionalLong publishedTs, long minimumTs, long nowNanos) {
@@ -26,8 +33,8 @@ final class PublishPacer {
     long sinceNanos = pendingSinceNanos.orElse(nowNanos);
     boolean isDue =
         publishedTs.isEmpty()
-            || minimumTs >= Timestamps.plus(publishedTs.getAsLong(), THRESHOLD)
-            || nowNanos - sinceNanos >= THRESHOLD.toNanos();
+            || minimumTs >= Timestamps.plus(publishedTs.getAsLong(), threshold)
+            || nowNanos - sinceNanos >= threshold.toNanos();
     pendingSinceNanos = isDue ? OptionalLong.empty() : OptionalLong.of(sinceNanos);
     return isDue;
   }

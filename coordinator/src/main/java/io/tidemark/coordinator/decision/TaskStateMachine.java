@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TaskStateMachine {
   /** The longest time between two calls of {@link #handleEvents} that delays no decision. */
-  public static final Duration TICK_INTERVAL = PublishPacer.THRESHOLD;
+  public static final Duration TICK_INTERVAL = PublishPacer.MAX_THRESHOLD;
 
   private static final Duration STORAGE_STALL_TIMEOUT = Duration.ofMillis(1500);
 
@@ -49,7 +49,7 @@ public final class TaskStateMachine {
   private final TaskCoverage coverage;
   private final ObjectChecks objectChecks = new ObjectChecks();
   private final UploadVerifier verifier = new UploadVerifier(objectChecks);
-  private final PublishPacer pacer = new PublishPacer();
+  private final PublishPacer pacer;
   private final SerialOperation write = new SerialOperation();
   private final SerialOperation recovery = new SerialOperation();
   private final SerialOperation registryUpdate = new SerialOperation();
@@ -82,6 +82,7 @@ public final class TaskStateMachine {
     this.isSuspended = isSuspended;
     spec = task.spec();
     coverage = new TaskCoverage(spec);
+    pacer = new PublishPacer(spec.flushInterval());
     lastWriteNanos = nowNanos;
     lastFeedbackNanos = nowNanos;
   }

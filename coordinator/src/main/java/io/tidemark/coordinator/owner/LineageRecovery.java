@@ -6,7 +6,7 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.Lineage;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
-import io.tidemark.archive.format.BlockFileReader;
+import io.tidemark.archive.format.LogObjects;
 import io.tidemark.archive.format.SegmentFooters;
 import io.tidemark.archive.storage.ObjectSummary;
 import io.tidemark.coordinator.context.TaskStorage;
@@ -46,6 +46,7 @@ record LineageRecovery(TaskStorage storage) {
         .gather(
             Gatherers.mapConcurrent(
                 MAX_CONCURRENT_READS, segment -> readLineages(segment, encryption)))
+        .flatMap(List::stream)
         .toList();
   }
 
@@ -63,14 +64,15 @@ record LineageRecovery(TaskStorage storage) {
     return segmentsByRun.values();
   }
 
-  private Map<GroupId, Lineage> readLineages(ObjectSummary segment, Encryption encryption) {
+  private List<Map<GroupId, Lineage>> readLineages(ObjectSummary segment, Encryption encryption) {
     try {
-      return SegmentFooters.getLineages(
-          BlockFileReader.open(storage.store(), segment.name(), segment.sizeBytes(), encryption)
-              .getFooter()
-              .getSegment());
+      return LogObjects.openSegments(
+              storage.store(), segment.name(), segment.sizeBytes(), encryption)
+          .stream()
+          .map(reader -> SegmentFooters.getLineages(reader.getFooter().getSegment()))
+          .toList();
     } catch (DamagedBackupException _) {
-      return Map.of(); // No restore uses the records of this segment.
+      return List.of(); // No restore uses the records of this segment.
     }
   }
 }

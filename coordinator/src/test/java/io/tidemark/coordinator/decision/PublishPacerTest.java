@@ -5,13 +5,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.Timestamps;
+import java.time.Duration;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 class PublishPacerTest {
   private static final OptionalLong PUBLISHED_TS = OptionalLong.of(Timestamps.fromMillis(1000));
 
-  private final PublishPacer pacer = new PublishPacer();
+  private final PublishPacer pacer = new PublishPacer(Duration.ofSeconds(2));
 
   @Test
   void publishesFirstCheckpointAndLargeGainAtOnce() {

@@ -7,8 +7,8 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.format.LogObjects;
 import io.tidemark.archive.proto.CompactedLogEntry;
-import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.archive.proto.Retirement;
 import io.tidemark.archive.proto.SnapshotEntry;
@@ -161,13 +161,15 @@ final class ObjectGarbageCollector {
 
   private boolean isCovered(SegmentCoverage coverage, ObjectSummary object) {
     try {
-      FileFooter footer =
-          BlockFileReader.open(
-                  backup.store(), object.name(), object.sizeBytes(), backup.encryption())
-              .getFooter();
-      return footer.getIncarnation().equals(backup.layout().incarnation().value())
-          && footer.hasSegment()
-          && coverage.coversSegment(object.name(), footer.getSegment());
+      return LogObjects.openSegments(
+              backup.store(), object.name(), object.sizeBytes(), backup.encryption())
+          .stream()
+          .map(BlockFileReader::getFooter)
+          .allMatch(
+              footer ->
+                  footer.getIncarnation().equals(backup.layout().incarnation().value())
+                      && footer.hasSegment()
+                      && coverage.coversSegment(object.name(), footer.getSegment()));
     } catch (DamagedObjectException _) {
       // Either a concurrent run has deleted it, or it is unreadable and an operator should see it.
       return false;

@@ -170,13 +170,15 @@ public final class LogProof {
   }
 
   private void decodeAndMergeReport(String segment, FlushReportMessage message) {
-    Optional<FlushReport> decoded = chains.decodeReport(message);
-    if (decoded.isEmpty()) {
+    List<FlushReport> reports = chains.decodeReports(message);
+    if (reports.isEmpty() && !chains.hasReached(message)) {
       hasFoundGap = true;
       orphanedSegments.putIfAbsent(message.getNode(), segment);
-      return;
     }
-    FlushReport report = decoded.get();
+    reports.forEach(report -> addDecodedReport(segment, report));
+  }
+
+  private void addDecodedReport(String segment, FlushReport report) {
     orphanedSegments.remove(report.node());
     for (StreamFlush stream : report.streams()) {
       blockedReports.addStream(segment, report, simplifyStream(stream));

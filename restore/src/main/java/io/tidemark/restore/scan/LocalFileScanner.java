@@ -5,6 +5,7 @@ import io.tidemark.api.Key;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.format.LogObjects;
 import io.tidemark.archive.format.RecordSummaries;
 import io.tidemark.archive.format.Records;
 import io.tidemark.archive.proto.BlockSummary;
@@ -95,33 +96,54 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
    * committed writes, and the file contributes nothing to the proof.
    */
   private ScannedFile scanFile(ScanInput file, RecordFilter filter) {
-    ScannedFile.Builder result = ScannedFile.newBuilder().setName(file.getName());
     try {
-      BlockFileReader reader = openFile(file, filter);
-      RecordSummary records = RecordSummaries.summarizeFile(reader.getFooter());
-      if (file.getDeferredSampleCount() > 0) {
-        result
-            .setRecordCount(records.getRecordCount())
-            .setLogicalBytes(records.getLogicalBytes())
-            .addAllSamples(sampleBlocks(reader.getFooter(), file.getDeferredSampleCount()));
-      } else {
-        deliverFile(reader, filter, result);
-      }
-      return result
-          .setMaxCommitTs(records.getMaxCommitTs())
-          .setFooter(FooterSimplifier.simplifyFooter(reader.getFooter(), filter.untilTs()))
-          .build();
+      List<BlockFileReader> readers = openFiles(file, filter);
+      readers.forEach(reader -> checkIdentity(file, reader));
+      List<ScannedFile> results =
+          readers.stream().map(reader -> scanBlockFile(file, reader, filter)).toList();
+      return results.size() == 1
+          ? results.getFirst()
+          : ScannedFile.newBuilder()
+              .setName(file.getName())
+              .setCombined(ScanResponse.newBuilder().addAllFiles(results))
+              .build();
     } catch (DamagedObjectException e) {
       return ScannedFile.newBuilder().setName(file.getName()).setDamage(e.getMessage()).build();
     }
   }
 
-  private BlockFileReader openFile(ScanInput file, RecordFilter filter) {
-    var reader =
+  private ScannedFile scanBlockFile(ScanInput file, BlockFileReader reader, RecordFilter filter) {
+    ScannedFile.Builder result = ScannedFile.newBuilder().setName(file.getName());
+    RecordSummary records = RecordSummaries.summarizeFile(reader.getFooter());
+    if (file.getDeferredSampleCount() > 0) {
+      result
+          .setRecordCount(records.getRecordCount())
+          .setLogicalBytes(records.getLogicalBytes())
+          .addAllSamples(sampleBlocks(reader.getFooter(), file.getDeferredSampleCount()));
+    } else {
+      deliverFile(reader, filter, result);
+    }
+    return result
+        .setMaxCommitTs(records.getMaxCommitTs())
+        .setFooter(FooterSimplifier.simplifyFooter(reader.getFooter(), filter.untilTs()))
+        .build();
+  }
+
+  /** Opens a file that a manifest lists, or every segment of a log object. */
+  private List<BlockFileReader> openFiles(ScanInput file, RecordFilter filter) {
+    int prefetchBytes =
         filter.ranges().isEmpty() || file.getDeferredSampleCount() > 0
-            ? BlockFileReader.open(store, file.getName(), file.getSizeBytes(), encryption)
-            : BlockFileReader.open(
-                store, file.getName(), file.getSizeBytes(), encryption, fetchBytes);
+            ? BlockFileReader.FOOTER_PREFETCH_BYTES
+            : fetchBytes;
+    return file.hasFileId()
+        ? List.of(
+            BlockFileReader.open(
+                store, file.getName(), file.getSizeBytes(), encryption, prefetchBytes))
+        : LogObjects.openSegments(
+            store, file.getName(), file.getSizeBytes(), encryption, prefetchBytes);
+  }
+
+  private void checkIdentity(ScanInput file, BlockFileReader reader) {
     FileFooter footer = reader.getFooter();
     if (!footer.getIncarnation().equals(incarnation.value())) {
       throw new DamagedObjectException(
@@ -132,7 +154,6 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
     } else if (!footer.hasSegment()) {
       throw new DamagedObjectException(file.getName(), "is not a segment");
     }
-    return reader;
   }
 
   private static List<KeySampleMessage> sampleBlocks(FileFooter footer, int maxCount) {

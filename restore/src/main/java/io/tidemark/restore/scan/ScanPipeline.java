@@ -221,6 +221,10 @@ final class ScanPipeline {
   }
 
   private int assignPartition(ScanInput file) {
+    if (BackupLayout.isCombinedName(file.getName())) {
+      // There are too few uploaders to keep every partition busy.
+      return Math.floorMod(file.getName().hashCode(), scanner.getPartitionCount());
+    }
     return partitionsBySource.computeIfAbsent(
         BackupLayout.findSegmentNode(file.getName()).orElse(""),
         _ -> partitionsBySource.size() % scanner.getPartitionCount());

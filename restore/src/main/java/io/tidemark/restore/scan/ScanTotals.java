@@ -1,15 +1,22 @@
 package io.tidemark.restore.scan;
 
 import io.tidemark.restore.proto.ScannedFile;
+import java.util.List;
 
 /** The versions that a scan selected. A version that two objects hold is counted twice. */
 public record ScanTotals(long objectCount, long recordCount, long logicalBytes) {
   public static final ScanTotals EMPTY = new ScanTotals(0, 0, 0);
 
   ScanTotals plus(ScannedFile file) {
+    List<ScannedFile> parts = listBlockFiles(file);
     return new ScanTotals(
         objectCount + 1,
-        recordCount + file.getRecordCount(),
-        logicalBytes + file.getLogicalBytes());
+        recordCount + parts.stream().mapToLong(ScannedFile::getRecordCount).sum(),
+        logicalBytes + parts.stream().mapToLong(ScannedFile::getLogicalBytes).sum());
+  }
+
+  /** Returns the result for each segment of a combined object, or else {@code object} itself. */
+  static List<ScannedFile> listBlockFiles(ScannedFile object) {
+    return object.hasCombined() ? object.getCombined().getFilesList() : List.of(object);
   }
 }

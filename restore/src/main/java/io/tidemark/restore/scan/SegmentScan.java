@@ -70,7 +70,7 @@ final class SegmentScan {
   }
 
   private void scanSegments(ScanPipeline pipeline, String startAfter) {
-    pipeline.scanFiles(listSegments(startAfter), filter, this::isComplete, this::addSegment);
+    pipeline.scanFiles(listSegments(startAfter), filter, this::isComplete, this::addObject);
     if (coveredState == null) {
       coveredState = proof.captureState(lastCoveredSegment);
     }
@@ -86,8 +86,10 @@ final class SegmentScan {
     pipeline.scanFooters(
         listSegments(startAfter),
         this::isProven,
-        segment -> {
-          proof.addReport(segment.getName(), segment.getFooter().getSegment());
+        object -> {
+          ScanTotals.listBlockFiles(object)
+              .forEach(
+                  segment -> proof.addReport(object.getName(), segment.getFooter().getSegment()));
           observer.onLogProgress(getProvenTs());
         });
     return getProvenTs() > previousTs;
@@ -113,19 +115,24 @@ final class SegmentScan {
             List::iterator));
   }
 
-  private void addSegment(ScannedFile segment) {
-    if (segment.hasDamage()) {
-      // Another leader's upload may hold the same offsets, so the proof decides whether it matters.
-      firstDamage = Objects.requireNonNullElse(firstDamage, segment.getDamage());
+  /** An object is covered as a whole or not at all, because the replay state ends at a name. */
+  private void addObject(ScannedFile object) {
+    if (object.hasDamage()) {
+      // Another upload may hold the same offsets, so the proof decides whether it matters.
+      firstDamage = Objects.requireNonNullElse(firstDamage, object.getDamage());
       return;
     }
-    checkRecordTimes(segment);
-    if (coveredState == null && findNewestTs(segment) > filter.untilTs()) {
+    List<ScannedFile> segments = ScanTotals.listBlockFiles(object);
+    if (coveredState == null
+        && segments.stream().anyMatch(segment -> findNewestTs(segment) > filter.untilTs())) {
       coveredState = proof.captureState(lastCoveredSegment);
     }
-    proof.addSegment(segment.getName(), segment.getFooter().getSegment());
+    for (ScannedFile segment : segments) {
+      checkRecordTimes(segment);
+      proof.addSegment(object.getName(), segment.getFooter().getSegment());
+    }
     if (coveredState == null) {
-      lastCoveredSegment = Comparators.max(lastCoveredSegment, segment.getName());
+      lastCoveredSegment = Comparators.max(lastCoveredSegment, object.getName());
     }
     observer.onLogProgress(getProvenTs());
   }

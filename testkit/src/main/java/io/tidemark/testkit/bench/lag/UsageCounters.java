@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * A reading of a local cluster's cumulative counters.
@@ -59,10 +58,7 @@ record UsageCounters(
     double elapsedNanos = (double) (readNanos - start.readNanos);
     double flushCount = nodeCount * elapsedNanos / flushInterval.toNanos();
     Map<String, Double> samples = subtractValues(agentSamples, start.agentSamples);
-    double putCount =
-        Stream.of("segments_total", "failed_uploads_total", "hedged_uploads_total")
-            .mapToDouble(name -> getSample(samples, name))
-            .sum();
+    double putCount = getSample(samples, "log_puts_total");
     return new ResourceUsage(
         Maps.transformValues(
             subtractValues(cpuSecondsByRole, start.cpuSecondsByRole),

@@ -1,0 +1,198 @@
+package io.tidemark.agent.upload;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.protobuf.ByteString;
+import dev.failsafe.Failsafe;
+import dev.failsafe.RetryPolicy;
+import io.tidemark.agent.metrics.AgentCounters;
+import io.tidemark.agent.metrics.FlushStage;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.RelaySegmentRequest;
+import io.tidemark.archive.format.LogObjects;
+import io.tidemark.runtime.concurrent.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores the segments that nodes relay for one incarnation, in one object per tick. It needs no
+ * keyset, and holds nothing that a node would not send again. Thread-safe.
+ */
+public final class SegmentCombiner implements AutoCloseable {
+  /** The longest wait for a node that is late, unless half of the interval is shorter. */
+  private static final Duration MAX_LINGER = Duration.ofMillis(200);
+
+  private static final int MAX_OBJECT_BYTES = 16 << 20;
+
+  /** Bounds the memory while storage hangs. Each byte is held about twice. */
+  private static final int MAX_PENDING_BYTES =
+      (int) Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
+
+  private static final Duration LOCATION_CHECK_INTERVAL = Duration.ofSeconds(2);
+
+  /** A throttled PUT is repeated here, so that it does not send the whole team elsewhere. */
+  private static final RetryPolicy<Object> RETRY_POLICY =
+      RetryPolicy.builder()
+          .handle(UnavailableException.class)
+          .withMaxAttempts(3)
+          .withDelay(Duration.ofMillis(20))
+          .build();
+
+  /** The segments of one object. */
+  private static final class Batch {
+    final List<RelaySegmentRequest> segments = new ArrayList<>();
+    final CountDownLatch closed = new CountDownLatch(1);
+    final CompletableFuture<String> objectName = new CompletableFuture<>();
+    int sizeBytes;
+
+    /** The earliest tick of a segment from an expected node. */
+    long firstTick = Long.MAX_VALUE;
+  }
+
+  private final String node;
+  private final Uploader uploader;
+  private final Duration linger;
+  private final TickArrivals arrivals;
+  private final Semaphore pendingBytes = new Semaphore(MAX_PENDING_BYTES);
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final RateLimiter locationCheckLimiter =
+      RateLimiter.create(1.0 / LOCATION_CHECK_INTERVAL.toSeconds());
+  private volatile boolean isLocationConfirmed;
+  private @Nullable Batch openBatch;
+
+  public SegmentCombiner(String node, Duration flushInterval, Uploader uploader) {
+    this.node = node;
+    this.uploader = uploader;
+    linger = Comparators.min(MAX_LINGER, flushInterval.dividedBy(2));
+    arrivals = new TickArrivals(flushInterval);
+  }
+
+  static int computeChecksum(ByteString content) {
+    var checksum = new CRC32C();
+    content.asReadOnlyByteBufferList().forEach(checksum::update);
+    return (int) checksum.getValue();
+  }
+
+  /** Blocks until an object in storage holds the segment, and returns its relative name. */
+  public String storeSegment(RelaySegmentRequest segment) {
+    if (computeChecksum(segment.getContent()) != segment.getChecksum()) {
+      throw new UnavailableException(
+          "the segment of node '%s' was damaged in transit".formatted(segment.getNode()));
+    }
+    int sizeBytes = segment.getContent().size();
+    if (!pendingBytes.tryAcquire(sizeBytes)) {
+      throw new UnavailableException(
+          "uploader '%s' cannot hold another %d bytes; its limit is %d"
+              .formatted(node, sizeBytes, MAX_PENDING_BYTES));
+    }
+    try {
+      return Futures.awaitResult(addSegment(segment).objectName);
+    } finally {
+      pendingBytes.release(sizeBytes);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    executor.shutdownNow();
+  }
+
+  private synchronized Batch addSegment(RelaySegmentRequest segment) {
+    if (executor.isShutdown()) {
+      throw new UnavailableException("uploader '%s' has stopped the task".formatted(node));
+    }
+    Batch batch = openBatch != null ? openBatch : startBatch();
+    batch.segments.add(segment);
+    batch.sizeBytes += segment.getContent().size();
+    if (arrivals.recordArrival(segment.getNode(), segment.getTick(), System.nanoTime())) {
+      batch.firstTick = Math.min(batch.firstTick, segment.getTick());
+    }
+    if (batch.sizeBytes >= MAX_OBJECT_BYTES || arrivals.isComplete(batch.firstTick)) {
+      closeBatch(batch);
+    }
+    return batch;
+  }
+
+  private Batch startBatch() {
+    var batch = new Batch();
+    openBatch = batch;
+    executor.execute(
+        () -> {
+          try {
+            batch.objectName.complete(awaitAndUploadBatch(batch));
+          } catch (InterruptedException | RuntimeException e) {
+            batch.objectName.completeExceptionally(e);
+          }
+        });
+    return batch;
+  }
+
+  private synchronized void closeBatch(Batch batch) {
+    if (batch.equals(openBatch)) {
+      openBatch = null;
+      batch.closed.countDown();
+    }
+  }
+
+  private String awaitAndUploadBatch(Batch batch) throws InterruptedException {
+    try (var _ = FlushStage.COMBINE.startTimer()) {
+      if (!batch.closed.await(linger.toNanos(), TimeUnit.NANOSECONDS)) {
+        AgentCounters.INCOMPLETE_BATCHES.inc();
+      }
+    } finally {
+      closeBatch(batch);
+    }
+    checkLocation();
+    byte[] content =
+        LogObjects.combineSegments(
+            Lists.transform(batch.segments, segment -> segment.getContent().toByteArray()));
+    long closedTs =
+        batch.segments.stream().mapToLong(RelaySegmentRequest::getClosedTs).max().orElseThrow();
+    String name =
+        uploader
+            .getLayout()
+            .generateCombinedName(
+                Timestamps.toInstant(closedTs),
+                node,
+                Set.copyOf(Lists.transform(batch.segments, RelaySegmentRequest::getRunId)));
+    try (var _ = FlushStage.PUT.startTimer()) {
+      Failsafe.with(RETRY_POLICY)
+          .run(() -> uploader.attemptUpload(name, content, Uploader.Mode.LOW_LATENCY));
+    }
+    AgentCounters.COMBINED_OBJECTS.inc();
+    return uploader.getLayout().toRelativeName(name);
+  }
+
+  /**
+   * Throws while the storage URL leads to another location than the owner's, where the whole team's
+   * objects would be missing. A confirmed location is checked again in the background.
+   */
+  private void checkLocation() {
+    if (!isLocationConfirmed) {
+      uploader.checkOwnerLocation();
+      isLocationConfirmed = true;
+    } else if (locationCheckLimiter.tryAcquire()) {
+      executor.execute(
+          () -> {
+            try {
+              uploader.checkOwnerLocation();
+            } catch (TidemarkException _) {
+              isLocationConfirmed = false; // The next batch reports the error.
+            }
+          });
+    }
+  }
+}

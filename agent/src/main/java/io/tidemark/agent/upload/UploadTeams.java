@@ -1,0 +1,59 @@
+package io.tidemark.agent.upload;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import com.google.common.collect.Iterables;
+import io.tidemark.metadata.topology.Member;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Divides the nodes into teams, each of which uploads one object per flush. Nodes that disagree
+ * about the teams only upload more objects.
+ */
+final class UploadTeams {
+  /** Trades PUTs against the object size and the load on an uploader. */
+  static final int MAX_TEAM_SIZE = 16;
+
+  /** Smaller zones share teams: their PUTs would cost more than the traffic between them. */
+  static final int MIN_ZONE_SIZE = 8;
+
+  private UploadTeams() {}
+
+  /**
+   * Returns the team of {@code node}, preferred uploader first; empty if it is not in {@code
+   * nodes}.
+   */
+  static List<Member> findTeam(String node, List<Member> nodes) {
+    Map<String, Long> zoneSizes = nodes.stream().collect(groupingBy(Member::getZone, counting()));
+    Map<String, List<Member>> pools =
+        nodes.stream()
+            .sorted(Comparator.comparing(Member::name))
+            .collect(
+                groupingBy(
+                    member ->
+                        zoneSizes.getOrDefault(member.getZone(), 0L) < MIN_ZONE_SIZE
+                            ? ""
+                            : member.getZone()));
+    for (List<Member> pool : pools.values()) {
+      int index = Iterables.indexOf(pool, member -> member.name().equals(node));
+      if (index >= 0) {
+        // Nodes with adjacent names often share a host, so a team takes every teamCount-th one.
+        int teamCount = Math.ceilDiv(pool.size(), MAX_TEAM_SIZE);
+        int firstIndex = index % teamCount;
+        List<Member> team = new ArrayList<>();
+        for (int member = firstIndex; member < pool.size(); member += teamCount) {
+          team.add(pool.get(member));
+        }
+        // Spreads the uploaders of different teams over the hosts too.
+        Collections.rotate(team, -firstIndex);
+        return team;
+      }
+    }
+    return List.of();
+  }
+}
