@@ -66,6 +66,8 @@ final class SnapshotWriter {
   void writeFiles(
       GroupId group, List<KeyRange> ranges, Consumer<SnapshotRangesResponse> fileConsumer)
       throws InterruptedException, ExecutionException {
+    // Snapshot files are not relayed, so accepted segments do not show that this location is right.
+    uploader.awaitOwnerLocation();
     Object consumerLock = new Object();
     Consumer<SnapshotRangesResponse> serializedConsumer =
         file -> {

@@ -60,6 +60,7 @@ class LostDisksIT {
         new TaskFaultFixture(
             Files.createTempDirectory(directory, "cluster"),
             new ClusterOptions()
+                .addConfigOverrides(TaskFaultFixture.DIRECT_UPLOADS)
                 .setRegionCount(12)
                 .addConfigOverrides(Map.of("store.lock_push_age", "10s")));
     layout = fixture.startTask(NAME, Duration.ofMillis(200));

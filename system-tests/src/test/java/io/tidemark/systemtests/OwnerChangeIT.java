@@ -65,6 +65,7 @@ class OwnerChangeIT {
         new TaskFaultFixture(
             directory,
             new ClusterOptions()
+                .addConfigOverrides(TaskFaultFixture.DIRECT_UPLOADS)
                 .setRegionCount(REGIONS_PER_NODE * NODES.size())
                 .addConfigOverrides(Map.of("backup.delta_reports", "false")));
     fixture.faults.storage().addListener(this::recordWrite);

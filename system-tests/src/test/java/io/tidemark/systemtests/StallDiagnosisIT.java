@@ -72,6 +72,7 @@ class StallDiagnosisIT {
         new TaskFaultFixture(
             directory,
             new ClusterOptions()
+                .addConfigOverrides(TaskFaultFixture.DIRECT_UPLOADS)
                 .setRegionCount(12)
                 .addConfigOverrides(
                     Map.of(

@@ -14,6 +14,7 @@ import io.tidemark.client.admin.RegionLocation;
 import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.systemtests.fixture.Cli;
+import io.tidemark.systemtests.fixture.TaskFaultFixture;
 import io.tidemark.testkit.fault.FaultCluster;
 import io.tidemark.testkit.storage.StorageFault;
 import io.tidemark.testkit.storage.StorageRule;
@@ -46,7 +47,11 @@ class UnreportedRangeIT {
   static void startCluster() {
     faultCluster =
         FaultCluster.attachProxies(
-            LocalCluster.create(directory, new ClusterOptions().setLightweight(true)));
+            LocalCluster.create(
+                directory,
+                new ClusterOptions()
+                    .addConfigOverrides(TaskFaultFixture.DIRECT_UPLOADS)
+                    .setLightweight(true)));
     faultCluster.cluster().startCluster();
     client = TidemarkClient.connect(faultCluster.cluster().loadConfig());
   }

@@ -31,7 +31,9 @@ class UploadHandoffIT {
   void movesGroupsOffNodeWhileOnlyItCannotUpload(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     var options =
-        new ClusterOptions().addConfigOverrides(Map.of("store.leader_return_delay", "1s"));
+        new ClusterOptions()
+            .addConfigOverrides(TaskFaultFixture.DIRECT_UPLOADS)
+            .addConfigOverrides(Map.of("store.leader_return_delay", "1s"));
     fixture = new TaskFaultFixture(directory, options.setRegionCount(3));
     BackupLayout payments = fixture.startTask(new TaskName("payments"), Duration.ofMillis(200));
     BackupLayout orders = fixture.startTask(new TaskName("orders"), Duration.ofMillis(200));

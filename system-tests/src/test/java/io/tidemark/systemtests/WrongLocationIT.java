@@ -44,7 +44,9 @@ class WrongLocationIT {
   @BeforeAll
   static void startCluster() {
     var options =
-        new ClusterOptions().addConfigOverrides(Map.of("store.leader_return_delay", "1s"));
+        new ClusterOptions()
+            .addConfigOverrides(TaskFaultFixture.DIRECT_UPLOADS)
+            .addConfigOverrides(Map.of("store.leader_return_delay", "1s"));
     fixture = new TaskFaultFixture(directory, options.setRegionCount(3));
   }
 

@@ -51,12 +51,14 @@ final class ReportChains {
     Parent addReport(FlushReport added, boolean isDelta, long newSealTs) {
       long sequence = added.sequence();
       if (sequence <= report.sequence()) {
-        boolean extendsEarlierChain = sequence < chainStart && (overtaken == null || sequence > overtaken.sequence());
+        boolean extendsEarlierChain =
+            sequence < chainStart && (overtaken == null || sequence > overtaken.sequence());
         return new Parent(report, newSealTs, chainStart, extendsEarlierChain ? added : overtaken);
       }
       return isDelta
           ? new Parent(added, newSealTs, chainStart, overtaken)
-          : new Parent(added, newSealTs, sequence, sequence == report.sequence() + 1 ? null : report);
+          : new Parent(
+              added, newSealTs, sequence, sequence == report.sequence() + 1 ? null : report);
     }
   }
 
