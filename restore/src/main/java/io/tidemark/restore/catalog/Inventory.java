@@ -12,7 +12,8 @@ import java.util.TreeMap;
 
 /**
  * Finds the objects of a snapshot or compacted log in storage. It reads the manifest, compares it
- * with a listing by name and size, and throws {@link DamagedObjectException} on a difference.
+ * with a listing by name and size, and throws {@link DamagedObjectException} on a difference. It
+ * also checks the footer of each file that was written after the manifest, as an overwrite is.
  */
 public final class Inventory {
   private Inventory() {}
@@ -36,6 +37,7 @@ public final class Inventory {
         .store()
         .listObjects(StoredDirectory.getDirectoryName(manifestName))
         .forEach(object -> objects.put(object.name(), object));
+    ObjectSummary manifest = objects.remove(manifestName);
     for (FileReference file : files) {
       ObjectSummary object = objects.get(file.getName());
       if (object == null) {
@@ -47,9 +49,11 @@ public final class Inventory {
             "has %d bytes, but its manifest lists %d"
                 .formatted(object.sizeBytes(), file.getSizeBytes()));
       }
+      if (manifest == null || object.lastModified().isAfter(manifest.lastModified())) {
+        var _ = backup.openFile(file);
+      }
     }
     files.forEach(file -> objects.remove(file.getName()));
-    objects.remove(manifestName);
     return List.copyOf(objects.values());
   }
 }

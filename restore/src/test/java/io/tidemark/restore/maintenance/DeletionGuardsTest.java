@@ -16,6 +16,7 @@ import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.restore.catalog.Backup;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -76,6 +77,23 @@ class DeletionGuardsTest extends MaintenanceFixture {
     overwriteObject(file, isMissing ? null : new byte[1]);
 
     assertCollectionDeletesNothing(compacted, file);
+  }
+
+  @Test
+  void segmentsStayIfACompactedFileIsOverwrittenWithTheSameSize() {
+    source.runWorkload(8, 2);
+    Backup compacted = createMaintainer().compactLog(source.openBackup());
+    String file = source.listNames(source.layout.getCompactedRootDirectory()).getFirst();
+    byte[] content = store.getObject(file).orElseThrow().content();
+    store.clock = InstantSource.offset(store.clock, Duration.ofSeconds(1));
+    overwriteObject(file, new byte[content.length]);
+
+    assertCollectionDeletesNothing(compacted, file);
+
+    // A copy of a backup can have intact files that are newer than their manifest.
+    overwriteObject(file, content);
+    assertThat(createMaintainer().collectGarbage(compacted).objectCount()).isPositive();
+    source.assertWindowIsExact();
   }
 
   @Test
