@@ -33,6 +33,7 @@ import java.util.Set;
 /** Checks a complete recording of a run that began with an empty store. */
 public final class HistoryChecker {
   private static final String WINDOW_NAME = "window";
+  private static final String KEY_RECORD_NAME = "keys";
 
   private final Recording recording;
   private final Findings findings;
@@ -191,6 +192,7 @@ public final class HistoryChecker {
   private List<StorageEvent> listEvents(Task task) {
     return events.stream()
         .filter(event -> event.objectName().startsWith(task.toDirectory()))
+        .filter(event -> !event.putsObject(KEY_RECORD_NAME))
         .filter(
             event ->
                 !event.objectName().contains("/audit/") && !event.objectName().contains("probe"))
