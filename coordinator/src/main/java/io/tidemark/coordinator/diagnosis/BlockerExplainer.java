@@ -74,7 +74,7 @@ final class BlockerExplainer {
               range,
               node,
               Reason.LOCK,
-              "a transaction's lock in group %s could be neither resolved nor pushed"
+              "a lock in group %s is waiting for the group of its transaction's primary key"
                   .formatted(group));
       case PREDECESSOR ->
           TaskBlockers.createRangeBlocker(
