@@ -23,6 +23,7 @@ import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.config.ClusterConfig;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -133,7 +134,20 @@ public final class MetadataClient implements AutoCloseable {
         .requireServerIdentity(
             () -> clusterVersion.getActiveVersion().isAtLeast(ProtocolVersion.V2));
     var member = new Member(context.getName(), role, context.getAdvertisedAddress(), labels);
+    context
+        .getRpcServer()
+        .addRelay(context.getChannelPool(), address -> isRelayTarget(context.getConfig(), address));
     return new ServerRegistration(context, membership, member, diskId);
+  }
+
+  /** A server of an earlier release would grant a relayed call the role of the relay. */
+  private boolean isRelayTarget(ClusterConfig config, String address) {
+    return clusterVersion.getActiveVersion().isAtLeast(ProtocolVersion.V2)
+        && (config.placementAddresses().contains(address)
+            || config.coordinatorAddresses().contains(address)
+            || Arrays.stream(MemberRole.values())
+                .flatMap(role -> membership.getCachedMembers(role).stream())
+                .anyMatch(member -> member.address().equals(address)));
   }
 
   public Document<GroupTable> getGroupTable() {

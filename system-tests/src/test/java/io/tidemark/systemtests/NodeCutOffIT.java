@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** An owner that cannot reach a group's leader resigns, but only if a standby does better. */
+/** The checkpoint advances while links of the owner, placement or a node drop all packets. */
 class NodeCutOffIT {
   /** Longer than an owner takes to resign. */
   private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(5);
@@ -66,13 +66,16 @@ class NodeCutOffIT {
   }
 
   @Test
-  void resignsWhenOnlyTheStandbyReachesALeader() {
+  void ownerReceivesReportsThroughARelay() {
     blockTraffic((sender, receiver) -> sender.equals("node-1") && receiver.equals(owner.name()));
+    assertCheckpointAdvances();
+    assertTermContinues();
+  }
 
-    fixture.waitForAdvance(layout);
-
-    assertThat(fixture.readCheckpoint(layout).owner().orElseThrow().name())
-        .isNotEqualTo(owner.name());
+  @Test
+  void nodeReachesPlacementThroughARelay() {
+    blockTraffic((sender, receiver) -> sender.equals("node-1") && receiver.startsWith("placement"));
+    assertCheckpointAdvances();
   }
 
   @Test
@@ -81,6 +84,7 @@ class NodeCutOffIT {
         (sender, receiver) ->
             receiver.startsWith("coordinator")
                 && sender.equals(receiver.equals(owner.name()) ? "node-1" : "node-2"));
+    assertCheckpointAdvances();
 
     assertTermContinues();
   }
@@ -100,6 +104,12 @@ class NodeCutOffIT {
   private void blockTraffic(BiPredicate<String, String> newPartition) {
     partition = newPartition;
     fixture.faults.network().addPartition(partition);
+  }
+
+  /** The first advance may use a timestamp or a report from before the fault. */
+  private void assertCheckpointAdvances() {
+    fixture.waitForAdvance(layout);
+    fixture.waitForAdvance(layout);
   }
 
   private void assertTermContinues() {

@@ -67,6 +67,7 @@ class OwnerChangeIT {
             new ClusterOptions()
                 .addConfigOverrides(TaskFaultFixture.DIRECT_UPLOADS)
                 .setRegionCount(REGIONS_PER_NODE * NODES.size())
+                .addConfigOverrides(Map.of("client.relayed_calls", "false"))
                 .addConfigOverrides(Map.of("backup.delta_reports", "false")));
     fixture.faults.storage().addListener(this::recordWrite);
     layout = fixture.startTask(new TaskName("payments"), Duration.ofMillis(100));

@@ -74,6 +74,7 @@ class StallDiagnosisIT {
             new ClusterOptions()
                 .addConfigOverrides(TaskFaultFixture.DIRECT_UPLOADS)
                 .setRegionCount(12)
+                .addConfigOverrides(Map.of("client.relayed_calls", "false"))
                 .addConfigOverrides(
                     Map.of(
                         "store.history_window",

@@ -20,7 +20,7 @@ record AuthorizationInterceptor(Role requiredRole) implements ServerInterceptor 
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
     Caller caller;
     try {
-      caller = identifyCaller(call);
+      caller = identifyCaller(call).resolveOrigin(headers);
     } catch (CertificateException | SSLPeerUnverifiedException e) {
       return rejectCall(call, Status.UNAUTHENTICATED.withDescription(e.getMessage()));
     }

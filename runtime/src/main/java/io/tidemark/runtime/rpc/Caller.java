@@ -1,6 +1,10 @@
 package io.tidemark.runtime.rpc;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Enums;
 import io.grpc.Context;
+import io.grpc.Metadata;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
@@ -14,6 +18,11 @@ public record Caller(String name, Role role) {
   static final Caller ANONYMOUS = new Caller("anonymous", Role.NODE);
 
   static final Context.Key<Caller> CONTEXT_KEY = Context.keyWithDefault("caller", ANONYMOUS);
+
+  private static final Metadata.Key<byte[]> ORIGIN_NAME =
+      Metadata.Key.of("tidemark-origin-name-bin", Metadata.BINARY_BYTE_MARSHALLER);
+  private static final Metadata.Key<String> ORIGIN_ROLE =
+      Metadata.Key.of("tidemark-origin-role", Metadata.ASCII_STRING_MARSHALLER);
 
   /** Returns the caller of the RPC that the current thread is handling. */
   public static Caller getCurrent() {
@@ -33,6 +42,25 @@ public record Caller(String name, Role role) {
               .formatted(Arrays.toString(Role.values()), subject));
     }
     return new Caller(names.getFirst(), roles.getFirst());
+  }
+
+  /** Names this caller as the origin of a relayed call, whatever {@code headers} claimed. */
+  void putOrigin(Metadata headers) {
+    headers.discardAll(ORIGIN_NAME);
+    headers.discardAll(ORIGIN_ROLE);
+    headers.put(ORIGIN_NAME, name.getBytes(UTF_8));
+    headers.put(ORIGIN_ROLE, role.name());
+  }
+
+  /** Returns the origin of a call that this caller has relayed. Only a server can name one. */
+  Caller resolveOrigin(Metadata headers) {
+    byte[] originName = headers.get(ORIGIN_NAME);
+    String originRole = headers.get(ORIGIN_ROLE);
+    return role != Role.NODE || originName == null || originRole == null
+        ? this
+        : new Caller(
+            new String(originName, UTF_8),
+            Enums.getIfPresent(Role.class, originRole).or(Role.READER));
   }
 
   /** Returns the message for refusing {@code operation} to this caller. */

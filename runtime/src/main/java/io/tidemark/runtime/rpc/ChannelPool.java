@@ -1,6 +1,7 @@
 package io.tidemark.runtime.rpc;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.reflect.Reflection;
@@ -17,11 +18,17 @@ import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.tidemark.api.proto.NodeAddress;
 import io.tidemark.runtime.concurrent.PeriodicTask;
+import io.tidemark.runtime.concurrent.Poller;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.text.Addresses;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * <p>An address is not an identity, so every call names its cluster and recipient. After a call has
  * reached another process, the connection is replaced and its host name is resolved again.
  *
+ * <p>A connection that stops answering is replaced, if necessary by one through another server. See
+ * {@link PathSelector}.
+ *
  * <p>Callbacks of asynchronous stubs run on virtual threads. A stub whose callbacks never block can
  * stay on the event loop with {@code stub.withExecutor(MoreExecutors.directExecutor())}.
  */
@@ -40,11 +50,23 @@ public final class ChannelPool implements AutoCloseable {
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
 
-  private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
+  private static final Duration PATH_CHECK_INTERVAL = Duration.ofMillis(250);
+  private static final Duration DIRECT_RETRY_DELAY = Duration.ofSeconds(2);
+  private static final Duration RELAY_RESPONSE_AGE = Duration.ofSeconds(10);
+  private static final int RANDOM_RELAY_COUNT = 2;
+
+  private final Map<String, Link> links = new ConcurrentHashMap<>();
+
+  /** The links whose paths are being tested. */
+  private final Set<Link> checkedLinks = ConcurrentHashMap.newKeySet();
+
+  private final PathSelector pathSelector = new PathSelector(this::createChannel, this::listRelays);
+  private final ClusterConfig config;
   private final Set<ManagedChannel> misdirectedChannels = ConcurrentHashMap.newKeySet();
   private final ProcessIdentity identity;
   private final ChannelCredentials credentials;
   private final PeriodicTask reconnectTask;
+  private final PeriodicTask pathTask;
   private volatile boolean closed;
 
   /** Creates the pool of a client. A server uses those of its {@code ServerContext}. */
@@ -54,11 +76,13 @@ public final class ChannelPool implements AutoCloseable {
 
   public ChannelPool(ClusterConfig config, ProcessIdentity identity) {
     this.identity = identity;
+    this.config = config;
     credentials =
         config.tls() == null
             ? InsecureChannelCredentials.create()
             : TlsCredentials.forConfig(config.tls()).createChannelCredentials();
     reconnectTask = PeriodicTask.startOnDemand("rpc-reconnect", this::reconnectFailedChannels);
+    pathTask = PeriodicTask.start("rpc-paths", PATH_CHECK_INTERVAL, this::startPathChecks);
   }
 
   /** Initializes gRPC and Netty, which the first connection would otherwise do. */
@@ -70,7 +94,7 @@ public final class ChannelPool implements AutoCloseable {
 
   /** Returns a channel to the server {@code name}, which connects on first use. Never blocks. */
   public Channel getChannel(String name, String address) {
-    return addIdentity(getManagedChannel(address), name);
+    return addIdentity(getLink(address), name);
   }
 
   public Channel getChannel(NodeAddress node) {
@@ -82,32 +106,60 @@ public final class ChannelPool implements AutoCloseable {
    * configured addresses of a role, all of whose servers are equivalent.
    */
   public Channel getChannel(String address) {
-    return addIdentity(getManagedChannel(address), null);
+    return addIdentity(getLink(address), null);
   }
 
-  private Channel addIdentity(ManagedChannel channel, @Nullable String recipient) {
+  /** Returns the relay's address for each address that this process cannot call directly. */
+  public Map<String, String> listRelayedAddresses() {
+    Map<String, String> relays = new TreeMap<>();
+    links.forEach(
+        (address, link) -> link.findRelayAddress().ifPresent(relay -> relays.put(address, relay)));
+    return relays;
+  }
+
+  /** Returns whether a new connection to {@code address} answers within {@code timeout}. */
+  public boolean probeNewConnection(String address, Duration timeout) throws InterruptedException {
+    ManagedChannel connection = createChannel(address);
+    try {
+      return new PathProbe(connection, timeout).awaitSuccess();
+    } finally {
+      connection.shutdownNow();
+    }
+  }
+
+  /** Returns the channel for relayed calls. It is direct, so that no call travels in a cycle. */
+  Optional<Channel> findDirectChannel(String address) {
+    Link link = getLink(address);
+    return link.findRelayAddress().isEmpty() ? Optional.of(link) : Optional.empty();
+  }
+
+  private Channel addIdentity(Link link, @Nullable String recipient) {
     return ClientInterceptors.intercept(
-        channel,
+        link,
         new ClientIdentityInterceptor(
             identity,
             recipient,
             () -> {
-              misdirectedChannels.add(channel);
+              misdirectedChannels.add(link.getConnection());
               reconnectTask.requestRun();
             }));
   }
 
-  private ManagedChannel getManagedChannel(String address) {
-    ManagedChannel channel = channels.computeIfAbsent(address, this::createChannel);
+  private Link getLink(String address) {
+    Link link = links.computeIfAbsent(address, _ -> new Link(address, createChannel(address)));
+    closeIfPoolClosed(link);
+    return link;
+  }
+
+  private void closeIfPoolClosed(Link link) {
     if (closed) {
-      channel.shutdownNow();
+      link.getConnection().shutdownNow();
     }
-    return channel;
   }
 
   /** Starts to connect to {@code address} ahead of the first call. Never blocks. */
   public void requestConnection(String address) {
-    var _ = getManagedChannel(address).getState(/* requestConnection= */ true);
+    var _ = getLink(address).getConnection().getState(/* requestConnection= */ true);
   }
 
   /** Cancels all calls. Later calls fail with UNAVAILABLE. */
@@ -115,7 +167,62 @@ public final class ChannelPool implements AutoCloseable {
   public void close() {
     closed = true;
     reconnectTask.close();
-    channels.values().forEach(ManagedChannel::shutdownNow);
+    pathTask.close();
+    links.values().forEach(this::closeIfPoolClosed);
+  }
+
+  private void startPathChecks() {
+    for (Link link : links.values()) {
+      if ((link.hasWaitedFor(PathSelector.RESPONSE_TIMEOUT) || link.findRelayAddress().isPresent())
+          && checkedLinks.add(link)) {
+        Thread.startVirtualThread(() -> checkPath(link));
+      }
+    }
+  }
+
+  private void checkPath(Link link) {
+    try {
+      if (link.hasWaitedFor(PathSelector.RESPONSE_TIMEOUT)) {
+        pathSelector.repairLink(link);
+      } else if (!new Poller(DIRECT_RETRY_DELAY, PATH_CHECK_INTERVAL)
+          .waitUntil(() -> closed || link.hasWaitedFor(PathSelector.RESPONSE_TIMEOUT))) {
+        pathSelector.restoreDirectPath(link);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } finally {
+      closeIfPoolClosed(link);
+      checkedLinks.remove(link);
+    }
+  }
+
+  /**
+   * Prefers random servers that have answered recently. A placement server comes last, because it
+   * is the only candidate of a new client, and may be cut off from fewer servers than the others.
+   */
+  private List<Link> listRelays(String address) {
+    if (!config.client().relayedCalls()) {
+      return List.of();
+    }
+    List<Link> responsiveLinks =
+        links.values().stream()
+            .filter(link -> link.hasRespondedWithin(RELAY_RESPONSE_AGE))
+            .filter(link -> !link.hasWaitedFor(PathSelector.RESPONSE_TIMEOUT))
+            .toList();
+    return Stream.concat(
+            sampleRelays(responsiveLinks.stream(), address, RANDOM_RELAY_COUNT),
+            sampleRelays(config.placementAddresses().stream().map(this::getLink), address, 1))
+        .distinct()
+        .toList();
+  }
+
+  private static Stream<Link> sampleRelays(Stream<Link> candidates, String address, int count) {
+    List<Link> relays =
+        candidates
+            .filter(link -> !link.getAddress().equals(address) && link.findRelayAddress().isEmpty())
+            .collect(toCollection(ArrayList::new));
+    Collections.shuffle(relays);
+    return relays.stream().limit(count);
   }
 
   private ManagedChannel createChannel(String address) {
@@ -167,7 +274,8 @@ public final class ChannelPool implements AutoCloseable {
   }
 
   private Stream<ManagedChannel> streamFailedChannels() {
-    return channels.values().stream()
+    return links.values().stream()
+        .map(Link::getConnection)
         .filter(
             channel ->
                 channel.getState(/* requestConnection= */ false)

@@ -40,6 +40,17 @@ final class MethodRegistry extends HandlerRegistry implements ServerCallExecutor
     checkState(previous == null, "method %s is already registered", name);
   }
 
+  /** Adds a method that leaves the checks of identity to the recipient of each call. */
+  <Q, R> void addRelayMethod(ServerMethodDefinition<Q, R> method) {
+    var authorization = new AuthorizationInterceptor(Role.READER);
+    ServerCallHandler<Q, R> handler =
+        (call, headers) ->
+            authorization.interceptCall(call, headers, method.getServerCallHandler());
+    entriesByName.put(
+        method.getMethodDescriptor().getFullMethodName(),
+        new Entry(method.withServerCallHandler(handler), null));
+  }
+
   @Override
   public ServerMethodDefinition<?, ?> lookupMethod(String methodName, @Nullable String authority) {
     Entry entry = entriesByName.get(methodName);

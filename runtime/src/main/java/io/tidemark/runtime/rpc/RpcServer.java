@@ -15,7 +15,9 @@ import io.tidemark.runtime.text.Addresses;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The gRPC port of a process. Services are added while it runs. Thread-safe. */
@@ -45,6 +47,7 @@ public final class RpcServer implements AutoCloseable {
             : TlsCredentials.forConfig(tls).createServerCredentials();
     var methods = new MethodRegistry(identity);
     methods.addMethod(RunProbe.createMethod(identity), Role.READER, null);
+    methods.addMethod(PathProbe.createMethod(), Role.READER, null);
     Server server =
         NettyServerBuilder.forAddress(Addresses.resolveAddress(listenAddress), credentials)
             .channelType(NioServerSocketChannel.class)
@@ -69,6 +72,19 @@ public final class RpcServer implements AutoCloseable {
 
   public int getPort() {
     return server.getPort();
+  }
+
+  /**
+   * Forwards the calls of peers that cannot reach their recipient.
+   *
+   * @param isRelayTarget whether an address is that of a server of this cluster that restricts a
+   *     relayed call to the role of its origin. It must not block.
+   */
+  public void addRelay(ChannelPool channels, Predicate<String> isRelayTarget) {
+    methods.addRelayMethod(
+        Relay.createMethod(
+            address ->
+                Optional.of(address).filter(isRelayTarget).flatMap(channels::findDirectChannel)));
   }
 
   /** Adds a service whose handlers run on virtual threads and may block. */

@@ -1,0 +1,141 @@
+package io.tidemark.runtime.rpc;
+
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The channel to one address. It sends each call over its current path, and measures how long its
+ * callers have waited for any response. {@link PathSelector} replaces the path. Thread-safe.
+ */
+final class Link extends Channel {
+  /** A connection to the address itself, or to the server at {@code relayAddress}. */
+  private record Path(ManagedChannel connection, Channel channel, @Nullable String relayAddress) {}
+
+  private final String address;
+  private volatile Path path;
+
+  /** The calls that have sent their only request and are still open. */
+  private final AtomicInteger waitingCallCount = new AtomicInteger();
+
+  private volatile boolean isWaiting;
+  private volatile long waitStartNanos;
+  private volatile long lastResponseNanos;
+  private volatile boolean hasResponded;
+
+  Link(String address, ManagedChannel connection) {
+    this.address = address;
+    path = new Path(connection, connection, null);
+  }
+
+  String getAddress() {
+    return address;
+  }
+
+  ManagedChannel getConnection() {
+    return path.connection();
+  }
+
+  /** Returns the channel of the current path, whose calls the link does not measure. */
+  Channel getPathChannel() {
+    return path.channel();
+  }
+
+  Optional<String> findRelayAddress() {
+    return Optional.ofNullable(path.relayAddress());
+  }
+
+  /** Fails the calls of the previous path with UNAVAILABLE, so that their callers repeat them. */
+  void replacePath(ManagedChannel connection, @Nullable String relayAddress) {
+    Path previous = path;
+    Channel channel = relayAddress == null ? connection : Relay.createChannel(connection, address);
+    path = new Path(connection, channel, relayAddress);
+    previous.connection().shutdownNow();
+  }
+
+  /** Returns whether a request has been followed by no response of any call for {@code period}. */
+  boolean hasWaitedFor(Duration period) {
+    return isWaiting && System.nanoTime() - waitStartNanos >= period.toNanos();
+  }
+
+  boolean hasRespondedWithin(Duration period) {
+    return hasResponded && System.nanoTime() - lastResponseNanos < period.toNanos();
+  }
+
+  /** Measures the wait again from now, or from the next request if no call is waiting. */
+  void restartWait(long nowNanos) {
+    waitStartNanos = nowNanos;
+    isWaiting = false;
+    if (waitingCallCount.get() > 0) {
+      isWaiting = true;
+    }
+  }
+
+  @Override
+  public String authority() {
+    return address;
+  }
+
+  @Override
+  public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
+    boolean hasOneRequest = method.getType().clientSendsOneMessage();
+    return new SimpleForwardingClientCall<>(path.channel().newCall(method, options)) {
+      @Override
+      public void start(Listener<R> listener, Metadata headers) {
+        waitingCallCount.addAndGet(hasOneRequest ? 1 : 0);
+        super.start(new ResponseListener<>(listener, hasOneRequest), headers);
+      }
+
+      @Override
+      public void sendMessage(Q message) {
+        if (!isWaiting) {
+          waitStartNanos = System.nanoTime();
+          isWaiting = true;
+        }
+        super.sendMessage(message);
+      }
+    };
+  }
+
+  private void recordResponse() {
+    long nowNanos = System.nanoTime();
+    lastResponseNanos = nowNanos;
+    hasResponded = true;
+    restartWait(nowNanos);
+  }
+
+  /** An error is no response, because this process or a relay may have generated it. */
+  private final class ResponseListener<R> extends SimpleForwardingClientCallListener<R> {
+    private final boolean hasOneRequest;
+
+    ResponseListener(ClientCall.Listener<R> listener, boolean hasOneRequest) {
+      super(listener);
+      this.hasOneRequest = hasOneRequest;
+    }
+
+    @Override
+    public void onMessage(R message) {
+      recordResponse();
+      super.onMessage(message);
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      waitingCallCount.addAndGet(hasOneRequest ? -1 : 0);
+      if (status.isOk()) {
+        recordResponse();
+      }
+      super.onClose(status, trailers);
+    }
+  }
+}

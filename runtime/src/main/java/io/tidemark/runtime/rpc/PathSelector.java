@@ -1,0 +1,114 @@
+package io.tidemark.runtime.rpc;
+
+import com.google.common.collect.Maps;
+import io.grpc.Channel;
+import io.grpc.ManagedChannel;
+import io.prometheus.metrics.core.metrics.Counter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces the path of a link that gets no response by one that does: a new connection, or else a
+ * relay. A server that is dead, paused or overloaded answers no path sooner, and keeps its
+ * connections. Thread-safe. See journal/partial-failures.md.
+ *
+ * @param connector opens a new connection to an address
+ * @param relayLister returns the links to some servers that may reach an address, the best first
+ */
+record PathSelector(
+    Function<String, ManagedChannel> connector, Function<String, List<Link>> relayLister) {
+  /** How long the callers of a link wait for any response before its path is tested. */
+  static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(1);
+
+  /** The current path is tested alone for this long, so that a slow call costs a single probe. */
+  private static final Duration COMPARISON_DELAY = Duration.ofMillis(400);
+
+  private static final Duration CANDIDATE_TIMEOUT = Duration.ofMillis(800);
+
+  /** Ends last, so that a server that resumes from a pause can still answer the current path. */
+  private static final Duration CURRENT_PATH_TIMEOUT = Duration.ofMillis(1500);
+
+  private static final Logger logger = LoggerFactory.getLogger(PathSelector.class);
+
+  private static final Counter PATH_CHANGES =
+      Counter.builder()
+          .name("tidemark_rpc_path_changes_total")
+          .help("Connections that were replaced by a direct or a relayed one that answered.")
+          .labelNames("path")
+          .register();
+
+  /** Tests the path of a link whose callers are waiting. Blocks for up to two seconds. */
+  void repairLink(Link link) throws InterruptedException {
+    var current = new PathProbe(link.getPathChannel(), CURRENT_PATH_TIMEOUT);
+    Thread.sleep(COMPARISON_DELAY);
+    if (!current.hasSucceeded() && link.hasWaitedFor(RESPONSE_TIMEOUT)) {
+      comparePaths(link, current);
+    }
+    link.restartWait(System.nanoTime());
+  }
+
+  /** Ends the use of a relay if a direct connection answers. */
+  void restoreDirectPath(Link link) throws InterruptedException {
+    ManagedChannel direct = connector.apply(link.getAddress());
+    try {
+      if (new PathProbe(direct, CANDIDATE_TIMEOUT).awaitSuccess()) {
+        replacePath(link, direct, null);
+      }
+    } finally {
+      closeUnlessUsed(link, direct);
+    }
+  }
+
+  private void comparePaths(Link link, PathProbe current) throws InterruptedException {
+    String address = link.getAddress();
+    ManagedChannel direct = connector.apply(address);
+    try {
+      var directProbe = new PathProbe(direct, CANDIDATE_TIMEOUT);
+      Map<Link, PathProbe> relayProbes =
+          Maps.toMap(relayLister.apply(address), relay -> probeRelay(relay, address));
+      if (current.awaitSuccess()) {
+        return;
+      }
+      // A direct connection is preferred, and a failed probe may have ended at once.
+      boolean isDirect = directProbe.awaitSuccess();
+      for (Map.Entry<Link, PathProbe> relay : relayProbes.entrySet()) {
+        if (!isDirect && relay.getValue().awaitSuccess() && link.hasWaitedFor(RESPONSE_TIMEOUT)) {
+          String relayAddress = relay.getKey().getAddress();
+          replacePath(link, connector.apply(relayAddress), relayAddress);
+          return;
+        }
+      }
+      if (isDirect && link.hasWaitedFor(RESPONSE_TIMEOUT)) {
+        replacePath(link, direct, null);
+      }
+    } finally {
+      closeUnlessUsed(link, direct);
+    }
+  }
+
+  private static PathProbe probeRelay(Channel relay, String address) {
+    return new PathProbe(Relay.createChannel(relay, address), CANDIDATE_TIMEOUT);
+  }
+
+  private static void replacePath(
+      Link link, ManagedChannel connection, @Nullable String relayAddress) {
+    link.replacePath(connection, relayAddress);
+    PATH_CHANGES.labelValues(relayAddress == null ? "direct" : "relayed").inc();
+    if (relayAddress == null) {
+      logger.info("Calling {} over a new direct connection", link.getAddress());
+    } else {
+      logger.warn("The link to {} fails; relaying through {}", link.getAddress(), relayAddress);
+    }
+  }
+
+  private static void closeUnlessUsed(Link link, ManagedChannel connection) {
+    if (!connection.equals(link.getConnection())) {
+      connection.shutdownNow();
+    }
+  }
+}
