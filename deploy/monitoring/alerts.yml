@@ -1,7 +1,7 @@
 groups:
   - name: tidemark
     rules:
-      # The threshold is 30 s at the default flush interval.
+      # The threshold is 30 s at a flush interval of 2 s.
       - alert: TidemarkCheckpointLagging
         expr: >-
           max by (task) (tidemark_task_lag_seconds > 28 + tidemark_task_flush_interval_seconds)

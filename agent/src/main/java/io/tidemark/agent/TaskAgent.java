@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
@@ -57,7 +58,7 @@ final class TaskAgent implements AutoCloseable {
             spec.startTs(),
             environment.node(),
             environment.maxObjectBytes(),
-            config.deltaReports() ? FlushRun.computeFullReportInterval(spec.flushInterval()) : 1);
+            config.deltaReports() ? chooseFullReportInterval(spec) : 1);
     flushLoop =
         new FlushLoop(
             environment.feed(),
@@ -129,6 +130,14 @@ final class TaskAgent implements AutoCloseable {
     flushLoop.close();
     combiner.close();
     uploader.close();
+  }
+
+  /**
+   * Differs between nodes, so that their full reports do not all enlarge the objects of one tick.
+   */
+  private static int chooseFullReportInterval(TaskSpec spec) {
+    int maxInterval = FlushRun.computeFullReportInterval(spec.flushInterval());
+    return maxInterval - ThreadLocalRandom.current().nextInt(maxInterval / 4);
   }
 
   /** Runs {@code handler} on a thread that is interrupted when the call or the task ends. */

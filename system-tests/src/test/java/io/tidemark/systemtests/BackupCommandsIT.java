@@ -146,7 +146,7 @@ class BackupCommandsIT {
   void damagedBackupExitsWithStatus3AndLeavesTheTargetUsable(@TempDir Path storageDirectory) {
     String url = "file://" + storageDirectory;
     ObjectStore store = ObjectStores.open(url);
-    var load = new LoadProfile(100, Duration.ZERO, Duration.ofSeconds(10), 1);
+    var load = new LoadProfile(160, Duration.ZERO, Duration.ofSeconds(10), 1);
     BackupLayout layout =
         new LedgerBackupGenerator(2, 4, load, 1)
             .generateBackup(store, new TaskName("ledger"))
@@ -154,7 +154,7 @@ class BackupCommandsIT {
     store.deleteObjects(
         store
             .listObjects(layout.getLogDirectory())
-            .skip(5)
+            .skip(10)
             .limit(1)
             .map(ObjectSummary::name)
             .toList());

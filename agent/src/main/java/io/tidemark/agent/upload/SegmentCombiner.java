@@ -158,7 +158,7 @@ public final class SegmentCombiner implements AutoCloseable {
     checkLocation();
     byte[] content =
         LogObjects.combineSegments(
-            Lists.transform(batch.segments, segment -> segment.getContent().toByteArray()));
+            batch.segments.stream().map(segment -> segment.getContent().toByteArray()).toList());
     long closedTs =
         batch.segments.stream().mapToLong(RelaySegmentRequest::getClosedTs).max().orElseThrow();
     String name =

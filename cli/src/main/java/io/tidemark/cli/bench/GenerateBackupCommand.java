@@ -40,7 +40,7 @@ final class GenerateBackupCommand extends BaseCommand {
   @Option(
       names = "--nodes",
       paramLabel = "N",
-      description = "The segments per flush interval of 2s. Default: ${DEFAULT-VALUE}.")
+      description = "The segments per flush interval of 250ms. Default: ${DEFAULT-VALUE}.")
   private int nodeCount = 300;
 
   @Option(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.Timestamps;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
@@ -13,6 +14,18 @@ class PublishPacerTest {
   private static final OptionalLong PUBLISHED_TS = OptionalLong.of(Timestamps.fromMillis(1000));
 
   private final PublishPacer pacer = new PublishPacer(Duration.ofSeconds(2));
+
+  @Test
+  void publishesEachFlushOfAShortIntervalAtOnce() {
+    long publishedTs = Timestamps.fromInstant(Instant.EPOCH);
+    assertThat(
+            new PublishPacer(Duration.ofMillis(100))
+                .shouldPublish(
+                    OptionalLong.of(publishedTs),
+                    Timestamps.plus(publishedTs, Duration.ofMillis(90)),
+                    0))
+        .isTrue();
+  }
 
   @Test
   void publishesFirstCheckpointAndLargeGainAtOnce() {

@@ -2,6 +2,7 @@ package io.tidemark.restore.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.tidemark.agent.flush.FlushRun;
 import io.tidemark.agent.flush.Segment;
@@ -27,6 +28,7 @@ import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileWriter;
+import io.tidemark.archive.format.LogObjects;
 import io.tidemark.archive.format.SealedFile;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectSummary;
@@ -43,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -53,7 +56,7 @@ final class AgentWrittenBackup {
   private static final int KEY_COUNT = 50;
 
   /** A sealed segment that is not in storage yet. */
-  record Upload(String name, byte[] content) {}
+  record Upload(String name, byte[] content, long closedTs) {}
 
   /** One group, led by its own node. */
   final class Group {
@@ -110,7 +113,8 @@ final class AgentWrittenBackup {
                   new ChangeBatch(
                       offsets.first(),
                       changelog.subList((int) offsets.first(), (int) offsets.last())));
-      return new Upload(segment.getObjectName(layout), segment.encodeObject(createWriter()));
+      return new Upload(
+          segment.getObjectName(layout), segment.encodeObject(createWriter()), segment.closedTs());
     }
   }
 
@@ -170,6 +174,13 @@ final class AgentWrittenBackup {
     advanceTime(Duration.ofSeconds(1));
     for (Group group : groups) {
       finishUpload(group.sealSegment());
+    }
+    publishCheckpoint(groups);
+  }
+
+  /** Publishes the current time, with the whole changelog of each of {@code groups}. */
+  void publishCheckpoint(Group... groups) {
+    for (Group group : groups) {
       publishedStreams.put(group.id, new OffsetRange(0, group.changelog.size()));
     }
     var publication =
@@ -194,6 +205,14 @@ final class AgentWrittenBackup {
 
   void finishUpload(Upload upload) {
     store.putImmutable(upload.name(), upload.content());
+  }
+
+  /** Stores {@code uploads} as one combined object, and returns its name. */
+  String storeCombined(List<Upload> uploads) {
+    long closedTs = uploads.stream().mapToLong(Upload::closedTs).max().orElseThrow();
+    String name = layout.generateCombinedName(Timestamps.toInstant(closedTs), "node-1", Set.of());
+    store.putImmutable(name, LogObjects.combineSegments(Lists.transform(uploads, Upload::content)));
+    return name;
   }
 
   void advanceTime(Duration duration) {

@@ -1,5 +1,6 @@
 package io.tidemark.testkit.restore;
 
+import com.google.common.collect.Lists;
 import io.tidemark.api.Change;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
@@ -10,6 +11,7 @@ import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.coordinator.client.TaskOptions;
 import io.tidemark.testkit.history.LedgerKeys;
 import io.tidemark.testkit.history.Posting;
 import io.tidemark.testkit.history.Write;
@@ -27,7 +29,8 @@ import java.util.stream.Stream;
  * workload, much faster than a cluster on one machine could.
  */
 public record LedgerBackupGenerator(int groupCount, int regionCount, LoadProfile load, long seed) {
-  private static final Duration FLUSH_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration FLUSH_INTERVAL = TaskOptions.DEFAULT_FLUSH_INTERVAL;
+  private static final int SEGMENTS_PER_OBJECT = 16;
   private static final int WRITES_PER_PAYMENT = 2 * Posting.WRITE_COUNT;
   private static final int MAX_REGION_COUNT = 10_000_000;
 
@@ -36,6 +39,10 @@ public record LedgerBackupGenerator(int groupCount, int regionCount, LoadProfile
       BackupLayout layout, long checkpointTs, long recordCount, StateChecksum checksum) {}
 
   private record TimedPosting(Posting posting, long startTs) {}
+
+  /** A segment, and the amount by which its writes change the ledger's checksum. */
+  private record GroupFlush(
+      SyntheticBackupWriter.SealedSegment segment, StateChecksum checksumDelta) {}
 
   public LedgerBackupGenerator {
     if (groupCount < 1 || regionCount < groupCount || regionCount > MAX_REGION_COUNT) {
@@ -49,7 +56,8 @@ public record LedgerBackupGenerator(int groupCount, int regionCount, LoadProfile
   public Result generateBackup(ObjectStore store, TaskName task) {
     long flushCount = Math.ceilDiv(load.duration().toMillis(), FLUSH_INTERVAL.toMillis());
     long paymentsPerFlush =
-        Math.ceilDiv(load.writesPerSecond() * FLUSH_INTERVAL.toSeconds(), WRITES_PER_PAYMENT);
+        Math.ceilDiv(
+            load.writesPerSecond() * FLUSH_INTERVAL.toMillis(), 1000L * WRITES_PER_PAYMENT);
     long closedTs =
         Timestamps.fromInstant(Instant.now().minus(FLUSH_INTERVAL.multipliedBy(flushCount)));
     var writer =
@@ -64,13 +72,16 @@ public record LedgerBackupGenerator(int groupCount, int regionCount, LoadProfile
       List<List<TimedPosting>> postingsByGroup =
           generatePostings(ledger, closedTs, paymentsPerFlush);
       long flushTs = Timestamps.plus(closedTs, FLUSH_INTERVAL);
+      List<GroupFlush> flushes =
+          IntStream.range(0, groupCount)
+              .parallel()
+              .mapToObj(index -> sealSegment(writer, index, postingsByGroup.get(index), flushTs))
+              .toList();
+      Lists.partition(Lists.transform(flushes, GroupFlush::segment), SEGMENTS_PER_OBJECT)
+          .parallelStream()
+          .forEach(segments -> writer.writeCombinedObject(segments, flushTs));
       checksum =
-          checksum.plus(
-              IntStream.range(0, groupCount)
-                  .parallel()
-                  .mapToObj(
-                      index -> writeSegment(writer, index, postingsByGroup.get(index), flushTs))
-                  .reduce(StateChecksum.EMPTY, StateChecksum::plus));
+          flushes.stream().map(GroupFlush::checksumDelta).reduce(checksum, StateChecksum::plus);
       closedTs = flushTs;
     }
     return new Result(
@@ -96,8 +107,7 @@ public record LedgerBackupGenerator(int groupCount, int regionCount, LoadProfile
     return postingsByGroup;
   }
 
-  /** Returns the amount by which the segment's writes change the ledger's checksum. */
-  private static StateChecksum writeSegment(
+  private static GroupFlush sealSegment(
       SyntheticBackupWriter writer, int groupIndex, List<TimedPosting> postings, long closedTs) {
     List<Change> changes = new ArrayList<>();
     StateChecksum delta = StateChecksum.EMPTY;
@@ -107,8 +117,7 @@ public record LedgerBackupGenerator(int groupCount, int regionCount, LoadProfile
         delta = delta.plus(write.computeChecksumDelta());
       }
     }
-    writer.writeSegment(groupIndex, changes.stream(), closedTs);
-    return delta;
+    return new GroupFlush(writer.sealSegment(groupIndex, changes.stream(), closedTs), delta);
   }
 
   /** Assigns regions round-robin, so that each segment spans the whole key space. */

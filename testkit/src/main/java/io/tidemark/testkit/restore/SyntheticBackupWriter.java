@@ -1,5 +1,6 @@
 package io.tidemark.testkit.restore;
 
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Change;
 import io.tidemark.api.GroupId;
@@ -20,6 +21,7 @@ import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileWriter;
+import io.tidemark.archive.format.LogObjects;
 import io.tidemark.archive.format.SealedFile;
 import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.archive.storage.ObjectStore;
@@ -27,6 +29,7 @@ import io.tidemark.coverage.ReportCodec;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -36,7 +39,10 @@ import java.util.stream.Stream;
  * and the coordinator. Different groups may write concurrently.
  */
 public final class SyntheticBackupWriter {
-  private static final int FULL_REPORT_PERIOD = 30;
+  private static final int FULL_REPORT_PERIOD = 120;
+
+  /** A sealed segment, and its name in a direct upload. */
+  record SealedSegment(String name, byte[] content) {}
 
   private final ObjectStore store;
   private final BackupLayout layout;
@@ -57,6 +63,19 @@ public final class SyntheticBackupWriter {
    * Uploads the next segment of a group, which holds {@code changes} and closes {@code closedTs}.
    */
   public void writeSegment(int groupIndex, Stream<Change> changes, long closedTs) {
+    SealedSegment segment = sealSegment(groupIndex, changes, closedTs);
+    store.putImmutable(segment.name(), segment.content());
+  }
+
+  /** Uploads {@code segments}, which close {@code closedTs}, as one object. */
+  void writeCombinedObject(List<SealedSegment> segments, long closedTs) {
+    store.putImmutable(
+        layout.generateCombinedName(Timestamps.toInstant(closedTs), "uploader", Set.of()),
+        LogObjects.combineSegments(Lists.transform(segments, SealedSegment::content)));
+  }
+
+  /** Seals the next segment of a group, which the caller must upload. */
+  SealedSegment sealSegment(int groupIndex, Stream<Change> changes, long closedTs) {
     var group = new GroupId(groupIndex + 1);
     List<Change> sorted = changes.sorted(Change.STORAGE_ORDER).toList();
     FlushReport parent = lastReports.get(group);
@@ -82,7 +101,8 @@ public final class SyntheticBackupWriter {
         SegmentFooter.newBuilder()
             .setReport(
                 ReportCodec.encodeReport(
-                    report, report.sequence() % FULL_REPORT_PERIOD == 0 ? null : parent));
+                    report,
+                    (report.sequence() + groupIndex) % FULL_REPORT_PERIOD == 0 ? null : parent));
     footer
         .addIntervalsBuilder()
         .setGroup(group.value())
@@ -90,11 +110,11 @@ public final class SyntheticBackupWriter {
         .setLastOffset(watermark.offset());
     BlockFileWriter writer = createWriter();
     sorted.forEach(writer::addChange);
-    store.putImmutable(
+    lastReports.put(group, report);
+    return new SealedSegment(
         layout.getSegmentName(
             Timestamps.toInstant(closedTs), report.node(), report.runId(), report.sequence()),
         writer.sealSegment(footer.build()).content());
-    lastReports.put(group, report);
   }
 
   /** Writes the empty base snapshot and the checkpoint, which every group must have closed. */

@@ -53,6 +53,7 @@ public final class AdvancerBenchmark {
   private static final TaskName TASK_NAME = new TaskName("benchmark");
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+  private static final Duration WRONG_PUBLISH_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration MAX_WARM_UP = Duration.ofSeconds(20);
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
 
@@ -67,7 +68,7 @@ public final class AdvancerBenchmark {
   private final CheckpointStore checkpoints;
   private final SyntheticStore store;
   private final RateLimiter flushLimiter =
-      RateLimiter.create(1.0 / AdvancerOptions.FLUSH_INTERVAL.toSeconds(), Duration.ofMillis(1));
+      RateLimiter.create(1 / toSeconds(AdvancerOptions.FLUSH_INTERVAL), Duration.ofMillis(1));
   private boolean checkpointsExact = true;
 
   private AdvancerBenchmark(
@@ -225,9 +226,9 @@ public final class AdvancerBenchmark {
   private void checkUnreportedRegion() throws InterruptedException {
     long droppedTs = timestampSource.getAsLong();
     store.dropRegion();
-    Thread.sleep(AdvancerOptions.FLUSH_INTERVAL.dividedBy(4));
+    Thread.sleep(MOVE_AGE);
     fleet.reportFlush(closeNextFlush());
-    Thread.sleep(AdvancerOptions.FLUSH_INTERVAL);
+    Thread.sleep(WRONG_PUBLISH_TIMEOUT);
     checkpointsExact &= checkpoints.readCheckpoint().getFloorTs() < droppedTs;
   }
 

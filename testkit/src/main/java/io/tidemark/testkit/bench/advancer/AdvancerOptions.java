@@ -2,6 +2,7 @@ package io.tidemark.testkit.bench.advancer;
 
 import static io.tidemark.runtime.text.InputChecks.checkRange;
 
+import io.tidemark.coordinator.client.TaskOptions;
 import java.time.Duration;
 import java.util.List;
 
@@ -23,9 +24,10 @@ public record AdvancerOptions(
     Duration duration,
     long seed,
     List<String> jvmOptions) {
-  static final Duration FLUSH_INTERVAL = Duration.ofSeconds(2);
+  static final Duration FLUSH_INTERVAL = TaskOptions.DEFAULT_FLUSH_INTERVAL;
 
   private static final double LOCK_DURATION_SECONDS = 0.02;
+  private static final Duration MAX_SLOW_NODE_DELAY = Duration.ofSeconds(1);
   private static final int MAX_NODE_COUNT = 5000;
   private static final int MAX_REGION_COUNT = 20_000_000;
 
@@ -34,16 +36,12 @@ public record AdvancerOptions(
     checkRange("--regions", regionCount, nodeCount, MAX_REGION_COUNT);
     checkRange("--churn-per-minute", churnPerMinute, 0, 1_000_000);
     checkRange("--rate", writesPerSecond, 0, 100_000L * nodeCount);
-    checkRange(
-        "--duration in seconds",
-        duration.toSeconds(),
-        FLUSH_INTERVAL.toSeconds(),
-        Duration.ofDays(1).toSeconds());
+    checkRange("--duration in seconds", duration.toSeconds(), 1, Duration.ofDays(1).toSeconds());
     checkRange(
         "--slow-node-delay in milliseconds",
         slowNodeDelay.toMillis(),
         0,
-        FLUSH_INTERVAL.toMillis() / 2);
+        MAX_SLOW_NODE_DELAY.toMillis());
     jvmOptions = List.copyOf(jvmOptions);
   }
 

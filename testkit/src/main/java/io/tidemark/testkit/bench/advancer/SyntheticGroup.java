@@ -20,7 +20,7 @@ final class SyntheticGroup {
   private static final Duration FINAL_WATERMARK_LIFETIME = Duration.ofSeconds(20);
   private static final Duration PREDECESSOR_LIFETIME = Duration.ofMinutes(2);
   private static final int MAX_LOCK_AGE_MILLIS = 50;
-  private static final int MAX_SLOW_LOCK_AGE_MILLIS = 900;
+  private static final int MAX_SLOW_LOCK_AGE_MILLIS = 200;
   private static final double SLOW_LOCK_SHARE = 0.01;
   private static final long KEY_COUNT = 1L << Integer.SIZE;
 

@@ -1,0 +1,254 @@
+package io.tidemark.agent.upload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Server;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
+import io.tidemark.api.Change;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.ProtocolVersion;
+import io.tidemark.api.TaskName;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.AgentGrpc;
+import io.tidemark.api.proto.RelaySegmentRequest;
+import io.tidemark.api.proto.RelaySegmentResponse;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.format.BlockFileReader;
+import io.tidemark.archive.format.BlockFileWriter;
+import io.tidemark.archive.format.LogObjects;
+import io.tidemark.archive.proto.SegmentFooter;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.metadata.topology.Member;
+import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.runtime.config.BackupConfig;
+import io.tidemark.runtime.rpc.RpcErrors;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Four nodes relay over real gRPC connections to one directory. */
+@Timeout(120)
+class SegmentRouterTest {
+  private static final int NODE_COUNT = 4;
+
+  /** The router and the combiner of one node. */
+  private final class Node extends AgentGrpc.AgentImplBase {
+    final String name;
+    final SegmentCombiner combiner;
+    final SegmentRouter router;
+    final Server server;
+    final ManagedChannel channel;
+    volatile Runnable beforePut = () -> {};
+
+    Node(String name) throws IOException {
+      this.name = name;
+      var config = new BackupConfig(true, true, false, true, 1);
+      var uploader = new Uploader(spec, config, _ -> createInterceptedStore());
+      combiner = new SegmentCombiner(name, spec.flushInterval(), uploader);
+      var peers =
+          new RelayPeers(
+              SegmentRouterTest.this::listMembers, member -> nodes.get(member.name()).channel);
+      router = new SegmentRouter(name, config, () -> activeVersion, peers, uploader, combiner);
+      server =
+          NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
+              .addService(this)
+              .build()
+              .start();
+      channel =
+          Grpc.newChannelBuilderForAddress(
+                  "127.0.0.1", server.getPort(), InsecureChannelCredentials.create())
+              .build();
+    }
+
+    @Override
+    public void relaySegment(
+        RelaySegmentRequest request, StreamObserver<RelaySegmentResponse> observer) {
+      RpcErrors.respond(
+          observer,
+          () ->
+              RelaySegmentResponse.newBuilder()
+                  .setObjectName(combiner.storeSegment(request))
+                  .build());
+    }
+
+    private ObjectStore createInterceptedStore() {
+      return Reflection.newProxy(
+          ObjectStore.class,
+          (_, method, arguments) -> {
+            if (method.getName().equals("putImmutable")) {
+              beforePut.run();
+            }
+            try {
+              return method.invoke(store, arguments);
+            } catch (InvocationTargetException e) {
+              throw e.getCause();
+            }
+          });
+    }
+  }
+
+  private final NavigableMap<String, Node> nodes = new TreeMap<>();
+  private volatile ProtocolVersion activeVersion = ProtocolVersion.V2;
+  private TaskSpec spec;
+  private BackupLayout layout;
+  private ObjectStore store;
+  private long tick;
+
+  @BeforeEach
+  void startNodes(@TempDir Path directory) throws IOException {
+    spec =
+        new TaskSpec(
+            new TaskName("ledger"),
+            IncarnationId.generate(),
+            "file://" + directory,
+            1,
+            KeyRanges.ALL,
+            Duration.ofMinutes(1),
+            null,
+            null);
+    layout = new BackupLayout(spec.name(), spec.incarnation());
+    store = ObjectStores.open(spec.storageUrl());
+    for (int number = 1; number <= NODE_COUNT; number++) {
+      nodes.put("node-" + number, new Node("node-" + number));
+    }
+  }
+
+  @AfterEach
+  void stopNodes() {
+    for (Node node : nodes.values()) {
+      node.combiner.close();
+      node.channel.shutdownNow();
+      node.server.shutdownNow();
+    }
+    store.close();
+  }
+
+  @Test
+  void teamSharesOneObjectOfItsFirstUploader() {
+    waitForOneObjectOf("node-1");
+  }
+
+  @Test
+  void teamMovesToASecondUploaderWhenTheFirstIsDead() {
+    nodes.get("node-1").server.shutdownNow();
+    nodes.get("node-1").combiner.close();
+    waitForOneObjectOf("node-2");
+  }
+
+  @Test
+  void hungUploaderCostsAHedge() {
+    nodes.get("node-1").beforePut = new Semaphore(0)::acquireUninterruptibly;
+    waitForOneObjectOf("node-2");
+  }
+
+  @Test
+  void nodesThatCannotReachStorageRelay() {
+    Stream.of("node-1", "node-3", "node-4").map(nodes::get).forEach(SegmentRouterTest::refusePuts);
+    waitForOneObjectOf("node-2");
+  }
+
+  @Test
+  void uploadsDirectlyWhenTwoUploadersFail() {
+    nodes.headMap("node-3").values().forEach(SegmentRouterTest::refusePuts);
+    assertThat(storeAndCheckSegment(nodes.get("node-4")))
+        .contains("node-4")
+        .doesNotContain("combined");
+  }
+
+  @Test
+  void uploadsDirectlyBeforeProtocolVersion2() {
+    activeVersion = ProtocolVersion.V1;
+    assertThat(flushNodes()).hasSize(NODE_COUNT).noneMatch(BackupLayout::isCombinedName);
+  }
+
+  @Test
+  void refusesASegmentThatWasDamagedInTransit() {
+    var request =
+        RelaySegmentRequest.newBuilder()
+            .setNode("node-2")
+            .setContent(ByteString.copyFromUtf8("damaged"))
+            .build();
+    assertThatThrownBy(() -> nodes.get("node-1").combiner.storeSegment(request))
+        .hasMessageContaining("damaged in transit");
+  }
+
+  private static void refusePuts(Node node) {
+    node.beforePut =
+        () -> {
+          throw new UnavailableException("503");
+        };
+  }
+
+  /** A node that the scheduler delays gets its own object, so not every tick has only one. */
+  private void waitForOneObjectOf(String uploader) {
+    Set<String> names;
+    do {
+      names = flushNodes();
+    } while (names.size() > 1
+        || !BackupLayout.findSegmentNode(names.iterator().next()).orElseThrow().equals(uploader));
+    assertThat(names).allMatch(BackupLayout::isCombinedName);
+  }
+
+  private Set<String> flushNodes() {
+    tick++;
+    return nodes.values().stream()
+        .gather(Gatherers.mapConcurrent(NODE_COUNT, this::storeAndCheckSegment))
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the name of the object, which must hold the segment as soon as the router returns. */
+  private String storeAndCheckSegment(Node node) {
+    var change = new Change(Key.ofUtf8(node.name), tick, ByteString.EMPTY);
+    var writer = new BlockFileWriter(spec.incarnation(), Encryption.NONE);
+    writer.addChange(change);
+    var content =
+        ByteString.copyFrom(writer.sealSegment(SegmentFooter.getDefaultInstance()).content());
+    String directName = layout.getSegmentName(Instant.EPOCH, node.name, 1, tick);
+    String name =
+        layout.getRootDirectory()
+            + node.router.storeSegment(
+                new SegmentRouter.Upload(
+                    directName, content, 1, tick, tick, Uploader.Mode.LOW_LATENCY));
+    assertThat(store.containsObject(name)).as("%s is in storage", name).isTrue();
+    int sizeBytes = store.getObject(name).orElseThrow().content().length;
+    assertThat(LogObjects.openSegments(store, name, sizeBytes, Encryption.NONE))
+        .flatMap(BlockFileReader::readChanges)
+        .contains(change);
+    return name;
+  }
+
+  private List<Member> listMembers() {
+    return nodes.keySet().stream()
+        .map(name -> new Member(name, MemberRole.NODE, "", Map.of()))
+        .toList();
+  }
+}

@@ -1,0 +1,93 @@
+package io.tidemark.restore.maintenance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import io.tidemark.restore.maintenance.AgentWrittenBackup.Group;
+import io.tidemark.restore.maintenance.AgentWrittenBackup.Upload;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads and compacts logs whose objects hold the segments of several nodes. */
+class CombinedLogTest extends MaintenanceFixture {
+  @Test
+  void provesADeltaWhoseParentHasALaterName() {
+    source.runWorkload(1, 2);
+    Upload parent = sealNextSegment(source.lowGroup, "a");
+    Upload delta = sealNextSegment(source.lowGroup, "b");
+    long provenTs = delta.closedTs();
+    source.publishCheckpoint(source.lowGroup);
+    source.finishUpload(delta);
+    var _ = source.storeCombined(List.of(parent, sealNextSegment(source.highGroup, "n")));
+
+    assertThat(source.openBackup().getCheckpointTs()).isEqualTo(provenTs);
+    source.assertWindowIsExact();
+  }
+
+  @Test
+  void keepsAnObjectUntilAllOfItsSegmentsAreCompacted() {
+    source.flushGroups(source.lowGroup, source.highGroup, source.emptyGroup);
+    Upload late = source.emptyGroup.sealSegment();
+    Upload duplicate = source.lowGroup.sealSegment();
+    source.finishUpload(duplicate);
+    source.runWorkload(3, 2);
+    compactLog();
+    String name = source.storeCombined(List.of(duplicate, late));
+    compactLog();
+    assertThat(listLog()).containsExactly(name);
+
+    source.flushGroups(source.lowGroup, source.highGroup, source.emptyGroup);
+    source.runWorkload(1, 2);
+    compactLog();
+    assertThat(listLog()).isEmpty();
+    source.assertWindowIsExact();
+  }
+
+  /** Segments land alone or combined, in any order and more than once, also after a compaction. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void staysExactThroughHedgesAndCompaction(int seed) {
+    var random = new Random(seed);
+    List<Upload> hedges = new ArrayList<>();
+    for (int round = 0; round < 25; round++) {
+      List<Upload> uploads = new ArrayList<>(hedges);
+      hedges.clear();
+      for (int flush = random.nextInt(3); flush >= 0; flush--) {
+        uploads.add(sealNextSegment(source.lowGroup, "a" + random.nextInt(9)));
+        uploads.add(sealNextSegment(source.highGroup, "n" + random.nextInt(9)));
+      }
+      uploads.add(source.lowGroup.sealSegment());
+      uploads.stream().filter(_ -> random.nextInt(4) == 0).forEach(hedges::add);
+      Collections.shuffle(uploads, random);
+      for (List<Upload> batch : Lists.partition(uploads, 1 + random.nextInt(3))) {
+        var _ = source.storeCombined(batch);
+      }
+      source.publishCheckpoint(source.lowGroup, source.highGroup);
+      if (random.nextInt(4) == 0) {
+        compactLog();
+        source.assertWindowIsExact();
+      }
+    }
+    source.assertWindowIsExact();
+    source.runWorkload(1, 1);
+    compactLog();
+    assertThat(listLog()).isEmpty();
+    source.assertWindowIsExact();
+  }
+
+  private Upload sealNextSegment(Group group, String key) {
+    source.advanceTime(Duration.ofMillis(700));
+    group.commitWrite(key);
+    return group.sealSegment();
+  }
+
+  private List<String> listLog() {
+    return source.listNames(source.layout.getLogDirectory());
+  }
+}
