@@ -69,8 +69,7 @@ public final class Coordinator implements AutoCloseable {
         Role.READER,
         Map.of(TaskQueryGrpc.getPollCheckpointMethod(), Role.CLIENT));
     warmUpTask = PeriodicTask.start("warm-up", WARM_UP_INTERVAL, new StandbyWarmUp(context));
-    candidate =
-        metadata.getElection(MemberRole.COORDINATOR).joinElection(server.getName(), ownerService);
+    candidate = metadata.joinElection(server, MemberRole.COORDINATOR, ownerService);
   }
 
   /**

@@ -6,7 +6,9 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Names;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.metadata.election.Candidate;
 import io.tidemark.metadata.election.Election;
+import io.tidemark.metadata.election.ElectionListener;
 import io.tidemark.metadata.election.TimestampBound;
 import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.metadata.task.TaskSpec;
@@ -22,6 +24,7 @@ import io.tidemark.metadata.zookeeper.DocumentDirectory;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.rpc.RunProbe;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
@@ -36,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * write is idempotent, so it can then be repeated.
  */
 public final class MetadataClient implements AutoCloseable {
-  /** For election candidates: a dead leader is replaced after about this long. */
+  /** For election candidates: a leader that is cut off from ZooKeeper is replaced after this. */
   public static final Duration ELECTION_SESSION_TIMEOUT = Duration.ofSeconds(3);
 
   /** For processes that join no election, where expiry only marks the member as not live. */
@@ -169,6 +172,24 @@ public final class MetadataClient implements AutoCloseable {
   /** Returns the election among the processes of {@code role}. */
   public Election getElection(MemberRole role) {
     return new Election(session, "/elections/" + role.name().toLowerCase(Locale.ROOT));
+  }
+
+  /** Joins the election of {@code role} as a standby that deposes a leader which has stopped. */
+  public Candidate joinElection(ServerContext context, MemberRole role, ElectionListener listener) {
+    // Starts to fill the cache.
+    var _ = membership.getCachedMembers(role);
+    return getElection(role)
+        .joinElection(
+            context.getName(),
+            listener,
+            (name, timeout) ->
+                // A leader of release 0.4.0 writes no heartbeat and answers no probe.
+                !clusterVersion.getActiveVersion().isAtLeast(ProtocolVersion.V2)
+                    || membership
+                        .findCachedMember(name)
+                        .map(leader -> context.getChannelPool().getChannel(name, leader.address()))
+                        .map(channel -> RunProbe.isAnswering(channel, timeout))
+                        .orElse(true));
   }
 
   public ShutdownRecords getShutdownRecords() {

@@ -1,17 +1,13 @@
 package io.tidemark.placement;
 
-import io.grpc.StatusRuntimeException;
-import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.NodeAddress;
-import io.tidemark.api.proto.PlacementGrpc;
 import io.tidemark.api.proto.ReportGroupsRequest;
-import io.tidemark.client.routing.PlacementAddresses;
+import io.tidemark.client.routing.PlacementClient;
+import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
-import io.tidemark.runtime.rpc.RpcErrors;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -21,11 +17,10 @@ import java.util.function.Supplier;
  */
 public final class HeartbeatSender implements AutoCloseable {
 
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
   private final NodeAddress node;
-  private final PlacementAddresses placementAddresses;
-  private final ChannelPool channels;
+  private final PlacementClient placement;
   private final Supplier<List<LedGroup>> groupSupplier;
   private final HeartbeatEncoder encoder = new HeartbeatEncoder();
   private final PeriodicTask task;
@@ -38,8 +33,7 @@ public final class HeartbeatSender implements AutoCloseable {
       ChannelPool channels,
       Supplier<List<LedGroup>> groupSupplier) {
     this.node = NodeAddress.newBuilder().setName(nodeName).setAddress(advertisedAddress).build();
-    this.placementAddresses = new PlacementAddresses(config);
-    this.channels = channels;
+    placement = new PlacementClient(config, channels);
     this.groupSupplier = groupSupplier;
     task =
         PeriodicTask.start(
@@ -57,24 +51,13 @@ public final class HeartbeatSender implements AutoCloseable {
   }
 
   private void reportToLeader() {
-    List<String> failures = new ArrayList<>();
-    while (failures.size() < placementAddresses.getAddresses().size()) {
-      String address = placementAddresses.getPresumedLeader();
-      try {
-        if (!sendHeartbeat(address)) {
-          sendHeartbeat(address); // Complete this time, for the rejected groups.
-        }
-        return;
-      } catch (StatusRuntimeException e) {
-        failures.add(address + ": " + RpcErrors.fromThrowable(e).getMessage());
-        placementAddresses.recordFailure(address, e);
-      }
+    if (!sendHeartbeat()) {
+      sendHeartbeat(); // Complete this time, for the rejected groups.
     }
-    throw new UnavailableException("no placement server accepted the heartbeat: " + failures);
   }
 
-  /** Returns whether the server at {@code address} applied the heartbeat of every group. */
-  private boolean sendHeartbeat(String address) {
+  /** Returns whether the leader applied the heartbeat of every group. */
+  private boolean sendHeartbeat() {
     List<LedGroup> groups = groupSupplier.get();
     var request =
         ReportGroupsRequest.newBuilder()
@@ -82,9 +65,8 @@ public final class HeartbeatSender implements AutoCloseable {
             .addAllGroups(encoder.encodeHeartbeats(groups))
             .build();
     List<Integer> rejectedGroups =
-        PlacementGrpc.newBlockingStub(channels.getChannel(address))
-            .withDeadlineAfter(CALL_TIMEOUT)
-            .reportGroups(request)
+        placement
+            .callLeader(Deadlines.createDeadline(CALL_TIMEOUT), stub -> stub.reportGroups(request))
             .getRejectedGroupsList();
     encoder.acknowledgeGroups(
         groups.stream().filter(led -> !rejectedGroups.contains(led.group().value())).toList());

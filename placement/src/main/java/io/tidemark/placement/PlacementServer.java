@@ -48,10 +48,7 @@ public final class PlacementServer implements AutoCloseable {
                 PlacementGrpc.getRemoveNodeMethod(),
                 Role.ADMIN));
     boundCopy = new BoundCopy(context.getDataDirectory(), metadata.getTimestampBound()::readBound);
-    candidate =
-        metadata
-            .getElection(MemberRole.PLACEMENT)
-            .joinElection(context.getName(), new TermListener());
+    candidate = metadata.joinElection(context, MemberRole.PLACEMENT, new TermListener());
   }
 
   @Override

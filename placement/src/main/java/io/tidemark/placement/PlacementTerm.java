@@ -1,6 +1,7 @@
 package io.tidemark.placement;
 
 import com.google.common.base.Ticker;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.client.admin.ClusterAdmin;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.election.Term;
@@ -13,16 +14,25 @@ import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.OptionalLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The state and background work of one term as the placement leader. It is never reused. */
 final class PlacementTerm implements AutoCloseable {
   private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(300);
   private static final Duration UPGRADE_CHECK_INTERVAL = Duration.ofSeconds(2);
 
-  /** ZooKeeper's leader may have last seen the session one renewal before the latest one. */
-  private static final Duration LEASE_DURATION =
-      MetadataClient.ELECTION_SESSION_TIMEOUT.minus(RENEWAL_INTERVAL.multipliedBy(2));
+  /**
+   * The time without timestamps after a leader has failed, and the longest outage of ZooKeeper that
+   * stops none. It ends before the election session can, on which a successor of 0.4.0 relies.
+   */
+  private static final Duration LEASE_DURATION = Duration.ofSeconds(2);
 
+  private static final Logger logger = LoggerFactory.getLogger(PlacementTerm.class);
+
+  private final Term term;
+  private final TimestampBound bound;
   private final TimestampOracle oracle;
   private final RoutingTable routingTable;
   private final FleetController fleet;
@@ -35,10 +45,19 @@ final class PlacementTerm implements AutoCloseable {
       ClusterAdmin admin,
       ServerContext context,
       long predecessorBoundTs) {
-    TimestampBound bound = metadata.getTimestampBound();
+    this.term = term;
+    bound = metadata.getTimestampBound();
+    OptionalLong releasedTs = bound.readReleasedTs(predecessorBoundTs);
+    OptionalLong renewalNanos = term.findPredecessorNanos();
     oracle =
         new TimestampOracle(
-            InstantSource.system(), Ticker.systemTicker(), LEASE_DURATION, predecessorBoundTs);
+            InstantSource.system(),
+            Ticker.systemTicker(),
+            LEASE_DURATION,
+            releasedTs.orElse(predecessorBoundTs),
+            releasedTs.isEmpty() && renewalNanos.isPresent()
+                ? renewalNanos.getAsLong() + LEASE_DURATION.toNanos()
+                : System.nanoTime());
     routingTable =
         new RoutingTable(
             term.getEpoch(),
@@ -75,5 +94,10 @@ final class PlacementTerm implements AutoCloseable {
     leaseRenewal.close();
     upgradeCheck.close();
     fleet.close();
+    try {
+      oracle.stopAllocation().ifPresent(lastTs -> bound.releaseBound(term, lastTs));
+    } catch (UnavailableException e) {
+      logger.info("The next leader must wait for the timestamp lease: {}", e.getMessage());
+    }
   }
 }

@@ -3,19 +3,25 @@ package io.tidemark.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.grpc.Deadline;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.RegionSet;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.proto.GetTimestampsRequest;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.routing.PlacementClient;
 import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.election.TimestampBound;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.ServerSettings;
 import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -50,12 +56,15 @@ class PlacementServerTest {
           firstTs = client.fetchTimestamp();
           assertThat(fetchGroup(client)).isEqualTo(GROUP.group());
         }
-        long boundTs = metadata.getTimestampBound().readBound();
+        TimestampBound bound = metadata.getTimestampBound();
+        long boundTs = bound.readBound();
+        long releasedTs = bound.readReleasedTs(boundTs).orElseThrow();
 
         try (var _ = new PlacementServer(second)) {
           long secondTs = client.fetchTimestamp();
 
-          assertThat(boundTs).isStrictlyBetween(firstTs, secondTs);
+          assertThat(releasedTs).isStrictlyBetween(firstTs, secondTs).isLessThan(boundTs);
+          assertThat(bound.readReleasedTs(bound.readBound())).isEmpty();
           assertThat(Timestamps.toInstant(secondTs)).isBeforeOrEqualTo(Instant.now());
           assertThat(fetchGroup(client)).isEqualTo(GROUP.group());
         }
@@ -84,6 +93,29 @@ class PlacementServerTest {
         assertThat(fetchGroup(client)).isEqualTo(GROUP.group());
         assertThat(client.fetchTimestamp()).isPositive();
       }
+    }
+  }
+
+  @Test
+  void callLeavesASilentServerAsSoonAsAnotherLeads() throws Exception {
+    try (TestingServer zooKeeper = startZooKeeper();
+        ServerContext leader = openContext("placement-1", zooKeeper);
+        var _ = new PlacementServer(leader);
+        var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var channels = new ChannelPool(leader.getConfig())) {
+      String address = leader.getAdvertisedAddress();
+      try (var client =
+          TidemarkClient.connect(createConfig(zooKeeper, List.of(address)), channels)) {
+        assertThat(client.fetchTimestamp()).isPositive();
+      }
+      List<String> addresses = List.of("127.0.0.1:" + silent.getLocalPort(), address);
+      var placement = new PlacementClient(createConfig(zooKeeper, addresses), channels);
+      var request = GetTimestampsRequest.newBuilder().setCount(1).build();
+
+      // The deadline precedes the timeout of the first attempt.
+      Deadline deadline = Deadlines.createDeadline(Duration.ofMillis(2900));
+      assertThat(placement.callLeader(deadline, stub -> stub.getTimestamps(request)).getFirstTs())
+          .isPositive();
     }
   }
 

@@ -24,7 +24,7 @@ public final class PlacementAddresses {
   private List<String> addresses;
   private int leaderIndex;
 
-  public PlacementAddresses(ClusterConfig config) {
+  PlacementAddresses(ClusterConfig config) {
     configuredAddresses = AddressList.ofPlacement(config);
     addresses = combineAddresses();
   }
@@ -39,16 +39,16 @@ public final class PlacementAddresses {
         .asRuntimeException(trailers);
   }
 
-  public synchronized List<String> getAddresses() {
+  synchronized List<String> getAddresses() {
     return addresses;
   }
 
-  public synchronized String getPresumedLeader() {
+  synchronized String getPresumedLeader() {
     return addresses.get(leaderIndex);
   }
 
   /** Adopts the addresses in {@code failure}, and stops presuming that {@code address} leads. */
-  public synchronized void recordFailure(String address, StatusRuntimeException failure) {
+  synchronized void recordFailure(String address, StatusRuntimeException failure) {
     String presumedLeader = getPresumedLeader();
     Metadata trailers = failure.getTrailers();
     Iterable<String> reported = trailers == null ? null : trailers.getAll(ADDRESS_TRAILER);
@@ -60,6 +60,13 @@ public final class PlacementAddresses {
     int index = addresses.indexOf(presumedLeader);
     leaderIndex =
         index < 0 || address.equals(presumedLeader) ? (index + 1) % addresses.size() : index;
+  }
+
+  /** Presumes that {@code address} leads, unless it is no longer one of the addresses. */
+  synchronized void recordLeader(String address) {
+    if (addresses.contains(address)) {
+      leaderIndex = addresses.indexOf(address);
+    }
   }
 
   private List<String> combineAddresses() {

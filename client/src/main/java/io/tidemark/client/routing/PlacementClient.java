@@ -1,11 +1,17 @@
 package io.tidemark.client.routing;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.MoreExecutors;
+import io.grpc.Context;
 import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.GetTimestampsRequest;
 import io.tidemark.api.proto.PlacementGrpc;
 import io.tidemark.runtime.concurrent.Backoff;
 import io.tidemark.runtime.concurrent.Deadlines;
@@ -15,13 +21,18 @@ import io.tidemark.runtime.rpc.RpcErrors;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Calls the elected placement server, which it finds by trying each address. Thread-safe. */
 public final class PlacementClient {
-  /** Bounds the time lost to a paused server. It doubles once no address has answered. */
-  private static final Duration INITIAL_ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
+  /** Long enough for the complete heartbeats that a new leader receives from all nodes at once. */
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
+
+  /** While a call is pending, the other servers are asked this often whether they lead. */
+  private static final Duration SEARCH_INTERVAL = Duration.ofMillis(200);
 
   private final PlacementAddresses addresses;
   private final ChannelPool channels;
@@ -45,14 +56,10 @@ public final class PlacementClient {
       throw new InvalidInputException("placement_addresses is empty");
     }
     var backoff = new Backoff(deadline);
-    Duration attemptTimeout = INITIAL_ATTEMPT_TIMEOUT;
     for (int attempt = 1; ; attempt++) {
       String address = addresses.getPresumedLeader();
-      var stub =
-          PlacementGrpc.newBlockingStub(channels.getChannel(address))
-              .withDeadline(deadline.minimum(Deadlines.createDeadline(attemptTimeout)));
       try {
-        return rpc.apply(stub);
+        return callServer(address, deadline, rpc);
       } catch (StatusRuntimeException e) {
         if (e.getStatus().getCode() == Status.Code.RESOURCE_EXHAUSTED) {
           backoff.awaitRetry("placement server " + address + " is overloaded");
@@ -66,8 +73,54 @@ public final class PlacementClient {
         addresses.recordFailure(address, e);
         if (attempt % addresses.getAddresses().size() == 0 || deadline.isExpired()) {
           backoff.awaitRetry(describeFailure());
-          attemptTimeout = INITIAL_ATTEMPT_TIMEOUT.multipliedBy(2);
         }
+      }
+    }
+  }
+
+  /**
+   * Cancels the call as soon as another server leads. A paused or powerless server then costs no
+   * timeout, and a slow leader is not given up.
+   */
+  private <T> T callServer(
+      String address, Deadline deadline, Function<PlacementGrpc.PlacementBlockingStub, T> rpc) {
+    var stub =
+        PlacementGrpc.newBlockingStub(channels.getChannel(address))
+            .withDeadline(deadline.minimum(Deadlines.createDeadline(ATTEMPT_TIMEOUT)));
+    Context.CancellableContext call = Context.current().withCancellation();
+    long intervalNanos = SEARCH_INTERVAL.toNanos();
+    Future<?> search =
+        ForkJoinPool.commonPool()
+            .scheduleWithFixedDelay(
+                () -> searchLeader(address, call), intervalNanos, intervalNanos, NANOSECONDS);
+    Context previous = call.attach();
+    try {
+      return rpc.apply(stub);
+    } finally {
+      search.cancel(/* mayInterruptIfRunning= */ false);
+      call.detachAndCancel(previous, null);
+    }
+  }
+
+  /** Only the leader issues a timestamp. Never blocks. */
+  private void searchLeader(String calledAddress, Context.CancellableContext call) {
+    var request = GetTimestampsRequest.newBuilder().setCount(1).build();
+    for (String address : addresses.getAddresses()) {
+      if (!address.equals(calledAddress)) {
+        var stub =
+            PlacementGrpc.newFutureStub(channels.getChannel(address))
+                .withDeadlineAfter(ATTEMPT_TIMEOUT);
+        var _ =
+            Futures.transform(
+                stub.getTimestamps(request),
+                _ -> {
+                  addresses.recordLeader(address);
+                  return call.cancel(
+                      Status.UNAVAILABLE
+                          .withDescription("no response, and %s leads".formatted(address))
+                          .asRuntimeException());
+                },
+                MoreExecutors.directExecutor());
       }
     }
   }

@@ -1,7 +1,9 @@
 package io.tidemark.metadata.election;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
+import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.concurrent.ThreadLostError;
 import java.time.Duration;
 import java.util.Optional;
@@ -15,38 +17,44 @@ import org.slf4j.LoggerFactory;
 public final class Candidate implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(Candidate.class);
 
-  /** How often the latch's local state is polled during a term. Polling sends no request. */
+  /** How often the latch's local state is polled. Polling sends no request. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private static final Duration REJOIN_DELAY = Duration.ofMillis(200);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   private final ZooKeeperSession session;
+  private final Election election;
   private final String electionPath;
   private final String processName;
   private final ElectionListener listener;
+  private final LeaderMonitor monitor;
   private final CountDownLatch closeRequested = new CountDownLatch(1);
   private final Thread thread;
 
   private Candidate(
       ZooKeeperSession session,
-      String electionPath,
+      Election election,
       String processName,
-      ElectionListener listener) {
+      ElectionListener listener,
+      LeaderProbe probe) {
     this.session = session;
-    this.electionPath = electionPath;
+    this.election = election;
+    electionPath = election.getPath();
     this.processName = processName;
     this.listener = listener;
+    monitor = new LeaderMonitor(session, election, probe);
     thread =
         Thread.ofVirtual().name("election").unstarted(ThreadLostError.guardLoop(this::runTerms));
   }
 
   static Candidate start(
       ZooKeeperSession session,
-      String electionPath,
+      Election election,
       String processName,
-      ElectionListener listener) {
-    var candidate = new Candidate(session, electionPath, processName, listener);
+      ElectionListener listener,
+      LeaderProbe probe) {
+    var candidate = new Candidate(session, election, processName, listener, probe);
     candidate.thread.start();
     return candidate;
   }
@@ -56,6 +64,7 @@ public final class Candidate implements AutoCloseable {
   public void close() {
     closeRequested.countDown();
     Uninterruptibles.joinUninterruptibly(thread, CLOSE_TIMEOUT);
+    monitor.close();
   }
 
   private void runTerms() {
@@ -77,20 +86,43 @@ public final class Candidate implements AutoCloseable {
         "join " + electionPath,
         curator -> {
           latch.start();
-          while (!latch.await(REJOIN_DELAY.toMillis(), TimeUnit.MILLISECONDS)) {
+          while (!latch.await(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
             if (closeRequested.getCount() == 0) {
               return Optional.empty();
             }
+            checkLeader();
           }
           // A znode that was once the oldest stays the oldest for as long as it exists.
           String path = latch.getLastPathIsLeader();
           return Optional.ofNullable(curator.checkExists().forPath(path))
-              .map(stat -> new Term(session, path, stat.getCzxid()));
+              .map(
+                  stat ->
+                      new Term(
+                          session,
+                          path,
+                          election.getHeartbeatPath(),
+                          stat.getCzxid(),
+                          monitor.readLastHeartbeatNanos()));
         });
+  }
+
+  /** An outage of ZooKeeper must not cost a standby its position in the election. */
+  private void checkLeader() {
+    try {
+      monitor.checkLeader(processName);
+    } catch (UnavailableException e) {
+      logger.debug("Cannot check the leader of {}", electionPath, e);
+    }
   }
 
   private void runTerm(LeaderLatch latch, Term term) {
     logger.info("Elected in {} with epoch {}", electionPath, term.getEpoch());
+    // A platform thread, because the term's work can occupy every carrier of the virtual ones.
+    PeriodicTask heartbeats =
+        PeriodicTask.start(
+            Thread.ofPlatform().name("election-heartbeat").daemon(),
+            LeaderMonitor.HEARTBEAT_INTERVAL,
+            term::confirmLeadership);
     try {
       listener.startTerm(term);
       while (latch.hasLeadership()
@@ -102,6 +134,7 @@ public final class Candidate implements AutoCloseable {
       }
     } finally {
       logger.info("Ending the term with epoch {} in {}", term.getEpoch(), electionPath);
+      heartbeats.close();
       listener.endTerm(term);
     }
   }

@@ -16,6 +16,8 @@ public final class Election {
   /** The elected process and the epoch of its term. */
   public record Leader(String name, long epoch) {}
 
+  private static final int ANY_VERSION = -1;
+
   private final ZooKeeperSession session;
   private final String path;
 
@@ -24,11 +26,16 @@ public final class Election {
     this.path = path;
   }
 
+  /** Joins the election without a probe; see {@link LeaderProbe#NONE}. */
+  public Candidate joinElection(String processName, ElectionListener listener) {
+    return joinElection(processName, listener, LeaderProbe.NONE);
+  }
+
   /**
    * Keeps {@code processName} a candidate, also after it loses a term, until the result is closed.
    */
-  public Candidate joinElection(String processName, ElectionListener listener) {
-    return Candidate.start(session, path, processName, listener);
+  public Candidate joinElection(String processName, ElectionListener listener, LeaderProbe probe) {
+    return Candidate.start(session, this, processName, listener, probe);
   }
 
   /** Reads the current leader, which may not have started its term yet. */
@@ -41,11 +48,59 @@ public final class Election {
     return readCandidates().map(Leader::name).toList();
   }
 
+  /**
+   * Ends the term with {@code epoch} without its leader's help, or returns false if it is not
+   * current. Requires protocol version 2, because a placement server of 0.4.0 does not wait for its
+   * predecessor's lease.
+   */
+  public boolean deposeLeader(long epoch) {
+    return deposeLeader(epoch, ANY_VERSION);
+  }
+
+  /** Also returns false if the heartbeat znode no longer has {@code heartbeatVersion}. */
+  boolean deposeLeader(long epoch, int heartbeatVersion) {
+    Optional<String> leaderPath =
+        listCandidatePaths()
+            .findFirst()
+            .filter(first -> readCandidate(first).filter(it -> it.epoch() == epoch).isPresent());
+    return leaderPath.isPresent()
+        && session.runOperation(
+            "depose epoch " + epoch,
+            curator -> {
+              try {
+                curator
+                    .transaction()
+                    .forOperations(
+                        curator
+                            .transactionOp()
+                            .check()
+                            .withVersion(heartbeatVersion)
+                            .forPath(getHeartbeatPath()),
+                        curator.transactionOp().delete().forPath(leaderPath.get()));
+                return true;
+              } catch (KeeperException.BadVersionException | KeeperException.NoNodeException _) {
+                return false;
+              }
+            });
+  }
+
+  String getPath() {
+    return path;
+  }
+
+  /** A write of the leader's own znode would consume the watch of its successor's latch. */
+  String getHeartbeatPath() {
+    return path + "-heartbeat";
+  }
+
   private Stream<Leader> readCandidates() {
+    return listCandidatePaths().map(this::readCandidate).flatMap(Optional::stream);
+  }
+
+  private Stream<String> listCandidatePaths() {
     return session.listChildren(path).stream()
         .sorted(Comparator.comparing(ZKPaths::extractSequentialSuffix))
-        .map(child -> readCandidate(ZKPaths.makePath(path, child)))
-        .flatMap(Optional::stream);
+        .map(child -> ZKPaths.makePath(path, child));
   }
 
   private Optional<Leader> readCandidate(String candidatePath) {

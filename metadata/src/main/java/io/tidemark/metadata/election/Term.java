@@ -3,6 +3,7 @@ package io.tidemark.metadata.election;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.apache.curator.framework.api.transaction.CuratorOp;
 import org.apache.zookeeper.KeeperException;
 
@@ -12,18 +13,36 @@ import org.apache.zookeeper.KeeperException;
 public final class Term {
   private final ZooKeeperSession session;
   private final String path;
+  private final String heartbeatPath;
   private final long epoch;
+  private final OptionalLong predecessorNanos;
   private volatile boolean resigned;
 
-  Term(ZooKeeperSession session, String path, long epoch) {
+  Term(
+      ZooKeeperSession session,
+      String path,
+      String heartbeatPath,
+      long epoch,
+      OptionalLong predecessorNanos) {
     this.session = session;
     this.path = path;
+    this.heartbeatPath = heartbeatPath;
     this.epoch = epoch;
+    this.predecessorNanos = predecessorNanos;
   }
 
   /** Returns the creation zxid of the election znode. A later term has a greater epoch. */
   public long getEpoch() {
     return epoch;
+  }
+
+  /**
+   * Returns a value of {@link System#nanoTime} that follows the start of every successful
+   * transaction of earlier terms, or empty if there was none. A lease that such a transaction
+   * renewed ends at most its duration after this time.
+   */
+  public OptionalLong findPredecessorNanos() {
+    return predecessorNanos;
   }
 
   /**
@@ -48,6 +67,7 @@ public final class Term {
         curator -> {
           var transaction = new ArrayList<>(operations.apply(curator));
           transaction.addFirst(curator.transactionOp().check().forPath(path));
+          transaction.add(curator.transactionOp().setData().forPath(heartbeatPath));
           try {
             curator.transaction().forOperations(transaction);
             return true;

@@ -2,8 +2,10 @@ package io.tidemark.metadata.election;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import java.util.List;
+import java.util.OptionalLong;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.data.Stat;
@@ -17,10 +19,18 @@ import org.apache.zookeeper.data.Stat;
 public final class TimestampBound {
   private static final String PATH = "/timestamp-bound";
 
+  /**
+   * States that the leader has stopped, and that no timestamp above {@code lastTs} has been issued.
+   * It holds until the bound is written again, which changes its zxid from {@code boundZxid}.
+   */
+  record Release(long boundZxid, long lastTs) {}
+
   private final ZooKeeperSession session;
+  private final Document<Release> release;
 
   public TimestampBound(ZooKeeperSession session) {
     this.session = session;
+    release = new Document<>(session, "/timestamp-release", Release.class, new Release(0, 0));
   }
 
   /** Reads the bound, which is 0 in a new cluster. */
@@ -44,6 +54,33 @@ public final class TimestampBound {
                   .withVersion(stat.getVersion())
                   .forPath(PATH, newBound));
         });
+  }
+
+  /**
+   * Lets the successor of {@code term} start just above {@code lastTs}, unless the term has ended.
+   * The caller must have stopped issuing timestamps, and the leases of earlier terms must be over.
+   */
+  public void releaseBound(Term term, long lastTs) {
+    var stat = new Stat();
+    var _ = session.runOperation("read " + PATH, curator -> readOrCreateBound(curator, stat));
+    // A term that is current after the read was also the last to write that bound.
+    if (term.confirmLeadership()) {
+      release.updateValue(_ -> new Release(stat.getMzxid(), lastTs));
+    }
+  }
+
+  /**
+   * Returns the last timestamp that was issued, if the bound is {@code boundTs} and has been
+   * released. Call it after an election, before the bound is raised.
+   */
+  public OptionalLong readReleasedTs(long boundTs) {
+    Release latest = release.readValue();
+    var stat = new Stat();
+    long storedTs =
+        session.runOperation("read " + PATH, curator -> readOrCreateBound(curator, stat));
+    return storedTs == boundTs && stat.getMzxid() == latest.boundZxid()
+        ? OptionalLong.of(latest.lastTs())
+        : OptionalLong.empty();
   }
 
   private static long readOrCreateBound(CuratorFramework curator, Stat stat) throws Exception {

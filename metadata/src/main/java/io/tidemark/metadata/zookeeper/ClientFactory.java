@@ -1,6 +1,7 @@
 package io.tidemark.metadata.zookeeper;
 
 import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.runtime.concurrent.Futures;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.apache.curator.utils.ZookeeperFactory;
 import org.apache.zookeeper.KeeperException;
@@ -35,6 +37,9 @@ import org.slf4j.LoggerFactory;
 final class ClientFactory implements ZookeeperFactory {
   private static final Logger logger = LoggerFactory.getLogger(ClientFactory.class);
   private static final double REFUSAL_LOGS_PER_SECOND = 0.1;
+
+  /** Enough for an election of ZooKeeper's leader. Later attempts keep the client's own delays. */
+  private static final int MAX_FAST_ATTEMPTS = 40;
 
   /** A znode that identifies the cluster; {@code check} throws unless its content is expected. */
   record IdentityZnode(String path, Consumer<byte[]> check) {}
@@ -120,6 +125,7 @@ final class ClientFactory implements ZookeeperFactory {
     private final HostProvider hosts;
     private final int timeoutMillis;
     private boolean hasSession;
+    private int attemptCount;
 
     CheckedHostProvider(HostProvider hosts, int timeoutMillis) {
       this.hosts = hosts;
@@ -128,6 +134,9 @@ final class ClientFactory implements ZookeeperFactory {
 
     @Override
     public InetSocketAddress next(long spinDelayMillis) {
+      if (hasSession && ++attemptCount <= MAX_FAST_ATTEMPTS) {
+        return selectServerWithoutDelay();
+      }
       InetSocketAddress server = hosts.next(spinDelayMillis);
       IdentityZnode znode = identityZnode;
       if (hasSession || znode == null) {
@@ -145,8 +154,22 @@ final class ClientFactory implements ZookeeperFactory {
       }
     }
 
+    /**
+     * ZooKeeper's client sleeps for up to a second before each attempt, and for another after each
+     * round, while its servers elect a leader in a third of a second. It has no setting for that
+     * sleep, but an interrupt skips it.
+     */
+    private InetSocketAddress selectServerWithoutDelay() {
+      InetSocketAddress server = hosts.next(/* spinDelay= */ 0);
+      Uninterruptibles.sleepUninterruptibly(
+          Duration.ofMillis(ThreadLocalRandom.current().nextLong(timeoutMillis / 10 + 1)));
+      Thread.currentThread().interrupt();
+      return server;
+    }
+
     @Override
     public void onConnected() {
+      attemptCount = 0;
       hasSession = true;
       hosts.onConnected();
     }

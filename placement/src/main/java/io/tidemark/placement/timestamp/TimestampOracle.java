@@ -6,6 +6,7 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.OptionalLong;
 import java.util.function.LongPredicate;
 
 /**
@@ -17,10 +18,12 @@ import java.util.function.LongPredicate;
  *   <li>No timestamp exceeds the replicated <b>bound</b>, and a successor issues none until its own
  *       clock has passed that bound. It waits rather than jumps ahead, since a timestamp from the
  *       future would make the backup lag look smaller than it is.
- *   <li>None is issued after the <b>lease</b> ends, which is measured on the monotonic clock and
- *       ends before the election session can expire. Otherwise a deposed leader with a slow clock
- *       could still be below its bound while its successor is already issuing higher timestamps.
+ *   <li>None is issued after the <b>lease</b> ends, which is measured on the monotonic clock, and a
+ *       successor issues none before then. Otherwise a deposed leader with a slow clock could still
+ *       be below its bound while its successor is already issuing higher timestamps.
  * </ul>
+ *
+ * <p>A leader that stops cleanly tells its successor its last timestamp, which replaces both waits.
  */
 public final class TimestampOracle {
   public static final int MAX_BATCH_SIZE = 1 << 16;
@@ -29,16 +32,23 @@ public final class TimestampOracle {
   private final Ticker ticker;
   private final Duration leaseDuration;
   private final long predecessorBoundTs;
+  private final long predecessorLeaseEndNanos;
+  private boolean isStopped;
   private long lastTs;
   private long boundTs;
   private long leaseEndNanos;
 
   /** Creates an oracle that issues nothing until {@link #renewLease} has succeeded. */
   public TimestampOracle(
-      InstantSource clock, Ticker ticker, Duration leaseDuration, long predecessorBoundTs) {
+      InstantSource clock,
+      Ticker ticker,
+      Duration leaseDuration,
+      long predecessorBoundTs,
+      long predecessorLeaseEndNanos) {
     this.clock = clock;
     this.ticker = ticker;
     this.leaseDuration = leaseDuration;
+    this.predecessorLeaseEndNanos = predecessorLeaseEndNanos;
     this.predecessorBoundTs = predecessorBoundTs;
     lastTs = predecessorBoundTs;
     boundTs = predecessorBoundTs;
@@ -56,6 +66,12 @@ public final class TimestampOracle {
       throw new InvalidInputException(
           "count must be from 1 to %d: %s"
               .formatted(MAX_BATCH_SIZE, Integer.toUnsignedString(count)));
+    }
+    if (isStopped) {
+      throw new UnavailableException("the term of this placement leader has ended");
+    }
+    if (!hasPredecessorLeaseEnded()) {
+      throw new UnavailableException("placement is waiting for the previous leader's lease to end");
     }
     long clockTs = Timestamps.fromMillis(clock.millis());
     if (lastTs == predecessorBoundTs && clockTs <= predecessorBoundTs) {
@@ -86,6 +102,19 @@ public final class TimestampOracle {
         leaseEndNanos = startNanos + leaseDuration.toNanos();
       }
     }
+  }
+
+  /**
+   * Stops permanently, and returns a timestamp that no term so far has exceeded or will exceed.
+   * Returns empty while the previous leader may still be issuing timestamps.
+   */
+  public synchronized OptionalLong stopAllocation() {
+    isStopped = true;
+    return hasPredecessorLeaseEnded() ? OptionalLong.of(lastTs) : OptionalLong.empty();
+  }
+
+  private boolean hasPredecessorLeaseEnded() {
+    return ticker.read() - predecessorLeaseEndNanos >= 0;
   }
 
   /** A term that has issued nothing adds no lead, or a crash loop would outrun the clock. */

@@ -18,6 +18,7 @@ class TimestampOracleTest {
   private long wallMillis = 1_000_000;
   private long monotonicMillis;
   private long storedBoundTs;
+  private long predecessorLeaseEndMillis;
 
   @Test
   void followsTheClockAndKeepsIncreasingWhenItStepsBack() {
@@ -77,6 +78,33 @@ class TimestampOracleTest {
     assertThatThrownBy(() -> oracle.allocateTimestamps(1)).hasMessageContaining("not renewed");
   }
 
+  @Test
+  void successorWithAFastClockWaitsForTheLeaseOfADeposedLeader() {
+    startTerm();
+    predecessorLeaseEndMillis = LEASE_MILLIS;
+    wallMillis += 60_000;
+    monotonicMillis = LEASE_MILLIS - 1;
+    TimestampOracle successor = startTerm();
+    assertThatThrownBy(() -> successor.allocateTimestamps(1)).hasMessageContaining("lease to end");
+    monotonicMillis++;
+    assertThat(successor.allocateTimestamps(1)).isEqualTo(fromMillis(wallMillis));
+  }
+
+  @Test
+  void stoppedOracleNamesATimestampThatItNeverExceeds() {
+    TimestampOracle oracle = startTerm();
+    long firstTs = oracle.allocateTimestamps(10);
+    assertThat(oracle.stopAllocation()).hasValue(firstTs + 10);
+    oracle.renewLease(this::storeBound);
+    assertThatThrownBy(() -> oracle.allocateTimestamps(1)).hasMessageContaining("has ended");
+  }
+
+  @Test
+  void oracleThatStopsDuringItsPredecessorsLeaseNamesNoTimestamp() {
+    predecessorLeaseEndMillis = 1;
+    assertThat(startTerm().stopAllocation()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {-1, 0, TimestampOracle.MAX_BATCH_SIZE + 1})
   void refusesAnInvalidCount(int count) {
@@ -97,7 +125,8 @@ class TimestampOracleTest {
             () -> Instant.ofEpochMilli(wallMillis),
             ticker,
             Duration.ofMillis(LEASE_MILLIS),
-            storedBoundTs);
+            storedBoundTs,
+            Duration.ofMillis(predecessorLeaseEndMillis).toNanos());
     oracle.renewLease(this::storeBound);
     return oracle;
   }

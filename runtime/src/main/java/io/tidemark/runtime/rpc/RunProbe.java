@@ -11,6 +11,7 @@ import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.ServerCalls;
 import java.time.Duration;
+import java.util.OptionalLong;
 
 /** The method that every server answers with its run, from the moment that its port is bound. */
 public final class RunProbe {
@@ -26,13 +27,22 @@ public final class RunProbe {
 
   /** Returns whether the recipient of {@code channel} answers in time as {@code run}. */
   public static boolean isRunning(Channel channel, long run, Duration timeout) {
+    return fetchRun(channel, CallOptions.DEFAULT, timeout).equals(OptionalLong.of(run));
+  }
+
+  /** Returns whether the recipient answers in time. A refused connection is tried again. */
+  public static boolean isAnswering(Channel channel, Duration timeout) {
+    return fetchRun(channel, CallOptions.DEFAULT.withWaitForReady(), timeout).isPresent();
+  }
+
+  private static OptionalLong fetchRun(Channel channel, CallOptions options, Duration timeout) {
     try {
-      CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(timeout);
-      return ClientCalls.blockingUnaryCall(channel, METHOD, options, Empty.getDefaultInstance())
-              .getValue()
-          == run;
+      return OptionalLong.of(
+          ClientCalls.blockingUnaryCall(
+                  channel, METHOD, options.withDeadlineAfter(timeout), Empty.getDefaultInstance())
+              .getValue());
     } catch (StatusRuntimeException _) {
-      return false;
+      return OptionalLong.empty();
     }
   }
 
