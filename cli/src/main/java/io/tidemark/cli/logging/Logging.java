@@ -1,5 +1,8 @@
 package io.tidemark.cli.logging;
 
+import ch.qos.logback.core.filter.Filter;
+import ch.qos.logback.core.spi.FilterReply;
+import ch.qos.logback.classic.spi.ThrowableProxy;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
@@ -44,6 +47,18 @@ public final class Logging extends ContextAwareBase implements Configurator {
     appender.setContext(loggerContext);
     appender.setTarget("System.err");
     appender.setEncoder(format.createEncoder());
+    appender.addFilter(
+        new Filter<>() {
+          /** The metadata client interrupts ZooKeeper's sleep before each reconnection. */
+          @Override
+          public FilterReply decide(ILoggingEvent event) {
+            return event.getLoggerName().equals("org.apache.zookeeper.ClientCnxn")
+                    && event.getThrowableProxy() instanceof ThrowableProxy proxy
+                    && proxy.getThrowable() instanceof InterruptedException
+                ? FilterReply.DENY
+                : FilterReply.NEUTRAL;
+          }
+        });
     appender.start();
 
     Logger root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
