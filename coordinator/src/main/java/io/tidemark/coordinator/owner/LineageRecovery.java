@@ -4,7 +4,6 @@ import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.Lineage;
-import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.LogObjects;
 import io.tidemark.archive.format.SegmentFooters;
@@ -13,12 +12,9 @@ import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coordinator.decision.RejoinBarrier;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
 /**
  * Gives a new owner the lineages that earlier owners saw, so that it detects a loss of entries that
@@ -42,26 +38,15 @@ record LineageRecovery(TaskStorage storage) {
       return List.of();
     }
     Encryption encryption = storage.loadEncryption();
-    return listLastSegments(floorTime).stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                MAX_CONCURRENT_READS, segment -> readLineages(segment, encryption)))
-        .flatMap(List::stream)
-        .toList();
-  }
-
-  /** Returns the last segment of each run that has sealed one since {@code startTime}. */
-  private Collection<ObjectSummary> listLastSegments(Instant startTime) {
-    BackupLayout layout = storage.getLayout();
-    Map<String, ObjectSummary> segmentsByRun = new HashMap<>();
-    try (Stream<ObjectSummary> segments =
-        storage.store().listObjects(layout.getLogDirectory(), layout.getLogPosition(startTime))) {
-      segments.forEach(
-          segment ->
-              BackupLayout.findSegmentRun(segment.name())
-                  .ifPresent(run -> segmentsByRun.put(run, segment)));
-    }
-    return segmentsByRun.values();
+    // After a leaderless rejoin, even the shortest run can hold the only evidence of a loss.
+    boolean isExhaustive = barrier.barrierTs().isPresent();
+    return new LastSegmentSearch(storage.store(), storage.getLayout(), isExhaustive)
+        .findLastSegments(floorTime, Instant.now()).stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    MAX_CONCURRENT_READS, segment -> readLineages(segment, encryption)))
+            .flatMap(List::stream)
+            .toList();
   }
 
   private List<Map<GroupId, Lineage>> readLineages(ObjectSummary segment, Encryption encryption) {
