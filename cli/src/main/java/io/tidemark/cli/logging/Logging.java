@@ -49,7 +49,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
     appender.setEncoder(format.createEncoder());
     appender.addFilter(
         new Filter<>() {
-          /** The metadata client interrupts ZooKeeper's sleep before each reconnection. */
+          // The metadata client interrupts ZooKeeper's sleep before each reconnection.
           @Override
           public FilterReply decide(ILoggingEvent event) {
             return event.getLoggerName().equals("org.apache.zookeeper.ClientCnxn")
