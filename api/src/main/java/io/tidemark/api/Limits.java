@@ -7,6 +7,12 @@ public final class Limits {
   public static final int MAX_TRANSACTION_KEYS = 100_000;
   public static final long MAX_TRANSACTION_BYTES = 64L << 20;
 
+  /** Approximates the heap that a lock and its index entries take, apart from their bytes. */
+  public static final int LOCK_OVERHEAD_BYTES = 256;
+
+  /** Transactions whose locks take this much heap in one group lock their keys one at a time. */
+  public static final long LARGE_LOCK_BYTES = 8 << 20;
+
   /** Placement ignores further keys in one route lookup. */
   public static final int MAX_ROUTE_LOOKUP_KEYS = 256;
 

@@ -16,6 +16,7 @@ record ClientContext(
     KvDispatcher dispatcher,
     LockResolver lockResolver,
     ReservationClient reservations,
+    LockMemoryQueue lockMemory,
     BackgroundTasks background)
     implements AutoCloseable {
 
@@ -25,6 +26,7 @@ record ClientContext(
     var timestamps = new TimestampClient(new PlacementClient(cluster, channels), config);
     var routes = new RouteCache(new PlacementClient(cluster, channels));
     var dispatcher = new KvDispatcher(routes, channels, config);
+    var background = new BackgroundTasks(config.lockTtl());
     return new ClientContext(
         config,
         timestamps,
@@ -32,7 +34,8 @@ record ClientContext(
         dispatcher,
         new LockResolver(dispatcher, timestamps, routes),
         new ReservationClient(dispatcher),
-        new BackgroundTasks(config.lockTtl()));
+        new LockMemoryQueue(dispatcher, routes, background, config),
+        background);
   }
 
   Deadline createOperationDeadline() {

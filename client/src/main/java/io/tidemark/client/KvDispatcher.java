@@ -144,6 +144,13 @@ final class KvDispatcher implements AutoCloseable {
     return results;
   }
 
+  /** Returns the connection to the leader of each group that holds one of {@code keys}. */
+  List<NodeConnection> listConnections(List<Key> keys, Deadline deadline) {
+    return routes.groupKeys(keys, deadline).keySet().stream()
+        .map(group -> getConnection(routes.findLeader(group, deadline)))
+        .toList();
+  }
+
   static Optional<String> describeFirstError(List<KvResult> results) {
     return results.stream()
         .filter(KvResult::hasError)
@@ -160,6 +167,11 @@ final class KvDispatcher implements AutoCloseable {
   private Call startCall(KvOperation.Builder operation, Deadline deadline) {
     var group = new GroupId(operation.getGroup());
     NodeAddress node = routes.findLeader(group, deadline);
+    NodeConnection connection = getConnection(node);
+    return new Call(group, node, connection, connection.submitOperation(operation));
+  }
+
+  private NodeConnection getConnection(NodeAddress node) {
     NodeConnection connection =
         connectionsByNode.computeIfAbsent(
             node, _ -> new NodeConnection(channels.getChannel(node), config.batchInterval()));
@@ -167,7 +179,7 @@ final class KvDispatcher implements AutoCloseable {
       connection.close();
       throw new ClientClosedException();
     }
-    return new Call(group, node, connection, connection.submitOperation(operation));
+    return connection;
   }
 
   private List<KvResult> awaitResults(List<Call> calls, Deadline deadline) {

@@ -33,6 +33,7 @@ final class KvStream implements ClientResponseObserver<KvRequestBatch, KvRespons
   private static final int TARGET_BATCH_BYTES = 1 << 20;
 
   private final Runnable readyHandler;
+  private final AdmissionQueue admissionQueue;
 
   /** Includes abandoned operations, which still occupy the node until it answers them. */
   private final Map<Long, CompletableFuture<KvResult>> resultsById = new ConcurrentHashMap<>();
@@ -47,7 +48,8 @@ final class KvStream implements ClientResponseObserver<KvRequestBatch, KvRespons
   private volatile @Nullable TidemarkException failure;
 
   /** Starts the call. {@code readyHandler} runs when the call can send again, or has ended. */
-  KvStream(Channel channel, Runnable readyHandler) {
+  KvStream(Channel channel, AdmissionQueue admissionQueue, Runnable readyHandler) {
+    this.admissionQueue = admissionQueue;
     this.readyHandler = readyHandler;
     this.call =
         (ClientCallStreamObserver<KvRequestBatch>)
@@ -62,6 +64,14 @@ final class KvStream implements ClientResponseObserver<KvRequestBatch, KvRespons
   /** Returns whether no operation awaits its result. */
   boolean isIdle() {
     return resultsById.isEmpty();
+  }
+
+  int getWindowSize() {
+    return window.getSize();
+  }
+
+  int countOperationsInProgress() {
+    return resultsById.size() - reservationRequestIds.size();
   }
 
   /** Returns whether the node has answered any operation during the last {@code period}. */
@@ -100,8 +110,9 @@ final class KvStream implements ClientResponseObserver<KvRequestBatch, KvRespons
   public void onNext(KvResponseBatch batch) {
     lastResponseNanos = OptionalLong.of(System.nanoTime());
     int unansweredCount = countOperationsInProgress();
+    boolean hasWaiters = admissionQueue.hasWaiters();
     for (KvResult result : batch.getResultsList()) {
-      window.recordResult(result, unansweredCount, nextId.get());
+      window.recordResult(result, unansweredCount, nextId.get(), hasWaiters);
       CompletableFuture<KvResult> future = resultsById.remove(result.getId());
       reservationRequestIds.remove(result.getId());
       if (future != null) {
@@ -145,10 +156,6 @@ final class KvStream implements ClientResponseObserver<KvRequestBatch, KvRespons
       }
     }
     return batch.build();
-  }
-
-  private int countOperationsInProgress() {
-    return resultsById.size() - reservationRequestIds.size();
   }
 
   private void failResults(TidemarkException cause) {

@@ -27,11 +27,12 @@ final class NodeConnection implements AutoCloseable {
   private final Channel channel;
   private final BatchDelay batchDelay;
   private final RequestQueue queue = new RequestQueue();
+  private final AdmissionQueue admissionQueue = new AdmissionQueue(this::countFreeSlots);
   private final RateLimiter cleanupLimiter = RateLimiter.create(1);
   private final Stopwatch idleTime = Stopwatch.createStarted();
   private final PeriodicTask sender;
 
-  /** Written only by the thread of {@link #sender}. */
+  /** Written only by the thread of {@link #sender}, and after it has ended. */
   private volatile @Nullable KvStream currentStream;
 
   NodeConnection(Channel channel, Duration batchInterval) {
@@ -62,6 +63,16 @@ final class NodeConnection implements AutoCloseable {
     return stream != null && stream.hasAnsweredWithin(period);
   }
 
+  AdmissionQueue getAdmissionQueue() {
+    return admissionQueue;
+  }
+
+  /** Returns how many whole windows of operations wait behind the one that is in progress. */
+  int countBacklogWindows() {
+    KvStream stream = currentStream;
+    return stream == null ? 0 : Math.max(0, -countFreeSlots()) / stream.getWindowSize();
+  }
+
   /** Fails all pending operations. */
   @Override
   public void close() {
@@ -71,18 +82,30 @@ final class NodeConnection implements AutoCloseable {
     if (stream != null) {
       stream.cancelCall(new ClientClosedException());
     }
+    currentStream = null;
+    admissionQueue.admitTransactions();
+  }
+
+  private int countFreeSlots() {
+    KvStream stream = currentStream;
+    int windowRoom =
+        stream == null
+            ? SendWindow.INITIAL_SIZE
+            : stream.getWindowSize() - stream.countOperationsInProgress();
+    return windowRoom - queue.countRequests();
   }
 
   private void sendQueuedRequests() throws InterruptedException {
     batchDelay.startBatch();
     discardFailedOrIdleStream();
+    admissionQueue.admitTransactions();
     if (queue.countRequests() == 0) {
       return;
     }
     idleTime.reset().start();
     KvStream stream = currentStream;
     if (stream == null) {
-      stream = new KvStream(channel, this::resumeSending);
+      stream = new KvStream(channel, admissionQueue, this::resumeSending);
       currentStream = stream;
     }
     stream.sendRequests(queue);
@@ -93,6 +116,7 @@ final class NodeConnection implements AutoCloseable {
   }
 
   private void resumeSending() {
+    admissionQueue.admitTransactions();
     KvStream stream = currentStream;
     if (queue.countRequests() > 0 || stream == null || stream.findFailure().isPresent()) {
       sender.requestRun();

@@ -1,7 +1,7 @@
 package io.tidemark.client;
 
 import io.tidemark.api.TidemarkException;
-import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.LinkedBlockingDeque;
@@ -14,16 +14,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Operations that release or renew locks go first, then prewrites, whose transactions hold locks
  * elsewhere, then reads. The newest read goes first: a transaction whose read has waited is likely
- * to conflict, so in arrival order a long queue would complete almost none.
+ * to conflict, so in arrival order a long queue would complete almost none. Every fourth read is
+ * the oldest, so none waits for more than four times the reads that preceded it.
  */
 final class RequestQueue {
   static final int CAPACITY_PER_KIND = 1 << 16;
+  static final int READS_PER_OLDEST_READ = 4;
 
   private final Queue<KvStream.Request> completions = new LinkedBlockingQueue<>(CAPACITY_PER_KIND);
   private final Queue<KvStream.Request> prewrites = new LinkedBlockingQueue<>(CAPACITY_PER_KIND);
-  private final Queue<KvStream.Request> reads =
-      Collections.asLifoQueue(new LinkedBlockingDeque<>(CAPACITY_PER_KIND));
+  private final Deque<KvStream.Request> reads = new LinkedBlockingDeque<>(CAPACITY_PER_KIND);
   private final List<Queue<KvStream.Request>> queues = List.of(completions, prewrites, reads);
+  private long polledReadCount;
 
   /** Returns false if the queue is full. */
   boolean offerRequest(KvStream.Request request) {
@@ -42,7 +44,10 @@ final class RequestQueue {
       return request;
     }
     request = prewrites.poll();
-    return request != null ? request : reads.poll();
+    if (request != null || reads.isEmpty()) {
+      return request;
+    }
+    return ++polledReadCount % READS_PER_OLDEST_READ == 0 ? reads.pollFirst() : reads.pollLast();
   }
 
   int countRequests() {

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 
 /**
  * Waits in the nodes' queues for contended keys, and remembers which keys those are. A reservation
@@ -58,23 +59,19 @@ final class ReservationClient {
     }
     try {
       var request = ReserveKeyRequest.newBuilder().setKey(key.toByteString());
-      while (!deadline.isExpired()) {
-        ReserveKeyResponse response =
-            dispatcher
-                .executeAtKey(
-                    key, () -> createOperation(reservationId).setReserveKey(request), deadline)
-                .getReserveKey();
-        if (response.getIsContended()) {
-          contendedKeys.put(key, true);
-        }
-        if (response.getIsGranted()) {
-          return true;
-        }
-      }
-      return false;
-    } catch (UnavailableException | InvalidInputException _) {
-      // A node of release 0.4.0 rejects the operation as invalid.
-      return false;
+      return pollReservation(
+          () -> {
+            ReserveKeyResponse response =
+                dispatcher
+                    .executeAtKey(
+                        key, () -> createOperation(reservationId).setReserveKey(request), deadline)
+                    .getReserveKey();
+            if (response.getIsContended()) {
+              contendedKeys.put(key, true);
+            }
+            return response;
+          },
+          deadline);
     } finally {
       localQueue.release();
     }
@@ -87,7 +84,22 @@ final class ReservationClient {
             key, () -> createOperation(reservationId).setReleaseKey(request), deadline);
   }
 
-  private static KvOperation.Builder createOperation(long reservationId) {
+  /** Repeats {@code request}, and returns whether it was granted before {@code deadline}. */
+  static boolean pollReservation(Supplier<ReserveKeyResponse> request, Deadline deadline) {
+    try {
+      while (!deadline.isExpired()) {
+        if (request.get().getIsGranted()) {
+          return true;
+        }
+      }
+      return false;
+    } catch (UnavailableException | InvalidInputException _) {
+      // A node of release 0.4.0 rejects the operation as invalid.
+      return false;
+    }
+  }
+
+  static KvOperation.Builder createOperation(long reservationId) {
     return KvOperation.newBuilder().setReservationId(reservationId).setIsUrgent(true);
   }
 }

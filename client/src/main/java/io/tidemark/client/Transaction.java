@@ -34,7 +34,10 @@ public final class Transaction implements AutoCloseable {
 
   private final ClientContext context;
   private final AttemptPriority priority;
-  private final Snapshot snapshot;
+  private final boolean isFirstAttempt;
+  private Snapshot snapshot;
+  private boolean isStartTsFixed;
+  private boolean needsAdmission;
   private final Stopwatch age = Stopwatch.createStarted();
   private final NavigableMap<Key, Mutation> mutations = new TreeMap<>();
   private long byteCount;
@@ -47,14 +50,17 @@ public final class Transaction implements AutoCloseable {
     this.context = context;
     this.priority = priority;
     this.snapshot = new Snapshot(context, startTs, priority);
+    this.isFirstAttempt = priority.reservationId() == startTs;
+    this.needsAdmission = priority.reservationId() != 0 && !priority.isUrgent();
   }
 
   public long getStartTs() {
-    return snapshot.getTimestamp();
+    return getSnapshot().getTimestamp();
   }
 
   /** Returns the state at the start timestamp, for scans. It excludes this transaction's writes. */
   public Snapshot getSnapshot() {
+    isStartTsFixed = true;
     return snapshot;
   }
 
@@ -66,8 +72,10 @@ public final class Transaction implements AutoCloseable {
   /** Reads {@code keys} in parallel, and returns a new map of those that exist. */
   public Map<Key, ByteString> getAll(Collection<Key> keys) {
     checkActive();
-    Map<Key, ByteString> values =
-        snapshot.getAll(keys.stream().filter(key -> !mutations.containsKey(key)).toList());
+    List<Key> storedKeys = keys.stream().filter(key -> !mutations.containsKey(key)).toList();
+    storedKeys.forEach(key -> Limits.checkKeySize(key.size()));
+    awaitAdmission(storedKeys);
+    Map<Key, ByteString> values = getSnapshot().getAll(storedKeys);
     for (Key key : keys) {
       Mutation mutation = mutations.get(key);
       if (mutation != null && mutation.hasValue()) {
@@ -104,8 +112,10 @@ public final class Transaction implements AutoCloseable {
     state = State.FINISHED; // Unless the prewrite succeeds.
     if (!mutations.isEmpty()) {
       checkContention();
+      awaitAdmission(mutations.keySet());
       protocol = new TwoPhaseCommit(context, getStartTs(), age, mutations, priority);
-      protocol.prewriteKeys();
+      long id = priority.reservationId() == 0 ? getStartTs() : priority.reservationId();
+      context.lockMemory().runPrewrite(mutations, byteCount, id, protocol::prewriteKeys);
     }
     state = State.PREPARED;
   }
@@ -146,9 +156,25 @@ public final class Transaction implements AutoCloseable {
     return protocol != null && protocol.hasCommittedPrimary(key);
   }
 
+  /** Waits before the first operation. A start timestamp that nobody has seen is then renewed. */
+  private void awaitAdmission(Collection<Key> keys) {
+    if (needsAdmission && !keys.isEmpty()) {
+      needsAdmission = false;
+      TransactionAdmission.awaitAdmission(
+          context, keys, priority.reservationId(), this::renewStartTs);
+    }
+  }
+
+  private void renewStartTs() {
+    if (!isStartTsFixed) {
+      snapshot = new Snapshot(context, context.timestamps().fetchTimestamp(), priority);
+      age.reset().start();
+    }
+  }
+
   /** Sends a first attempt to the wait queue of a contended key before it takes any lock. */
   private void checkContention() {
-    if (priority.reservationId() == getStartTs()) {
+    if (isFirstAttempt) {
       context
           .reservations()
           .findContendedKey(mutations.keySet())

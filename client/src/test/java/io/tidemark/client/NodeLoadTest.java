@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.api.Key;
+import io.tidemark.api.proto.GetRequest;
 import io.tidemark.api.proto.KvError;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
@@ -47,15 +52,16 @@ class NodeLoadTest {
       Transaction writer = client.beginTransaction();
       writer.delete(KEY);
       writer.prepare();
-      for (int index = 0; index < SendWindow.MAX_SIZE + 500; index++) {
-        client.runTransactionAsync(reader -> assertThat(reader.get(KEY)).isEmpty());
+      for (int index = 0; index < SendWindow.INITIAL_SIZE + 500; index++) {
+        client.runTransactionAsync(reader -> assertThat(reader.getSnapshot().get(KEY)).isEmpty());
       }
       await()
           .atMost(TIMEOUT)
-          .until(() -> cluster.listOperations(KvOperation::hasGet).size() >= SendWindow.MAX_SIZE);
+          .until(
+              () -> cluster.listOperations(KvOperation::hasGet).size() >= SendWindow.INITIAL_SIZE);
 
+      assertThat(cluster.listOperations(KvOperation::hasGet)).hasSize(SendWindow.INITIAL_SIZE);
       assertThat(writer.commit()).isInstanceOf(CommitResult.Committed.class);
-      assertThat(cluster.listOperations(KvOperation::hasGet)).hasSize(SendWindow.MAX_SIZE);
     }
   }
 
@@ -87,10 +93,93 @@ class NodeLoadTest {
     KvResult rejection = FakeCluster.createError(KvError.Code.OVERLOADED, error -> error);
 
     LongStream.range(0, 100)
-        .forEach(id -> window.recordResult(rejection.toBuilder().setId(id).build(), 400, 400));
-    assertThat(List.of(199, 200)).map(window::admitsNewWork).containsExactly(true, false);
+        .forEach(
+            id -> window.recordResult(rejection.toBuilder().setId(id).build(), 40, 400, false));
+    assertThat(List.of(19, 20)).map(window::admitsNewWork).containsExactly(true, false);
 
-    window.recordResult(KvResult.getDefaultInstance(), 300, 400);
-    assertThat(window.admitsNewWork(200)).isTrue();
+    window.recordResult(KvResult.getDefaultInstance(), 30, 400, false);
+    assertThat(window.admitsNewWork(20)).isTrue();
+  }
+
+  @Test
+  void windowGrowsOnlyWhileItHoldsWorkBack() {
+    var window = new SendWindow();
+
+    window.recordResult(KvResult.getDefaultInstance(), 1, 1, /* hasWaiters= */ false);
+    assertThat(window.getSize()).isEqualTo(SendWindow.INITIAL_SIZE);
+
+    window.recordResult(KvResult.getDefaultInstance(), 1, 2, /* hasWaiters= */ true);
+    assertThat(window.getSize()).isEqualTo(SendWindow.INITIAL_SIZE + 1);
+  }
+
+  @Test
+  void oldestReadIsSentAlthoughNewerOnesKeepArriving() {
+    var queue = new RequestQueue();
+    List<Long> sentIds = new ArrayList<>();
+
+    for (long id = 0; id <= RequestQueue.READS_PER_OLDEST_READ; id++) {
+      var read = KvOperation.newBuilder().setId(id).setGet(GetRequest.getDefaultInstance());
+      queue.offerRequest(new KvStream.Request(read, new CompletableFuture<>()));
+      if (id > 0) {
+        sentIds.add(queue.pollRequest(/* includeNewWork= */ true).operation().getId());
+      }
+    }
+
+    assertThat(sentIds).containsExactly(1L, 2L, 3L, 0L);
+  }
+
+  @Test
+  void transactionWaitsForASaturatedNodeWithoutLocksAndThenTakesANewTimestamp() {
+    var isSaturated = new CompletableFuture<Void>();
+    cluster.handler =
+        (_, operation) -> {
+          if (operation.hasGet()) {
+            isSaturated.join();
+          }
+          return FakeCluster.createSuccess(operation);
+        };
+    try (var client = cluster.connectClient(Map.of("client.attempt_timeout", "30s"));
+        TransactionAttempts attempts = client.startAttempts()) {
+      List<Key> keys = Collections.nCopies(SendWindow.INITIAL_SIZE, KEY);
+      var reads = CompletableFuture.supplyAsync(() -> client.openSnapshot().getAll(keys));
+      await().atMost(TIMEOUT).until(() -> !cluster.listOperations(KvOperation::hasGet).isEmpty());
+      Transaction transaction = attempts.beginTransaction();
+      transaction.delete(KEY);
+      var result = new FutureTask<>(transaction::commit);
+      Thread committer = Thread.startVirtualThread(result);
+      await()
+          .during(Duration.ofMillis(500))
+          .atMost(TIMEOUT)
+          .until(() -> committer.getState() == Thread.State.TIMED_WAITING);
+      long waitingTs = client.fetchTimestamp();
+
+      isSaturated.complete(null);
+
+      assertThat(reads).succeedsWithin(TIMEOUT);
+      assertThat(result).succeedsWithin(TIMEOUT).isInstanceOf(CommitResult.Committed.class);
+      assertThat(cluster.listOperations(KvOperation::hasPrewrite))
+          .singleElement()
+          .matches(operation -> operation.getPrewrite().getStartTs() > waitingTs);
+    }
+  }
+
+  @Test
+  void waitingTransactionsLeaveASilentLeader() {
+    var endOfTest = new CompletableFuture<KvResult>();
+    cluster.handler =
+        (node, operation) ->
+            node.equals("first") ? endOfTest.join() : FakeCluster.createSuccess(operation);
+    try (var client = cluster.connectClient(Map.of())) {
+      var results =
+          LongStream.range(0, 4 * SendWindow.INITIAL_SIZE)
+              .mapToObj(_ -> client.runTransactionAsync(transaction -> transaction.delete(KEY)))
+              .toList();
+
+      assertThat(results)
+          .map(CompletableFuture::join)
+          .hasOnlyElementsOfType(CommitResult.Committed.class);
+    } finally {
+      endOfTest.complete(KvResult.getDefaultInstance());
+    }
   }
 }

@@ -16,8 +16,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -70,10 +72,19 @@ public final class CommandBatcher implements AutoCloseable {
   private record Entry(long startNanos, long byteCount, List<Submission> submissions) {}
 
   private record Submission(
+      long sequence,
       List<Command> commands,
       Urgency urgency,
       long byteCount,
       CompletableFuture<List<CommandResult>> results) {}
+
+  /** The checkpoint waits for the small immediate commands, so no client's backlog delays them. */
+  private static final Comparator<Submission> PROPOSAL_ORDER =
+      Comparator.comparing(
+              (Submission submission) ->
+                  submission.urgency() != Urgency.IMMEDIATE
+                      || submission.byteCount() >= MIN_BULK_BYTES)
+          .thenComparingLong(Submission::sequence);
 
   private final Replicator replicator;
   private final long maxOutstandingBytes;
@@ -83,7 +94,8 @@ public final class CommandBatcher implements AutoCloseable {
 
   // The remaining fields are guarded by this.
   private final EntryPacer pacer;
-  private final Queue<Submission> queue = new ArrayDeque<>();
+  private final Queue<Submission> queue = new PriorityQueue<>(PROPOSAL_ORDER);
+  private long nextSequence;
   private long queuedBytes;
   private final Multiset<Urgency> queuedUrgencies = EnumMultiset.create(Urgency.class);
   private long outstandingBytes;
@@ -121,8 +133,7 @@ public final class CommandBatcher implements AutoCloseable {
     for (Command command : commands) {
       byteCount += command.getSerializedSize();
     }
-    return enqueueSubmission(
-        new Submission(commands, urgency, byteCount, new CompletableFuture<>()));
+    return enqueueSubmission(commands, urgency, byteCount);
   }
 
   /**
@@ -153,7 +164,9 @@ public final class CommandBatcher implements AutoCloseable {
   }
 
   private synchronized CompletableFuture<List<CommandResult>> enqueueSubmission(
-      Submission submission) {
+      List<Command> commands, Urgency urgency, long byteCount) {
+    var submission =
+        new Submission(nextSequence++, commands, urgency, byteCount, new CompletableFuture<>());
     if (isClosed) {
       return CompletableFuture.failedFuture(createClosedException());
     }

@@ -1,8 +1,8 @@
 package io.tidemark.node.batch;
 
 /**
- * How soon a command is proposed, in increasing order. Commands keep their order whatever their
- * urgency.
+ * How soon a command is proposed, in increasing order. Commands keep their order, except that a
+ * small immediate one goes ahead of the others.
  */
 public enum Urgency {
   /**

@@ -96,7 +96,10 @@ final class Admission {
           Lists.transform(operation.getPrewrite().getMutationsList(), Mutation::getKey);
       case COMMIT -> List.of(operation.getCommit().getPrimaryKey());
       case RESOLVE_LOCKS -> operation.getResolveLocks().getKeysList();
-      case RESERVE_KEY -> List.of(operation.getReserveKey().getKey());
+      case RESERVE_KEY ->
+          operation.getReserveKey().hasKey()
+              ? List.of(operation.getReserveKey().getKey())
+              : List.of();
       default -> List.of();
     };
   }

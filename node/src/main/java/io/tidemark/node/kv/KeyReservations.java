@@ -4,11 +4,14 @@ import com.google.protobuf.ByteString;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.snapshots.Unit;
 import io.tidemark.api.Key;
+import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.KvError;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.Mutation;
+import io.tidemark.api.proto.ReleaseKeyRequest;
+import io.tidemark.api.proto.ReserveKeyRequest;
 import io.tidemark.api.proto.ReserveKeyResponse;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.kv.ReservationQueue.Answer;
@@ -21,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The wait queues of the contended keys on this node. They only decide who tries next: the state
@@ -30,12 +34,26 @@ import java.util.stream.Stream;
 final class KeyReservations implements AutoCloseable {
   private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(50);
 
+  private static final Duration KEY_GRANT_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration MEMORY_GRANT_TIMEOUT = Duration.ofSeconds(3);
+
   private static final Histogram WAIT_SECONDS =
       LatencyHistograms.createBuilder("tidemark_node_reservation_wait_seconds")
           .help("Time from a request for the reservation of a contended key until its answer.")
           .register();
 
-  private record GroupKey(HostedGroup group, ByteString key) {}
+  /** A null {@code key} stands for the group's lock memory. */
+  private record GroupKey(HostedGroup group, @Nullable ByteString key) {
+    Duration getGrantTimeout() {
+      return key == null ? MEMORY_GRANT_TIMEOUT : KEY_GRANT_TIMEOUT;
+    }
+
+    boolean isLocked() {
+      return key == null
+          ? group.getLockUsage().heapBytes() >= Limits.LARGE_LOCK_BYTES
+          : group.getStore().isKeyLocked(Key.of(key));
+    }
+  }
 
   /** Holds no empty queue. A queue is accessed only within an atomic update of its entry. */
   private final Map<GroupKey, ReservationQueue> queues = new ConcurrentHashMap<>();
@@ -51,11 +69,13 @@ final class KeyReservations implements AutoCloseable {
           session.addResult(createResult(operation, answer));
           session.flushResults();
         };
-    var key = new GroupKey(group, operation.getReserveKey().getKey());
+    ReserveKeyRequest request = operation.getReserveKey();
+    var key = new GroupKey(group, request.hasKey() ? request.getKey() : null);
     queues.compute(
         key,
         (_, existing) -> {
-          var queue = existing == null ? new ReservationQueue(startNanos) : existing;
+          var queue =
+              existing == null ? new ReservationQueue(key.getGrantTimeout(), startNanos) : existing;
           queue.addWaiter(operation.getReservationId(), callback, startNanos);
           return queue;
         });
@@ -64,7 +84,8 @@ final class KeyReservations implements AutoCloseable {
   }
 
   void releaseKey(HostedGroup group, KvOperation operation) {
-    var key = new GroupKey(group, operation.getReleaseKey().getKey());
+    ReleaseKeyRequest request = operation.getReleaseKey();
+    var key = new GroupKey(group, request.hasKey() ? request.getKey() : null);
     updateQueue(key, queue -> queue.releaseKey(operation.getReservationId(), System.nanoTime()));
     scheduleAdvance(key);
   }
@@ -111,8 +132,19 @@ final class KeyReservations implements AutoCloseable {
     }
   }
 
-  /** Advances the queues of the keys that {@code operation} has unlocked. */
+  /**
+   * Advances the queues of the keys that {@code operation} has unlocked, or renews its reservation
+   * of memory.
+   */
   void handleApplied(HostedGroup group, KvOperation operation) {
+    if (operation.hasPrewrite() && !queues.isEmpty()) {
+      long id =
+          operation.getReservationId() == 0
+              ? operation.getPrewrite().getStartTs()
+              : operation.getReservationId();
+      updateQueue(
+          new GroupKey(group, null), queue -> queue.renewReservation(id, System.nanoTime()));
+    }
     listAwaitedKeys(group, operation).forEach(this::scheduleAdvance);
   }
 
@@ -149,7 +181,7 @@ final class KeyReservations implements AutoCloseable {
   private void advanceQueue(GroupKey key) {
     try {
       key.group().checkLeader();
-      boolean isLocked = key.group().getStore().isKeyLocked(Key.of(key.key()));
+      boolean isLocked = key.isLocked();
       updateQueue(key, queue -> queue.advanceQueue(isLocked, System.nanoTime()));
     } catch (TidemarkException _) {
       // The waiters ask again, and are redirected.

@@ -13,9 +13,6 @@ import java.util.function.Consumer;
  * <p>Times are {@link System#nanoTime} values. Not thread-safe.
  */
 final class ReservationQueue {
-  /** The longest time for which one holder, or one lock, delays the next grant. */
-  static final Duration GRANT_TIMEOUT = Duration.ofMillis(500);
-
   /** A waiter must ask again after this time, which shows both sides that the other is alive. */
   static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
@@ -31,11 +28,14 @@ final class ReservationQueue {
   private record Waiter(long arrivalNanos, Consumer<Answer> callback) {}
 
   private final NavigableMap<Long, Waiter> waiters = new TreeMap<>();
+  private final long grantTimeoutNanos;
   private long holderId = NO_HOLDER;
   private long lastChangeNanos;
   private boolean isContended;
 
-  ReservationQueue(long nowNanos) {
+  /** One holder, or one lock, delays the next grant by at most {@code grantTimeout}. */
+  ReservationQueue(Duration grantTimeout, long nowNanos) {
+    grantTimeoutNanos = grantTimeout.toNanos();
     lastChangeNanos = nowNanos;
   }
 
@@ -59,6 +59,13 @@ final class ReservationQueue {
     }
   }
 
+  /** Restarts the grant timeout if {@code id} is the holder. */
+  void renewReservation(long id, long nowNanos) {
+    if (holderId == id) {
+      lastChangeNanos = nowNanos;
+    }
+  }
+
   /** Grants the reservation to the next waiter although {@code id} still has its lock. */
   void passReservation(long id, long nowNanos) {
     if (holderId == id) {
@@ -69,7 +76,7 @@ final class ReservationQueue {
   /** Grants the reservation if the key is free or the grant timeout has passed. */
   void advanceQueue(boolean isKeyLocked, long nowNanos) {
     if ((holderId == NO_HOLDER && !isKeyLocked)
-        || nowNanos - lastChangeNanos >= GRANT_TIMEOUT.toNanos()) {
+        || nowNanos - lastChangeNanos >= grantTimeoutNanos) {
       grantNext(nowNanos);
     }
     isContended |= !waiters.isEmpty();

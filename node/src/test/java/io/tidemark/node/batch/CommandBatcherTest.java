@@ -72,6 +72,16 @@ class CommandBatcherTest {
   }
 
   @Test
+  void immediateCommandGoesAheadOfWaitingOnes() throws InterruptedException {
+    assertThat(submitCommands(Urgency.PACED, 1, 2)).isNotDone();
+    assertThat(submitCommands(Urgency.IMMEDIATE, 3)).isNotDone();
+
+    assertThat(takeProposal().batch().getCommandsList())
+        .map(command -> command.getKv().getId())
+        .containsExactly(3L, 1L, 2L);
+  }
+
+  @Test
   void neverCompletesBarrierWithEarlierEntry() throws InterruptedException {
     var write = submitCommands(Urgency.IMMEDIATE, 1);
     Proposal earlier = takeProposal();

@@ -2,14 +2,16 @@ package io.tidemark.node.kv;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReservationQueueTest {
-  private static final long GRANT_TIMEOUT_NANOS = ReservationQueue.GRANT_TIMEOUT.toNanos();
+  private static final long GRANT_TIMEOUT_NANOS = 500;
 
-  private final ReservationQueue queue = new ReservationQueue(0);
+  private final ReservationQueue queue =
+      new ReservationQueue(Duration.ofNanos(GRANT_TIMEOUT_NANOS), 0);
   private final List<String> answers = new ArrayList<>();
 
   @Test
@@ -46,6 +48,20 @@ class ReservationQueueTest {
 
     queue.advanceQueue(true, 2 * GRANT_TIMEOUT_NANOS);
     assertThat(queue.isEmpty()).isTrue();
+  }
+
+  @Test
+  void onlyTheHolderRenewsTheReservation() {
+    addWaiters(10, 20);
+    queue.advanceQueue(false, 0);
+    queue.renewReservation(10, 1);
+    queue.renewReservation(20, 2);
+
+    queue.advanceQueue(false, GRANT_TIMEOUT_NANOS);
+    assertThat(answers).hasSize(1);
+
+    queue.advanceQueue(false, GRANT_TIMEOUT_NANOS + 1);
+    assertThat(answers).hasSize(2);
   }
 
   @Test

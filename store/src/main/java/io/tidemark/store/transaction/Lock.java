@@ -3,6 +3,7 @@ package io.tidemark.store.transaction;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
+import io.tidemark.api.Limits;
 import io.tidemark.api.proto.LockInfo;
 import io.tidemark.store.mvcc.VersionStore;
 import io.tidemark.store.proto.LockState;
@@ -28,9 +29,6 @@ public record Lock(
     boolean allowsLaterCommit,
     @Nullable ByteString value,
     VersionStore.@Nullable LatestRow cachedRow) {
-  /** Approximates the heap that a lock and its index entries take, apart from their bytes. */
-  private static final int OVERHEAD_BYTES = 256;
-
   public static Lock fromMessage(LockState message) {
     LockInfo info = message.getInfo();
     return new Lock(
@@ -104,6 +102,6 @@ public record Lock(
   }
 
   int estimateHeapBytes() {
-    return OVERHEAD_BYTES + getLogicalBytes();
+    return Limits.LOCK_OVERHEAD_BYTES + getLogicalBytes();
   }
 }

@@ -13,8 +13,6 @@ import io.tidemark.testkit.history.LedgerKeys;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /**
  * Fills the ledger as fast as the cluster commits, with payments among many accounts. The records
@@ -75,27 +73,8 @@ public final class BulkWorkload {
     return committedWrites.get();
   }
 
-  /**
-   * Repeats {@code commit} after a retryable abort if {@code committedWriteCount} grew meanwhile.
-   * The client sends its newest reads first, so on a saturated node the oldest ones time out
-   * although other payments commit. See journal/bulk-timeouts.md.
-   */
-  static CommitResult retryWhileOthersCommit(
-      Supplier<CommitResult> commit, LongSupplier committedWriteCount) {
-    while (true) {
-      long initialCount = committedWriteCount.getAsLong();
-      CommitResult result = commit.get();
-      if (!result.isRetryable() || committedWriteCount.getAsLong() == initialCount) {
-        return result;
-      }
-    }
-  }
-
   private void commitPayment(TidemarkClient client, Payment payment) {
-    CommitResult result =
-        retryWhileOthersCommit(
-            () -> payment.commitWithRetries(client, _ -> {}, () -> {}), committedWrites::get);
-    switch (result) {
+    switch (payment.commitWithRetries(client, _ -> {}, () -> {})) {
       case CommitResult.Committed _ -> committedWrites.addAndGet(payment.getWriteCount());
       case CommitResult.Aborted aborted -> throw aborted.cause();
       case CommitResult.Unknown unknown -> throw unknown.cause();
