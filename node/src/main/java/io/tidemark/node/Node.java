@@ -30,6 +30,7 @@ import io.tidemark.node.group.ReplicaSupervisor;
 import io.tidemark.node.health.ReplicaMonitor;
 import io.tidemark.node.health.Slowness;
 import io.tidemark.node.health.UploadMonitor;
+import io.tidemark.node.ingest.FileReplicator;
 import io.tidemark.node.kv.KvService;
 import io.tidemark.node.maintenance.NodeMaintenance;
 import io.tidemark.node.move.MoveTargetClient;
@@ -72,6 +73,7 @@ public final class Node implements Closeable {
   private final HostedGroups groups;
   private final StoreFeed feed;
   private final StoreRestoreSink restoreSink;
+  private final FileReplicator fileReplicator = new FileReplicator(this::findChannel);
 
   private Node(
       ServerContext context, MetadataClient metadata, Map<String, String> labels, Closer parts)
@@ -120,7 +122,7 @@ public final class Node implements Closeable {
             closer,
             config.store().historyWindow(),
             maintenance::getProjectedBacklogLimitBytes);
-    restoreSink = new StoreRestoreSink(groups, client.getRestoreTarget(), this::findChannel);
+    restoreSink = new StoreRestoreSink(groups, client.getRestoreTarget(), fileReplicator);
     context
         .getRpcServer()
         .addService(
@@ -256,12 +258,15 @@ public final class Node implements Closeable {
     context.getRpcServer().addService(service, Role.ADMIN, NodeAdminService.METHOD_ROLES);
     context
         .getRpcServer()
-        .addService(new MoveTargetService(groups, heartbeats::requestHeartbeat), Role.NODE);
+        .addService(
+            new MoveTargetService(groups, fileReplicator, heartbeats::requestHeartbeat), Role.NODE);
   }
 
   private RegionMover startMover(PeerLeaderCaller caller) {
     var targetClient = new MoveTargetClient(caller, config.store().electionTimeout());
-    var mover = new RegionMover(targetClient, client::fetchTimestamp);
+    var mover =
+        new RegionMover(
+            targetClient, client::fetchTimestamp, metadata.getClusterVersion()::getActiveVersion);
     parts.register(mover::close);
     PeriodicTask resumeTask =
         PeriodicTask.start(

@@ -65,6 +65,7 @@ class SimulationTest {
             "reads",
             "floor responses",
             "move aborts",
+            "move files",
             "collected commit records",
             "move finishes",
             "abandoned runs",

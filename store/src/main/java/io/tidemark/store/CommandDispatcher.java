@@ -33,7 +33,8 @@ final class CommandDispatcher {
         case BEGIN_MOVE -> result.setMove(state.outgoingMoves.beginMove(command.getBeginMove()));
         case RELEASE_REGION ->
             result.setMove(state.outgoingMoves.releaseRegion(command.getReleaseRegion()));
-        case IMPORT_MOVE_PAGE -> state.incomingMoves.importPage(command.getImportMovePage());
+        case IMPORT_MOVE_PAGE ->
+            state.incomingMoves.importPage(command.getImportMovePage(), sstFile);
         case FINISH_MOVE -> state.outgoingMoves.finishMove(command.getFinishMove());
         case ABORT_MOVE -> state.outgoingMoves.abortMove(command.getAbortMove());
         case BEGIN_RESTORE -> state.restoreIngester.beginRestore(command.getBeginRestore());

@@ -24,6 +24,7 @@ import io.tidemark.store.maintenance.GarbageCollector;
 import io.tidemark.store.maintenance.RowDigest;
 import io.tidemark.store.move.MoveCommandIterator;
 import io.tidemark.store.move.OutgoingMoves;
+import io.tidemark.store.move.PageLimits;
 import io.tidemark.store.mvcc.ExpiringRows;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.CommandBatch;
@@ -278,18 +279,20 @@ public final class GroupStateMachine implements AutoCloseable {
    * ended.
    */
   public Iterator<Command> readMoveCommands(OutgoingMove move, int pageBytes) {
-    return readMoveCommands(move, MoveCommandIterator.getPhaseStart(move), pageBytes);
+    return readMoveCommands(
+        move, MoveCommandIterator.getPhaseStart(move), PageLimits.ofRows(pageBytes));
   }
 
   /**
-   * As {@link #readMoveCommands(OutgoingMove, int)}, from a position that the target has reached.
+   * As {@link #readMoveCommands(OutgoingMove, int)}, from a position that the target has reached,
+   * and with files.
    */
   public Iterator<Command> readMoveCommands(
-      OutgoingMove move, MovePosition startPosition, int pageBytes) {
+      OutgoingMove move, MovePosition startPosition, PageLimits limits) {
     return new MoveCommandIterator(
         move,
         startPosition,
-        start -> readInBulk(state -> state.outgoingMoves.preparePage(move, start, pageBytes)));
+        start -> readInBulk(state -> state.outgoingMoves.preparePage(move, start, limits)));
   }
 
   /**

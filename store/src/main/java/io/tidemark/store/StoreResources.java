@@ -3,6 +3,7 @@ package io.tidemark.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.store.storage.RocksStorage;
+import io.tidemark.store.storage.SstFileBuilder;
 import io.tidemark.store.storage.Storage;
 import io.tidemark.store.storage.Table;
 import java.io.IOException;
@@ -26,8 +27,6 @@ import org.rocksdb.WriteBufferManager;
  * Close it after the state machines that use it.
  */
 public final class StoreResources implements AutoCloseable {
-  static final int BLOOM_BITS_PER_KEY = 10;
-
   /** The share of the cache within which data blocks cannot evict index and filter blocks. */
   private static final double INDEX_AND_FILTER_CACHE_RATIO = 0.4;
 
@@ -37,7 +36,7 @@ public final class StoreResources implements AutoCloseable {
 
   private final LRUCache cache;
   private final WriteBufferManager writeBufferManager;
-  private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
+  private final BloomFilter bloomFilter = new BloomFilter(SstFileBuilder.BLOOM_BITS_PER_KEY);
   private final DBOptions databaseOptions;
   private final List<ColumnFamilyDescriptor> descriptors;
 
@@ -92,6 +91,10 @@ public final class StoreResources implements AutoCloseable {
             .setWriteBufferSize(writeBufferBytes / (table == Table.LATEST ? 5 : 20))
             .setArenaBlockSize(64 << 10)
             .setMaxWriteBufferNumber(4)
+            // A moved region can add 24 narrow files to level 0 at once, which must not stall
+            // commits.
+            .setLevel0SlowdownWritesTrigger(128)
+            .setLevel0StopWritesTrigger(192)
             .setMemtableMaxRangeDeletions(256)
             .setCompressionType(CompressionType.NO_COMPRESSION);
     if (table == Table.LATEST || table == Table.OUTCOMES) {

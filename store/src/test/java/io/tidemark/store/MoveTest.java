@@ -17,7 +17,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterators;
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.proto.TransactionStatus;
+import io.tidemark.store.move.MoveCommandIterator;
+import io.tidemark.store.move.PageLimits;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.MovePage;
 import io.tidemark.store.proto.MovePosition;
@@ -25,8 +29,10 @@ import io.tidemark.store.proto.MoveStage;
 import io.tidemark.store.proto.OutgoingMove;
 import io.tidemark.store.proto.Rejection;
 import io.tidemark.store.storage.Table;
+import io.tidemark.store.watermark.Floors;
 import java.io.IOException;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -89,7 +95,10 @@ class MoveTest extends GroupTestBase {
     MovePosition precopyEnd = precopyPages[precopyPages.length - 1].getImportMovePage().getEnd();
     Command[] installPages =
         Iterators.toArray(
-            source.machine().readMoveCommands(releaseRegion(move), precopyEnd, 1), Command.class);
+            source
+                .machine()
+                .readMoveCommands(releaseRegion(move), precopyEnd, PageLimits.ofRows(1)),
+            Command.class);
     assertThat(listChangeOffsets(installPages)).containsExactly(4L, 5L);
     target.applyCommands(installPages[0]);
     // Late and repeated pages change nothing.
@@ -257,6 +266,109 @@ class MoveTest extends GroupTestBase {
 
     target.moveRegion("a", source, 40);
     assertThat(countRows(source, Table.LATEST)).isEqualTo(1003);
+  }
+
+  @Test
+  void filesCarryVersionsAndHistory() {
+    writeVersions(20);
+    writeVersions(30);
+    OutgoingMove move = beginMove();
+    Command[] pages = readFilePages(move, 1000);
+    target.applyCommands(pages);
+    source.commitWrite("k100=new", 40);
+    target.applyCommands(source.readPages(releaseRegion(move)));
+
+    assertThat(List.of(pages))
+        .map(Command::getImportMovePage)
+        .filteredOn(page -> !page.getFile().isEmpty())
+        .map(page -> page.getStart().getStage())
+        .contains(MoveStage.LATEST_VERSIONS, MoveStage.OLD_VERSIONS);
+    assertThat(Stream.of(20, 30, 40).map(readTs -> target.readValue("k100", readTs)))
+        .containsExactly("20", "30", "new");
+    assertRowCountsMatch();
+  }
+
+  @Test
+  void installMakesFilesVisibleToScans() {
+    writeVersions(20);
+    OutgoingMove move = beginMove();
+    target.applyCommands(readFilePages(move, 1000));
+    target.applyCommands(source.readPages(releaseRegion(move)));
+
+    var ranges = KeyRanges.of(createRange("", "m"));
+    assertThat(target.machine().scanSnapshot(ranges, 30, Floors.NONE, 1 << 20))
+        .extracting(page -> page.changes().size())
+        .isEqualTo(102);
+  }
+
+  @Test
+  void newLeaderContinuesWithFilesOfOtherBounds() {
+    writeVersions(20);
+    OutgoingMove move = beginMove();
+    Command[] firstPages = readFilePages(move, 700);
+    target.applyCommands(firstPages[0]);
+    writeVersions(30);
+
+    Command[] secondPages = readFilePages(move, 1000);
+    target.applyCommands(secondPages);
+    target.applyCommands(source.readPages(releaseRegion(move)));
+    target.commitWrite("k100=new", 60);
+    target.applyCommands(firstPages);
+    target.applyCommands(secondPages);
+
+    assertThat(Stream.of(20, 30, 60).map(readTs -> target.readValue("k100", readTs)))
+        .containsExactly("20", "30", "new");
+    assertThat(IntStream.range(101, 200))
+        .map(index -> target.readValue("k" + index, 20) + target.readValue("k" + index, 30))
+        .containsOnly("2030");
+  }
+
+  @Test
+  void filesOfAnAbortedMoveAreErased() {
+    writeVersions(20);
+    OutgoingMove move = beginMove();
+    target.applyCommands(readFilePages(move, 1000)[0]);
+
+    source.applyCommands(createAbortMove(move));
+    reportFirstActiveSequence();
+
+    assertThat(countRows(target, Table.LATEST)).isZero();
+  }
+
+  @Test
+  void damagedFileIsRejectedAndCanBeSentAgain() {
+    var random = new Random(1);
+    IntStream.range(1000, 4000)
+        .forEach(index -> source.commitWrite("k" + index + "=" + random.nextLong(), 20));
+    OutgoingMove move = beginMove();
+    Command[] pages = readFilePages(move, 1 << 20);
+    byte[] contents = pages[0].getImportMovePage().getFile().toByteArray();
+    contents[contents.length / 2]++; // In neither the first block nor the last.
+    var damaged = pages[0].toBuilder();
+    damaged.getImportMovePageBuilder().setFile(ByteString.copyFrom(contents));
+
+    target.assertRejection(damaged.build(), Rejection.Reason.INVALID_ARGUMENT);
+
+    target.applyCommands(pages);
+    assertRowCountsMatch();
+  }
+
+  private void writeVersions(long commitTs) {
+    IntStream.range(100, 200)
+        .forEach(index -> source.commitWrite("k" + index + "=" + commitTs, commitTs));
+  }
+
+  private Command[] readFilePages(OutgoingMove move, int fileBytes) {
+    MovePosition start = MoveCommandIterator.getPhaseStart(move);
+    return Iterators.toArray(
+        source.machine().readMoveCommands(move, start, new PageLimits(100, fileBytes)),
+        Command.class);
+  }
+
+  /** The source also has the key "x", which does not move. */
+  private void assertRowCountsMatch() {
+    assertThat(countRows(target, Table.LATEST)).isEqualTo(countRows(source, Table.LATEST) - 1);
+    assertThat(countRows(target, Table.HISTORY)).isEqualTo(countRows(source, Table.HISTORY));
   }
 
   private static List<Long> listChangeOffsets(Command[] pages) {

@@ -54,9 +54,9 @@ class RocksStorageTest {
         new RandomAccessFile(findFile(directory.resolve("database"), "*.sst").toFile(), "rw")) {
       file.writeLong(-1);
     }
-    ByteString contents = createIngestFile("m");
-    assertThatThrownBy(() -> storage.ingestFile(KeyRanges.ALL, contents, Optional.empty()))
-        .isInstanceOf(UncheckedIOException.class);
+    ingestFile("m");
+
+    assertThatThrownBy(storage::completeIngestion).isInstanceOf(UncheckedIOException.class);
   }
 
   @Test
@@ -64,7 +64,8 @@ class RocksStorageTest {
     ByteString contents = createIngestFile("m");
     Path damaged = Files.write(directory.resolve("attachment"), new byte[contents.size()]);
 
-    assertThatThrownBy(() -> storage.ingestFile(KeyRanges.ALL, contents, Optional.of(damaged)))
+    assertThatThrownBy(
+            () -> storage.ingestFile(Table.LATEST, KeyRanges.ALL, contents, Optional.of(damaged)))
         .isInstanceOf(UncheckedIOException.class);
   }
 
@@ -86,7 +87,8 @@ class RocksStorageTest {
             ByteString.EMPTY,
             contents.substring(0, contents.size() - 1),
             ByteString.copyFromUtf8("damage").concat(contents.substring(6)))) {
-      assertThatThrownBy(() -> storage.ingestFile(KeyRanges.ALL, damaged, Optional.empty()))
+      assertThatThrownBy(
+              () -> storage.ingestFile(Table.LATEST, KeyRanges.ALL, damaged, Optional.empty()))
           .isInstanceOf(InvalidInputException.class);
     }
   }
@@ -187,7 +189,7 @@ class RocksStorageTest {
               .concat(damage)
               .concat(contents.substring(offset + damage.size()));
       try {
-        storage.ingestFile(KeyRanges.ALL, damaged, Optional.empty());
+        storage.ingestFile(Table.LATEST, KeyRanges.ALL, damaged, Optional.empty());
         storage.completeIngestion();
       } catch (InvalidInputException _) {
         rejectedCount++;
@@ -225,7 +227,7 @@ class RocksStorageTest {
   }
 
   private void ingestFile(String key) throws IOException {
-    storage.ingestFile(KeyRanges.ALL, createIngestFile(key), Optional.empty());
+    storage.ingestFile(Table.LATEST, KeyRanges.ALL, createIngestFile(key), Optional.empty());
   }
 
   private byte @Nullable [] findValue(String key) {

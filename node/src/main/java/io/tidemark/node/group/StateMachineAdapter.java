@@ -86,11 +86,12 @@ final class StateMachineAdapter implements ReplicatedStateMachine<List<CommandRe
     } catch (IOException e) {
       throw new IllegalStateException("malformed Raft entry of " + data.size() + " bytes", e);
     }
-    if (batch.getCommandsCount() != 1 || !batch.getCommands(0).hasIngestFile()) {
+    ByteString contents =
+        batch.getCommandsCount() == 1 ? getFile(batch.getCommands(0)) : ByteString.EMPTY;
+    if (contents.isEmpty()) {
       return Optional.empty();
     }
     // The command is the first field of the batch, and the file is the last field of the command.
-    ByteString contents = batch.getCommands(0).getIngestFile().getContents();
     int endOffset =
         CodedOutputStream.computeMessageSize(
             CommandBatch.COMMANDS_FIELD_NUMBER, batch.getCommands(0));
@@ -128,6 +129,12 @@ final class StateMachineAdapter implements ReplicatedStateMachine<List<CommandRe
   public void loadSnapshot(Path directory) throws IOException {
     store.loadSnapshot(directory);
     cacheAppliedState();
+  }
+
+  private static ByteString getFile(Command command) {
+    return command.hasIngestFile()
+        ? command.getIngestFile().getContents()
+        : command.getImportMovePage().getFile();
   }
 
   private void cacheAppliedState() {

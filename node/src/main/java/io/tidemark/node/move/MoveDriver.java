@@ -4,17 +4,22 @@ import io.prometheus.metrics.core.datapoints.Timer;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.tidemark.api.GroupId;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.node.batch.Urgency;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.runtime.LatencyHistograms;
+import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.store.move.MoveCommandIterator;
+import io.tidemark.store.move.PageLimits;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.MovePage;
 import io.tidemark.store.proto.MovePosition;
 import io.tidemark.store.proto.OutgoingMove;
 import io.tidemark.store.proto.ReleaseRegion;
 import java.util.Iterator;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
 
 /**
@@ -26,6 +31,12 @@ import java.util.function.LongSupplier;
  */
 final class MoveDriver {
   static final int PAGE_BYTES = 512 << 10;
+
+  /** Commits wait behind a file in the Raft log. Compressed, it is about half as large. */
+  private static final int FILE_BYTES = 4 << 20;
+
+  /** A smaller region travels as rows, which share the syncs and the table files of commits. */
+  private static final int MIN_FILE_REGION_BYTES = 8 << 20;
 
   private static final Counter MOVES =
       Counter.builder()
@@ -41,8 +52,18 @@ final class MoveDriver {
   private final HostedGroup source;
   private final MoveTargetClient targetClient;
   private final LongSupplier timestampSource;
+  private final ProtocolVersion version;
+  private final Semaphore fileMovePermits;
 
-  MoveDriver(HostedGroup source, MoveTargetClient targetClient, LongSupplier timestampSource) {
+  /** A move holds one of {@code fileMovePermits} while it sends files. */
+  MoveDriver(
+      HostedGroup source,
+      MoveTargetClient targetClient,
+      LongSupplier timestampSource,
+      ProtocolVersion version,
+      Semaphore fileMovePermits) {
+    this.version = version;
+    this.fileMovePermits = fileMovePermits;
     this.source = source;
     this.targetClient = targetClient;
     this.timestampSource = timestampSource;
@@ -65,7 +86,7 @@ final class MoveDriver {
 
   private void installRegion(OutgoingMove move, MovePosition start) {
     Timer handoffTimer = HANDOFF_SECONDS.startTimer();
-    sendPages(move, start);
+    sendPages(move, start, PageLimits.ofRows(PAGE_BYTES));
     handoffTimer.observeDuration();
   }
 
@@ -73,7 +94,7 @@ final class MoveDriver {
     ReleaseRegion.Builder release = ReleaseRegion.newBuilder().setSequence(move.getSequence());
     MovePosition copiedPosition;
     try {
-      copiedPosition = sendPages(move, MoveCommandIterator.getPhaseStart(move));
+      copiedPosition = precopyRegion(move);
       release.setReleaseTs(timestampSource.getAsLong());
     } catch (TidemarkException e) {
       source.executeCommand(Command.newBuilder().setAbortMove(move.getSequence()), Urgency.PACED);
@@ -87,11 +108,30 @@ final class MoveDriver {
     installRegion(released, copiedPosition);
   }
 
+  private MovePosition precopyRegion(OutgoingMove move) {
+    MovePosition start = MoveCommandIterator.getPhaseStart(move);
+    KeyRange range = KeyRange.fromMessage(move.getRegion().getRange());
+    if (!version.isAtLeast(ProtocolVersion.V2)
+        || source.getStore().estimateBytes(range) < MIN_FILE_REGION_BYTES) {
+      return sendPages(move, start, PageLimits.ofRows(PAGE_BYTES));
+    }
+    try {
+      fileMovePermits.acquire();
+    } catch (InterruptedException e) {
+      throw Deadlines.propagateInterrupt(e);
+    }
+    try {
+      return sendPages(move, start, new PageLimits(PAGE_BYTES, FILE_BYTES));
+    } finally {
+      fileMovePermits.release();
+    }
+  }
+
   /** Returns the position that the target has reached. */
-  private MovePosition sendPages(OutgoingMove move, MovePosition start) {
+  private MovePosition sendPages(OutgoingMove move, MovePosition start, PageLimits limits) {
     var target = new GroupId(move.getTargetGroup());
     MovePosition position = start;
-    Iterator<Command> commands = source.getStore().readMoveCommands(move, start, PAGE_BYTES);
+    Iterator<Command> commands = source.getStore().readMoveCommands(move, start, limits);
     while (commands.hasNext()) {
       MovePage page = commands.next().getImportMovePage();
       targetClient.importPage(target, page);

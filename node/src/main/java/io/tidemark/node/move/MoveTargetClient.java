@@ -9,6 +9,9 @@ import java.time.Duration;
 
 /** Calls {@link MoveTargetService} on a group's leader, retrying through an election. */
 public final class MoveTargetClient {
+  /** A file waits for the budget of its target. Its region still serves meanwhile. */
+  private static final Duration FILE_TIMEOUT = Duration.ofSeconds(20);
+
   private final PeerLeaderCaller caller;
   private final Duration attemptTimeout;
 
@@ -29,12 +32,11 @@ public final class MoveTargetClient {
   }
 
   private void sendRequest(ImportPageRequest request) {
+    Duration timeout = request.getPage().getFile().isEmpty() ? attemptTimeout : FILE_TIMEOUT;
     caller.callLeader(
         new GroupId(request.getGroup()),
-        attemptTimeout.multipliedBy(2),
+        timeout.multipliedBy(2),
         channel ->
-            MoveTargetGrpc.newBlockingStub(channel)
-                .withDeadlineAfter(attemptTimeout)
-                .importPage(request));
+            MoveTargetGrpc.newBlockingStub(channel).withDeadlineAfter(timeout).importPage(request));
   }
 }

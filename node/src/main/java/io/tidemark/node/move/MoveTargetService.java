@@ -6,19 +6,25 @@ import io.tidemark.api.proto.GroupAdminResponse;
 import io.tidemark.node.batch.Urgency;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
+import io.tidemark.node.ingest.FileReplicator;
 import io.tidemark.node.peer.Redirects;
 import io.tidemark.node.proto.ImportPageRequest;
 import io.tidemark.node.proto.MoveTargetGrpc;
 import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.MovePage;
 
 /** Replicates the pages of incoming moves in their target groups. */
 public final class MoveTargetService extends MoveTargetGrpc.MoveTargetImplBase {
   private final HostedGroups groups;
+  private final FileReplicator fileReplicator;
+  private final ImportBudget budget = new ImportBudget();
   private final Runnable installListener;
 
   /** Creates the service. {@code installListener} runs after a region has been installed. */
-  public MoveTargetService(HostedGroups groups, Runnable installListener) {
+  public MoveTargetService(
+      HostedGroups groups, FileReplicator fileReplicator, Runnable installListener) {
     this.groups = groups;
+    this.fileReplicator = fileReplicator;
     this.installListener = installListener;
   }
 
@@ -29,13 +35,23 @@ public final class MoveTargetService extends MoveTargetGrpc.MoveTargetImplBase {
         () -> {
           HostedGroup group = groups.getLedGroup(new GroupId(request.getGroup()));
           if (request.hasPage()) {
-            group.executeCommand(
-                Command.newBuilder().setImportMovePage(request.getPage()), Urgency.IMMEDIATE);
+            replicatePage(group, request.getPage());
           }
           if (request.getPage().hasHandoff()) {
             installListener.run();
           }
           return GroupAdminResponse.getDefaultInstance();
         });
+  }
+
+  private void replicatePage(HostedGroup group, MovePage page) {
+    var command = Command.newBuilder().setImportMovePage(page);
+    int fileBytes = page.getFile().size();
+    if (fileBytes == 0) {
+      group.executeCommand(command, Urgency.IMMEDIATE);
+    } else {
+      budget.runWithinBudget(
+          fileBytes, () -> fileReplicator.replicateCommand(group, command, fileBytes));
+    }
   }
 }

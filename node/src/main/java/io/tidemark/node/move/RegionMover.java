@@ -3,6 +3,7 @@ package io.tidemark.node.move;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.node.batch.Urgency;
@@ -17,7 +18,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,17 +37,26 @@ public final class RegionMover implements AutoCloseable {
   /** Each running move holds one page in memory. */
   private static final int MAX_RUNNING_MOVES = 32;
 
+  /** Bounds the CPU that builds files. Other large moves wait, and their regions still serve. */
+  private static final int MAX_FILE_MOVES = 2;
+
   private static final Duration MOVE_TIMEOUT = Duration.ofMinutes(10);
 
   private record MoveId(GroupId source, long sequence) {}
 
   private final MoveTargetClient targetClient;
   private final LongSupplier timestampSource;
+  private final Supplier<ProtocolVersion> versionSource;
+  private final Semaphore fileMovePermits = new Semaphore(MAX_FILE_MOVES, /* fair= */ true);
   private final Map<MoveId, CompletableFuture<Void>> runningMoves = new ConcurrentHashMap<>();
   private final ExecutorService executor =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("move-", 0).factory());
 
-  public RegionMover(MoveTargetClient targetClient, LongSupplier timestampSource) {
+  public RegionMover(
+      MoveTargetClient targetClient,
+      LongSupplier timestampSource,
+      Supplier<ProtocolVersion> versionSource) {
+    this.versionSource = versionSource;
     this.targetClient = targetClient;
     this.timestampSource = timestampSource;
   }
@@ -115,7 +127,7 @@ public final class RegionMover implements AutoCloseable {
   private void runDriver(
       MoveId id, HostedGroup source, OutgoingMove move, CompletableFuture<Void> installation) {
     try {
-      new MoveDriver(source, targetClient, timestampSource)
+      new MoveDriver(source, targetClient, timestampSource, versionSource.get(), fileMovePermits)
           .completeMove(move, () -> installation.complete(null));
     } catch (RuntimeException e) {
       if (source.isLeader()) {

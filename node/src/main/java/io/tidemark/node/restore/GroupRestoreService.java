@@ -12,6 +12,7 @@ import io.tidemark.api.proto.GroupRestoreGrpc;
 import io.tidemark.api.proto.IngestFileRequest;
 import io.tidemark.node.batch.Urgency;
 import io.tidemark.node.group.HostedGroups;
+import io.tidemark.node.ingest.DiskClaims;
 import io.tidemark.node.peer.Redirects;
 import io.tidemark.runtime.file.DiskReserve;
 import io.tidemark.runtime.rpc.RpcErrors;

@@ -1,27 +1,16 @@
 package io.tidemark.node.restore;
 
 import com.google.protobuf.ByteString;
-import io.grpc.Channel;
 import io.tidemark.api.GroupId;
-import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
-import io.tidemark.api.proto.ClaimDiskSpaceRequest;
-import io.tidemark.api.proto.GroupRestoreGrpc;
 import io.tidemark.api.restore.RestoreSink;
 import io.tidemark.client.ClusterRestoreTarget;
-import io.tidemark.node.batch.Urgency;
-import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
-import io.tidemark.runtime.concurrent.Poller;
-import io.tidemark.runtime.rpc.RpcErrors;
+import io.tidemark.node.ingest.FileReplicator;
 import io.tidemark.store.IngestFileWriter;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.IngestFile;
-import java.time.Duration;
-import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,29 +18,15 @@ import org.slf4j.LoggerFactory;
 public final class StoreRestoreSink implements RestoreSink {
   private static final Logger logger = LoggerFactory.getLogger(StoreRestoreSink.class);
 
-  /** Half of a group's queue, so that the clients of its other ranges are not refused. */
-  private static final int MAX_REPLICATING_BYTES = (int) (HostedGroup.MAX_OUTSTANDING_BYTES / 2);
-
-  /** Polls until the followers have caught up, but lets a very slow one only delay each file. */
-  private static final Poller FOLLOWER_POLLER =
-      new Poller(Duration.ofSeconds(2), Duration.ofMillis(10));
-
-  private static final Duration CLAIM_CALL_TIMEOUT = Duration.ofSeconds(2);
-  private static final Poller CLAIM_POLLER =
-      new Poller(DiskClaims.CLAIM_LIFETIME.multipliedBy(5), Duration.ofMillis(100));
-
   private final HostedGroups groups;
-  private final Function<String, Optional<Channel>> findChannel;
   private final ClusterRestoreTarget cluster;
-  private final Semaphore replicatingBytes = new Semaphore(MAX_REPLICATING_BYTES, /* fair= */ true);
+  private final FileReplicator replicator;
 
   public StoreRestoreSink(
-      HostedGroups groups,
-      ClusterRestoreTarget cluster,
-      Function<String, Optional<Channel>> findChannel) {
-    this.findChannel = findChannel;
+      HostedGroups groups, ClusterRestoreTarget cluster, FileReplicator replicator) {
     this.groups = groups;
     this.cluster = cluster;
+    this.replicator = replicator;
   }
 
   @Override
@@ -70,59 +45,11 @@ public final class StoreRestoreSink implements RestoreSink {
     return buildFile(producer).size();
   }
 
-  /** Replicates a file in a group that this node leads, no faster than its followers apply them. */
+  /** Replicates a file in a group that this node leads. */
   void replicateFile(String restoreId, GroupId group, ByteString contents) {
-    HostedGroup ledGroup = groups.getLedGroup(group);
-    int permits = Math.min(contents.size(), MAX_REPLICATING_BYTES);
-    replicatingBytes.acquireUninterruptibly(permits); // Every holder has a timeout.
-    try {
-      waitForFollowers(ledGroup, contents.size());
-      ledGroup
-          .getReplica()
-          .listCaughtUpMembers()
-          .forEach(node -> claimDiskSpace(node, contents.size()));
-      var ingest = IngestFile.newBuilder().setRestoreId(restoreId).setContents(contents);
-      ledGroup.executeCommand(Command.newBuilder().setIngestFile(ingest), Urgency.IMMEDIATE);
-    } finally {
-      replicatingBytes.release(permits);
-    }
-  }
-
-  /**
-   * A commit waits only for a quorum's logs. Without this wait, unapplied files would fill a slow
-   * follower's heap, or the follower would have to download the whole group as a snapshot.
-   */
-  private static void waitForFollowers(HostedGroup group, int fileBytes) {
-    var _ =
-        FOLLOWER_POLLER.waitUntil(
-            () ->
-                group.getReplica().getFollowerLagEntries() * fileBytes
-                    <= HostedGroup.MAX_OUTSTANDING_BYTES);
-  }
-
-  private void claimDiskSpace(String node, int fileBytes) {
-    if (!CLAIM_POLLER.waitUntil(() -> requestDiskSpace(node, fileBytes))) {
-      throw new UnavailableException("other files keep claiming the disk space of node " + node);
-    }
-  }
-
-  /** A node that does not answer cannot object: the group goes on without it. */
-  private boolean requestDiskSpace(String node, int fileBytes) {
-    var request = ClaimDiskSpaceRequest.newBuilder().setByteCount(fileBytes).build();
-    try {
-      return findChannel
-          .apply(node)
-          .map(GroupRestoreGrpc::newBlockingStub)
-          .map(stub -> stub.withDeadlineAfter(CLAIM_CALL_TIMEOUT))
-          .map(stub -> RpcErrors.call(() -> stub.claimDiskSpace(request)).getGranted())
-          .orElse(true);
-    } catch (UnavailableException e) {
-      logger.debug("Cannot claim disk space on {}: {}", node, e.getMessage());
-      return true;
-    } catch (TidemarkException e) {
-      throw new TidemarkException(
-          "cannot store a file on node %s: %s".formatted(node, e.getMessage()), e);
-    }
+    var ingest = IngestFile.newBuilder().setRestoreId(restoreId).setContents(contents);
+    replicator.replicateCommand(
+        groups.getLedGroup(group), Command.newBuilder().setIngestFile(ingest), contents.size());
   }
 
   private static ByteString buildFile(Consumer<VersionWriter> producer) {

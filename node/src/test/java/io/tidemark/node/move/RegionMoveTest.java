@@ -10,6 +10,7 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.MoveRegionRequest;
@@ -24,10 +25,16 @@ import io.tidemark.node.peer.PeerLeaderCaller;
 import io.tidemark.runtime.rpc.RpcErrors;
 import io.tidemark.store.proto.BeginMove;
 import io.tidemark.store.proto.Command;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +62,31 @@ class RegionMoveTest {
 
     assertThat(cluster.getAdmin().findRegion(regionKey).group()).isEqualTo(TARGET);
     assertThat(cluster.scanPrefix("a/")).isEqualTo(expected);
+  }
+
+  @Test
+  void sendsLargeRegionAsFilesThatTheLogAndTheTablesShare() throws IOException {
+    Key regionKey = createRegion("a0/");
+    Map<Key, ByteString> expected = new HashMap<>();
+    var random = new Random(1);
+    for (int index = 0; index < 20; index++) {
+      byte[] value = new byte[700_000];
+      random.nextBytes(value);
+      Map<Key, ByteString> values = Map.of(Key.ofUtf8("a0/" + index), ByteString.copyFrom(value));
+      cluster.putValues(values);
+      expected.putAll(values);
+    }
+    cluster.awaitLeaderReplica(SOURCE).getStore().flushMemtables(); // For an exact size estimate.
+
+    cluster.getAdmin().moveRegion(regionKey, TARGET);
+
+    assertThat(cluster.getAdmin().findRegion(regionKey).group()).isEqualTo(TARGET);
+    assertThat(cluster.scanPrefix("a0/")).isEqualTo(expected);
+    try (Stream<Path> paths =
+        Files.walk(cluster.getDataDirectory(cluster.awaitLeader(TARGET)).resolve("raft"))) {
+      assertThat(paths.filter(path -> path.toString().endsWith(".attachment")))
+          .anySatisfy(path -> assertThat(Files.getAttribute(path, "unix:nlink")).isNotEqualTo(1));
+    }
   }
 
   @Test
@@ -122,7 +154,8 @@ class RegionMoveTest {
             new MoveTargetClient(caller, InProcessCluster.TIMEOUT),
             () -> {
               throw new TidemarkException("the client is closed");
-            });
+            },
+            () -> ProtocolVersion.V2);
     HostedGroup source = cluster.awaitLeaderReplica(SOURCE);
 
     mover.close();

@@ -47,7 +47,7 @@ public final class Deadlines {
   }
 
   /** Restores the interrupt status, and returns an exception that no retry loop retries. */
-  static TidemarkException propagateInterrupt(InterruptedException cause) {
+  public static TidemarkException propagateInterrupt(InterruptedException cause) {
     Thread.currentThread().interrupt();
     return new TidemarkException("the thread was interrupted", cause);
   }

@@ -3,6 +3,7 @@ package io.tidemark.simulation.cluster;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.simulation.environment.Environment;
 import io.tidemark.store.move.MoveCommandIterator;
+import io.tidemark.store.move.PageLimits;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.CommandResult;
 import io.tidemark.store.proto.MovePosition;
@@ -31,7 +32,11 @@ final class MoveAttempt {
 
   private void copyPhase(OutgoingMove move, MovePosition start) {
     int pageBytes = 32 << environment.drawInt(8);
-    sendPages(move, start, source.getMachine().readMoveCommands(move, start, pageBytes));
+    var limits =
+        pageBytes <= 128
+            ? new PageLimits(pageBytes / 4, 2 * pageBytes)
+            : PageLimits.ofRows(pageBytes);
+    sendPages(move, start, source.getMachine().readMoveCommands(move, start, limits));
   }
 
   private void sendPages(OutgoingMove move, MovePosition position, Iterator<Command> pages) {
@@ -44,6 +49,9 @@ final class MoveAttempt {
       return;
     }
     Command page = pages.next();
+    if (!page.getImportMovePage().getFile().isEmpty()) {
+      environment.incrementCounter("move files");
+    }
     cluster.sendCommand(
         cluster.listGroups().get(move.getTargetGroup()),
         page.toBuilder(),

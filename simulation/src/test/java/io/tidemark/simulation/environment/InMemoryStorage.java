@@ -16,6 +16,7 @@ import io.tidemark.store.storage.Table;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
@@ -108,9 +109,22 @@ public final class InMemoryStorage implements Storage {
   public void compactRange(Table table, KeyRange range) {}
 
   @Override
-  public void ingestFile(KeyRanges ranges, ByteString contents, Optional<Path> existingFile) {
-    throw new UnsupportedOperationException("only RocksDB can read an SST file");
+  public ByteString createFile(List<Map.Entry<Key, byte[]>> rows) {
+    return encodeRows(rows).toByteString();
   }
+
+  @Override
+  public void ingestFile(
+      Table table, KeyRanges ranges, ByteString contents, Optional<Path> existingFile) {
+    try {
+      decodeRows(MoveSection.parseFrom(contents), tables.get(table));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void completeIngestion(Table table, KeyRange range) {}
 
   @Override
   public void completeIngestion() {}
@@ -119,11 +133,7 @@ public final class InMemoryStorage implements Storage {
   public Runnable startCheckpoint(Path file) throws IOException {
     try (var output = new BufferedOutputStream(Files.newOutputStream(file))) {
       for (Map<Key, byte[]> rows : tables.values()) {
-        var section = MoveSection.newBuilder();
-        rows.forEach(
-            (key, value) ->
-                section.addKeys(key.toByteString()).addValues(ByteString.copyFrom(value)));
-        section.build().writeDelimitedTo(output);
+        encodeRows(rows.entrySet()).writeDelimitedTo(output);
       }
     }
     return () -> {};
@@ -133,11 +143,8 @@ public final class InMemoryStorage implements Storage {
   public void loadCheckpoint(Path file) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
       for (Map<Key, byte[]> rows : tables.values()) {
-        MoveSection section = MoveSection.parseDelimitedFrom(input);
         rows.clear();
-        for (int index = 0; index < section.getKeysCount(); index++) {
-          rows.put(Key.of(section.getKeys(index)), section.getValues(index).toByteArray());
-        }
+        decodeRows(MoveSection.parseDelimitedFrom(input), rows);
       }
     }
   }
@@ -150,6 +157,22 @@ public final class InMemoryStorage implements Storage {
 
   @Override
   public void close() {}
+
+  private static MoveSection encodeRows(Iterable<Map.Entry<Key, byte[]>> rows) {
+    var section = MoveSection.newBuilder();
+    rows.forEach(
+        row ->
+            section
+                .addKeys(row.getKey().toByteString())
+                .addValues(ByteString.copyFrom(row.getValue())));
+    return section.build();
+  }
+
+  private static void decodeRows(MoveSection section, Map<Key, byte[]> rows) {
+    for (int index = 0; index < section.getKeysCount(); index++) {
+      rows.put(Key.of(section.getKeys(index)), section.getValues(index).toByteArray());
+    }
+  }
 
   private SortedMap<Key, byte[]> findRows(Table table, KeyRange range) {
     return tables.get(table).subMap(range.startKey(), range.endKey());

@@ -75,7 +75,7 @@ public final class RestoreIngester {
                         Rejection.Reason.CONFLICT,
                         "restore %s is not in progress",
                         command.getRestoreId()));
-    storage.ingestFile(fence, command.getContents(), existingFile);
+    storage.ingestFile(Table.LATEST, fence, command.getContents(), existingFile);
   }
 
   public void endRestore(EndRestore command) {

@@ -15,9 +15,11 @@ import io.tidemark.store.region.RegionTable;
 import io.tidemark.store.region.RestoreFences;
 import io.tidemark.store.storage.RowMessages;
 import io.tidemark.store.watermark.WatermarkTracker;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -57,8 +59,12 @@ public final class IncomingMoves {
     firstActiveSequenceBySource.putAll(snapshot.getFirstActiveSequencesMap());
   }
 
-  /** Imports the rows of {@code page} that are new, and installs the region after the last one. */
-  public void importPage(MovePage page) {
+  /**
+   * Imports the rows of {@code page} that are new, and installs the region after the last one.
+   *
+   * @param existingFile holds the page's file already
+   */
+  public void importPage(MovePage page, Optional<Path> existingFile) {
     if (!page.hasRegion()) {
       dropEndedMoves(page);
       return;
@@ -74,6 +80,9 @@ public final class IncomingMoves {
     if (!movesById.containsKey(id)) {
       reserveRange(region);
     }
+    if (!page.getFile().isEmpty()) {
+      importFile(page, position, existingFile);
+    }
     for (MoveSection section : page.getSectionsList()) {
       for (int index = 0; index < section.getKeysCount(); index++) {
         Key key = Key.of(section.getKeys(index));
@@ -81,6 +90,9 @@ public final class IncomingMoves {
           data.importRow(section.getStage(), key, section.getValues(index));
         }
       }
+    }
+    if (!Position.fromMessage(page.getEnd()).isInVersions()) {
+      data.completeFiles(region.range()); // Usually before the release, while no client waits.
     }
     if (page.hasHandoff()) {
       watermarks.installRegion(region, page.getHandoff());
@@ -97,6 +109,18 @@ public final class IncomingMoves {
     snapshot
         .addAllIncomingMoves(movesById.values())
         .putAllFirstActiveSequences(firstActiveSequenceBySource);
+  }
+
+  /**
+   * A file cannot be imported in part. If it starts before {@code position}, it replaces rows with
+   * ones that were read no earlier, as if the import had only reached the start of the page.
+   */
+  private void importFile(MovePage page, Position position, Optional<Path> existingFile) {
+    MoveStage stage = page.getStart().getStage();
+    if (position.stage().getNumber() <= stage.getNumber()) {
+      data.importFile(
+          KeyRange.fromMessage(page.getRegion().getRange()), stage, page.getFile(), existingFile);
+    }
   }
 
   private static void checkContinuation(IncomingMove progress, MovePage page) {

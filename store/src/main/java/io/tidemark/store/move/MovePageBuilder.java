@@ -1,6 +1,6 @@
 package io.tidemark.store.move;
 
-import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.api.Key;
@@ -9,7 +9,10 @@ import io.tidemark.store.proto.Handoff;
 import io.tidemark.store.proto.MovePage;
 import io.tidemark.store.proto.MoveSection;
 import io.tidemark.store.proto.MoveStage;
+import io.tidemark.store.storage.Storage;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -18,15 +21,17 @@ import java.util.function.Supplier;
 final class MovePageBuilder {
   private final MovePage.Builder page;
   private final Position start;
-  private final Map<MoveStage, MoveSection.Builder> sections = new EnumMap<>(MoveStage.class);
-  private long remainingBytes;
+  private final PageLimits limits;
+  private final Map<MoveStage, List<Map.Entry<Key, byte[]>>> rowsByStage =
+      new EnumMap<>(MoveStage.class);
+  private long byteCount;
+  private boolean hasFile;
 
   /** Takes over {@code page}, which has its header and start position but no end position. */
-  MovePageBuilder(MovePage.Builder page, int maxBytes) {
-    checkArgument(maxBytes > 0, "maxBytes must be positive: maxBytes=%s", maxBytes);
+  MovePageBuilder(MovePage.Builder page, PageLimits limits) {
     this.page = page;
+    this.limits = limits;
     start = Position.fromMessage(page.getStart());
-    remainingBytes = maxBytes;
   }
 
   /** Returns whether a row has been refused. The next page starts at that row. */
@@ -49,23 +54,25 @@ final class MovePageBuilder {
     if (isFull() || position.isBefore(start)) {
       return;
     }
-    if (remainingBytes <= 0) {
+    boolean fitsFile = stage == start.stage() && start.isInVersions();
+    if (byteCount >= (fitsFile ? limits.fileBytes() : limits.rowBytes())) {
       page.setEnd(position.toMessage());
       return;
     }
+    hasFile = byteCount >= limits.rowBytes();
     byte[] value = valueSupplier.get();
-    sections
-        .computeIfAbsent(stage, _ -> MoveSection.newBuilder().setStage(stage))
-        .addKeys(key.toByteString())
-        .addValues(UnsafeByteOperations.unsafeWrap(value));
-    remainingBytes -= key.size() + value.length;
+    rowsByStage.computeIfAbsent(stage, _ -> new ArrayList<>()).add(Map.entry(key, value));
+    byteCount += key.size() + value.length;
   }
 
   long getReadOffset() {
     return page.getReadOffset();
   }
 
-  MovePage buildPrecopyPage() {
+  MovePage buildPrecopyPage(Storage storage) {
+    if (hasFile) {
+      page.setFile(storage.createFile(requireNonNull(rowsByStage.remove(start.stage()))));
+    }
     return buildPage(Position.ofChange(page.getReadOffset()));
   }
 
@@ -80,7 +87,15 @@ final class MovePageBuilder {
     if (!isFull()) {
       page.setEnd(phaseEnd.toMessage());
     }
-    sections.values().forEach(page::addSections);
+    rowsByStage.forEach(
+        (stage, rows) -> {
+          MoveSection.Builder section = page.addSectionsBuilder().setStage(stage);
+          for (Map.Entry<Key, byte[]> row : rows) {
+            section
+                .addKeys(row.getKey().toByteString())
+                .addValues(UnsafeByteOperations.unsafeWrap(row.getValue()));
+          }
+        });
     return page.build();
   }
 }

@@ -118,7 +118,8 @@ public final class OutgoingMoves {
   }
 
   /** Prepares to read the page at {@code start}, in the phase that {@code move} describes. */
-  public PreparedRead<MovePage> preparePage(OutgoingMove move, MovePosition start, int maxBytes) {
+  public PreparedRead<MovePage> preparePage(
+      OutgoingMove move, MovePosition start, PageLimits limits) {
     OutgoingMove current = movesBySequence.get(move.getSequence());
     if (current == null || (move.hasHandoff() && !current.hasHandoff())) {
       throw new UnavailableException(
@@ -132,7 +133,7 @@ public final class OutgoingMoves {
             .setRegion(move.getRegion())
             .setReadOffset(changelog.getOffsets().last())
             .setStart(start);
-    return data.prepareExport(move, new MovePageBuilder(page, maxBytes));
+    return data.prepareExport(move, new MovePageBuilder(page, limits));
   }
 
   public List<OutgoingMove> findOverlapping(KeyRange range) {

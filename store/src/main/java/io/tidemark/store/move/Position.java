@@ -20,6 +20,11 @@ record Position(MoveStage stage, Key key) {
     return MovePosition.newBuilder().setStage(stage).setKey(key.toByteString()).build();
   }
 
+  /** Returns whether the stage copies a table of versions, which a file can hold. */
+  boolean isInVersions() {
+    return stage == MoveStage.LATEST_VERSIONS || stage == MoveStage.OLD_VERSIONS;
+  }
+
   boolean isBefore(Position other) {
     return stage == other.stage
         ? key.compareTo(other.key) < 0

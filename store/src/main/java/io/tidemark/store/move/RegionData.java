@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.Change;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.store.changelog.Changelog;
 import io.tidemark.store.changelog.ChangelogIterator;
@@ -25,6 +26,7 @@ import io.tidemark.store.storage.Table;
 import io.tidemark.store.transaction.Lock;
 import io.tidemark.store.transaction.LockTable;
 import io.tidemark.store.transaction.OutcomeStore;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
@@ -57,7 +59,7 @@ public final class RegionData {
         exportChanges(snapshot, offsets, range, page);
       }
       if (!move.hasHandoff()) {
-        return page.buildPrecopyPage();
+        return page.buildPrecopyPage(storage);
       }
       exportTable(snapshot, Table.OUTCOMES, rowKeys, MoveStage.STORED_OUTCOMES, page);
       for (PinnedCommit pin : pins) {
@@ -94,6 +96,23 @@ public final class RegionData {
       case COMPLETE, UNRECOGNIZED ->
           throw new IllegalArgumentException("stage " + stage + " has no rows");
     }
+  }
+
+  /** Stores a file of versions. It may repeat rows, but none of a stage that has been completed. */
+  void importFile(
+      KeyRange range, MoveStage stage, ByteString contents, Optional<Path> existingFile) {
+    if (stage == MoveStage.LATEST_VERSIONS) {
+      storage.ingestFile(Table.LATEST, KeyRanges.of(range), contents, existingFile);
+    } else {
+      storage.ingestFile(
+          Table.HISTORY, KeyRanges.of(ExpiringRows.encodeRange(range)), contents, existingFile);
+    }
+  }
+
+  /** Makes the imported files of {@code range} visible to scans. */
+  void completeFiles(KeyRange range) {
+    storage.completeIngestion(Table.LATEST, range);
+    storage.completeIngestion(Table.HISTORY, ExpiringRows.encodeRange(range));
   }
 
   void eraseRange(KeyRange range) {

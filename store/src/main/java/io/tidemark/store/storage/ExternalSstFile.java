@@ -46,7 +46,7 @@ final class ExternalSstFile {
   }
 
   /**
-   * Checks the blocks that ingestion reads, and that every key is within {@code ranges}.
+   * Checks every block, and that every key is within {@code ranges}.
    *
    * @throws InvalidInputException only because of the contents, and so on every replica
    */
@@ -67,6 +67,7 @@ final class ExternalSstFile {
         var reader = new SstFileReader(options);
         var readOptions = new ReadOptions().setFillCache(false)) {
       reader.open(path.toString());
+      reader.verifyChecksum();
       try (SstFileReaderIterator rows = reader.newIterator(readOptions)) {
         rows.seekToFirst();
         Key firstKey = readKey(rows);
@@ -78,7 +79,7 @@ final class ExternalSstFile {
           }
           if (gap.contains(key)) {
             throw new InvalidInputException(
-                "the SST file has key '%s', which is outside the fenced ranges".formatted(key));
+                "the SST file has key '%s', which is outside the ranges to fill".formatted(key));
           }
         }
         rows.seekToLast();

@@ -5,13 +5,14 @@ import io.tidemark.api.Key;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /**
- * Moves SST files into the default column family in batches. Each ingestion rebuilds RocksDB's list
- * of all files, so the batches grow with that list; see journal/restored-file-count.md.
+ * Moves SST files into a column family in batches. Each ingestion rebuilds RocksDB's list of all
+ * files, so the batches grow with that list; see journal/restored-file-count.md.
  *
  * <p>Queued files do not overlap, because RocksDB would put such a batch into upper levels. A file
  * stays queued until it is ingested, also after a failure. One thread at a time adds files, and any
@@ -20,18 +21,23 @@ import org.rocksdb.RocksDBException;
 final class IngestionQueue {
   private static final int STORED_FILES_PER_QUEUED_FILE = 16;
 
+  /** The files of one moved region, which then take part in the same compaction. */
+  private static final int MIN_QUEUED_FILES = 32;
+
   /** More than arrive between two Raft snapshots, which ingest them on a background thread. */
   private static final int MAX_QUEUED_FILES = 512;
 
   private final RocksDB database;
+  private final ColumnFamilyHandle columnFamily;
   private final Queue<QueuedFile> files = new ConcurrentLinkedQueue<>();
-  private volatile int capacity;
+  private volatile int capacity = MIN_QUEUED_FILES;
 
   /** A verified file, with the interval from its first key to its last. */
   record QueuedFile(String path, Range<Key> keys) {}
 
-  IngestionQueue(RocksDB database) {
+  IngestionQueue(RocksDB database, ColumnFamilyHandle columnFamily) {
     this.database = database;
+    this.columnFamily = columnFamily;
   }
 
   void addFile(QueuedFile file) {
@@ -59,10 +65,13 @@ final class IngestionQueue {
     }
     try (var options = new IngestExternalFileOptions().setMoveFiles(true)) {
       options.setWriteGlobalSeqno(false); // It would modify a file, which may have other links.
-      database.ingestExternalFile(paths, options);
+      database.ingestExternalFile(columnFamily, paths, options);
       paths.forEach(_ -> files.remove());
-      int storedCount = Integer.parseInt(database.getProperty("rocksdb.num-files-at-level6"));
-      capacity = Math.min(storedCount / STORED_FILES_PER_QUEUED_FILE, MAX_QUEUED_FILES);
+      int storedCount =
+          Integer.parseInt(database.getProperty(columnFamily, "rocksdb.num-files-at-level6"));
+      capacity =
+          Math.clamp(
+              storedCount / STORED_FILES_PER_QUEUED_FILE, MIN_QUEUED_FILES, MAX_QUEUED_FILES);
     } catch (RocksDBException exception) {
       throw RocksCalls.toUnchecked(exception);
     }

@@ -3,9 +3,12 @@ package io.tidemark.store.storage;
 import static io.tidemark.store.storage.RocksCalls.getEndBytes;
 import static io.tidemark.store.storage.RocksCalls.runUnchecked;
 import static io.tidemark.store.storage.RocksCalls.toUnchecked;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
@@ -17,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -60,7 +64,7 @@ public final class RocksStorage implements Storage {
   private final ReadWriteLock lifecycleLock = new StampedLock().asReadWriteLock();
 
   private RocksDB database;
-  private IngestionQueue ingestionQueue;
+  private Map<Table, IngestionQueue> ingestionQueues;
 
   /**
    * Creates an empty database, and deletes whatever {@code directory} held.
@@ -74,7 +78,7 @@ public final class RocksStorage implements Storage {
     this.descriptors = descriptors;
     clearDirectory();
     database = openDatabase();
-    ingestionQueue = new IngestionQueue(database);
+    ingestionQueues = createIngestionQueues();
   }
 
   @Override
@@ -167,18 +171,33 @@ public final class RocksStorage implements Storage {
   }
 
   @Override
-  public void ingestFile(KeyRanges ranges, ByteString contents, Optional<Path> existingFile) {
+  public ByteString createFile(List<Map.Entry<Key, byte[]>> rows) {
+    try (var builder = new SstFileBuilder()) {
+      rows.forEach(row -> builder.addRow(row.getKey().getBytes(), row.getValue()));
+      return builder.finishFile();
+    }
+  }
+
+  @Override
+  public void ingestFile(
+      Table table, KeyRanges ranges, ByteString contents, Optional<Path> existingFile) {
     checkOpen();
     commitWrites();
     // The next file replaces a rejected one.
     Path path = directory.resolve("ingest-" + acceptedFileCount + ".tmp");
-    ingestionQueue.addFile(new ExternalSstFile(path, contents, existingFile).verifyFile(ranges));
+    getIngestionQueue(table)
+        .addFile(new ExternalSstFile(path, contents, existingFile).verifyFile(ranges));
     acceptedFileCount++;
   }
 
   @Override
   public void completeIngestion() {
-    runWhileOpen(() -> ingestionQueue.ingestFiles());
+    runWhileOpen(() -> ingestionQueues.values().forEach(IngestionQueue::ingestFiles));
+  }
+
+  @Override
+  public void completeIngestion(Table table, KeyRange range) {
+    prepareAccess(table, range.startKey(), range.endKey());
   }
 
   @Override
@@ -222,7 +241,7 @@ public final class RocksStorage implements Storage {
       clearDirectory();
       RocksFiles.copyCheckpoint(checkpointDirectory, directory);
       database = openDatabase();
-      ingestionQueue = new IngestionQueue(database);
+      ingestionQueues = createIngestionQueues();
       RocksFiles.checkFileSizes(database);
     } finally {
       lifecycleLock.writeLock().unlock();
@@ -276,12 +295,22 @@ public final class RocksStorage implements Storage {
   }
 
   /** Returns the column family of {@code table}, once it has the ingested rows of these keys. */
+  @CanIgnoreReturnValue
   private ColumnFamilyHandle prepareAccess(Table table, Key firstKey, Key lastKey) {
     ColumnFamilyHandle columnFamily = getColumnFamily(table);
-    if (table == Table.LATEST) {
-      ingestionQueue.ingestIfOverlapping(firstKey, lastKey);
-    }
+    getIngestionQueue(table).ingestIfOverlapping(firstKey, lastKey);
     return columnFamily;
+  }
+
+  private IngestionQueue getIngestionQueue(Table table) {
+    return requireNonNull(ingestionQueues.get(table));
+  }
+
+  private Map<Table, IngestionQueue> createIngestionQueues() {
+    return Maps.immutableEnumMap(
+        Maps.toMap(
+            List.of(Table.values()),
+            table -> new IngestionQueue(database, getColumnFamily(table))));
   }
 
   @SuppressWarnings("EnumOrdinal") // The handles are in the order of the descriptors.

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -37,19 +38,25 @@ public interface Storage extends StorageReader, AutoCloseable {
   /** Ends a batch of writes. */
   void commitWrites();
 
+  /** Returns a file for {@link #ingestFile}. {@code rows} is sorted and not empty. Thread-safe. */
+  ByteString createFile(List<Map.Entry<Key, byte[]>> rows);
+
   /**
-   * Adds the rows of an SST file to {@link Table#LATEST}. Snapshots and estimates may lack them
-   * until {@link #completeIngestion}.
+   * Adds the rows of an SST file to {@code table}. Snapshots and estimates may lack them until
+   * {@link #completeIngestion}.
    *
    * @param existingFile an immutable file on the same file system that already holds {@code
    *     contents}
    * @throws InvalidInputException if {@code contents} is not such a file, or has a key outside
    *     {@code ranges}
    */
-  void ingestFile(KeyRanges ranges, ByteString contents, Optional<Path> existingFile);
+  void ingestFile(Table table, KeyRanges ranges, ByteString contents, Optional<Path> existingFile);
 
   /** Makes the rows of all ingested files visible to later snapshots and estimates. Thread-safe. */
   void completeIngestion();
+
+  /** As {@link #completeIngestion()}, but only certain to cover the rows in {@code range}. */
+  void completeIngestion(Table table, KeyRange range);
 
   /**
    * Frees the space of those rows in {@code range} that are cheap to drop, also from open

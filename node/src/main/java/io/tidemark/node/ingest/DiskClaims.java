@@ -1,4 +1,4 @@
-package io.tidemark.node.restore;
+package io.tidemark.node.ingest;
 
 import com.google.common.base.Ticker;
 import io.tidemark.api.TidemarkException;
@@ -8,11 +8,11 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * Admits the files of restores to this node's disk. A follower cannot refuse a replicated file, so
- * each leader claims the space first. A claim counts as used space until its file has had time to
- * arrive, which keeps concurrent leaders from taking the same space. Thread-safe.
+ * Admits the files of restores and moves to this node's disk. A follower cannot refuse a replicated
+ * file, so each leader claims the space first. A claim counts as used space until its file has had
+ * time to arrive, which keeps concurrent leaders from taking the same space. Thread-safe.
  */
-final class DiskClaims {
+public final class DiskClaims {
   static final Duration CLAIM_LIFETIME = Duration.ofSeconds(2);
 
   private record Claim(long byteCount, long timeNanos) {}
@@ -21,7 +21,7 @@ final class DiskClaims {
   private final Ticker ticker;
   private final Queue<Claim> claims = new ArrayDeque<>();
 
-  DiskClaims(DiskReserve reserve, Ticker ticker) {
+  public DiskClaims(DiskReserve reserve, Ticker ticker) {
     this.reserve = reserve;
     this.ticker = ticker;
   }
@@ -31,7 +31,7 @@ final class DiskClaims {
    *
    * @throws TidemarkException if the disk lacks the space even without those claims
    */
-  synchronized boolean tryClaim(long byteCount) {
+  public synchronized boolean tryClaim(long byteCount) {
     reserve.checkAvailable(byteCount);
     long nowNanos = ticker.read();
     claims.removeIf(claim -> nowNanos - claim.timeNanos() >= CLAIM_LIFETIME.toNanos());

@@ -1,4 +1,4 @@
-package io.tidemark.store;
+package io.tidemark.store.storage;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;

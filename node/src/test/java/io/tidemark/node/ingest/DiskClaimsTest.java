@@ -1,4 +1,4 @@
-package io.tidemark.node.restore;
+package io.tidemark.node.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
