@@ -11,6 +11,7 @@ import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileReader;
+import io.tidemark.archive.format.LogObjects;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.testkit.history.Outcome;
@@ -129,7 +130,7 @@ public final class HistoryChecker {
     listTasks().stream()
         .flatMap(task -> listEvents(task).stream())
         .filter(HistoryChecker::putsData)
-        .flatMap(event -> openBody(event, encryption).readChanges().stream())
+        .flatMap(event -> readChanges(event).stream())
         .forEach(
             change -> {
               TransactionRecord unknown =
@@ -152,9 +153,9 @@ public final class HistoryChecker {
         durabilityChecker.publishCheckpoint(writes.getLast().checkpointTs());
       } else if (event.putsObject(WINDOW_NAME)) {
         durabilityChecker.truncateWindow(
-            openBody(event, Encryption.NONE).getFooter().getWindow().getEarliestTs());
+            openBody(event, Encryption.NONE).getFirst().getFooter().getWindow().getEarliestTs());
       } else if (putsData(event)) {
-        durabilityChecker.putObject(event.objectName(), openBody(event, encryption).readChanges());
+        durabilityChecker.putObject(event.objectName(), readChanges(event));
       } else {
         durabilityChecker.deleteObject(event.objectName());
       }
@@ -179,9 +180,16 @@ public final class HistoryChecker {
     MoreFiles.deleteRecursively(bucket, ALLOW_INSECURE);
   }
 
-  private BlockFileReader openBody(StorageEvent put, Encryption bodyEncryption) {
+  private List<Change> readChanges(StorageEvent put) {
+    return openBody(put, encryption).stream().flatMap(file -> file.readChanges().stream()).toList();
+  }
+
+  /** Returns the block file of a body, or each segment of a combined object, wholly in memory. */
+  private List<BlockFileReader> openBody(StorageEvent put, Encryption bodyEncryption) {
+    int sizeBytes = Math.toIntExact(recording.getBodyFile(put).toFile().length());
     try (ObjectStore bodies = ObjectStores.open(recording.getBodyDirectory().toUri().toString())) {
-      return BlockFileReader.download(bodies, requireNonNull(put.bodyFile()), bodyEncryption);
+      return LogObjects.openSegments(
+          bodies, requireNonNull(put.bodyFile()), sizeBytes, bodyEncryption, sizeBytes);
     }
   }
 
