@@ -1,5 +1,6 @@
 package io.tidemark.archive.checkpoint;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import static com.fasterxml.jackson.annotation.JsonFormat.Shape.STRING;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.collect.ImmutableMap.toImmutableMap;
@@ -22,7 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The JSON fields of a checkpoint. Only fields marked {@code Nulls.SET} may be null. */
+/** The JSON fields of a checkpoint. Only fields with a {@code JsonSetter} may be null. */
 record CheckpointDocument(
     int formatVersion,
     String task,
@@ -39,7 +40,8 @@ record CheckpointDocument(
     @JsonSetter(nulls = Nulls.SET) @Nullable Long retentionMillis,
     boolean encrypted,
     @JsonSetter(nulls = Nulls.SET) @Nullable String snapshot,
-    List<StreamEntry> streams) {
+    List<StreamEntry> streams,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Publication.SequenceRange> foundSegments) {
 
   static final int FORMAT_VERSION = 1;
 
@@ -98,7 +100,8 @@ record CheckpointDocument(
         task.retention().map(Duration::toMillis).orElse(null),
         task.encrypted(),
         publication.map(Publication::snapshot).orElse(null),
-        StreamEntry.listEntries(checkpoint));
+        StreamEntry.listEntries(checkpoint),
+ publication.map(Publication::foundSegments).orElse(Map.of()));
   }
 
   Checkpoint toCheckpoint() {
@@ -137,7 +140,7 @@ record CheckpointDocument(
             .filter(entry -> entry.lineage() != null)
             .collect(
                 toImmutableMap(entry -> new GroupId(entry.group()), StreamEntry::decodeLineage));
-    return Optional.of(new Publication(checkpointTs, snapshot, toOffsets(), lineages));
+    return Optional.of(new Publication(checkpointTs, snapshot, toOffsets(), lineages, foundSegments));
   }
 
   private Map<GroupId, OffsetRange> toOffsets() {

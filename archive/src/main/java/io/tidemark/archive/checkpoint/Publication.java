@@ -13,15 +13,34 @@ import java.util.Map;
  * @param snapshot the name of the base snapshot's manifest, relative to the incarnation's prefix
  * @param streams the stored offsets of every stream that the incarnation has used, by group
  * @param lineages the longest lineage of each group that reports one
+ * @param foundSegments by run, recent segments that an owner has found. The next owner need not ask
+ *     storage for them again.
  */
 public record Publication(
     long checkpointTs,
     String snapshot,
     Map<GroupId, OffsetRange> streams,
-    Map<GroupId, Lineage> lineages) {
+    Map<GroupId, Lineage> lineages,
+    Map<String, SequenceRange> foundSegments) {
+  /** The segments of one run with a sequence in {@code [first, last)}. */
+  public record SequenceRange(long first, long last) {
+    public boolean contains(long sequence) {
+      return first <= sequence && sequence < last;
+    }
+  }
+
   public Publication {
     streams = ImmutableSortedMap.copyOf(streams);
     lineages = ImmutableSortedMap.copyOf(lineages);
+    foundSegments = ImmutableSortedMap.copyOf(foundSegments);
+  }
+
+  public Publication(
+      long checkpointTs,
+      String snapshot,
+      Map<GroupId, OffsetRange> streams,
+      Map<GroupId, Lineage> lineages) {
+    this(checkpointTs, snapshot, streams, lineages, Map.of());
   }
 
   public Publication(long checkpointTs, String snapshot, Map<GroupId, OffsetRange> streams) {
@@ -29,6 +48,6 @@ public record Publication(
   }
 
   Publication withStreams(Map<GroupId, OffsetRange> newStreams) {
-    return new Publication(checkpointTs, snapshot, newStreams, lineages);
+    return new Publication(checkpointTs, snapshot, newStreams, lineages, foundSegments);
   }
 }

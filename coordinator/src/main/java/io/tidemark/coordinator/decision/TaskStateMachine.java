@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.decision;
 
+import java.util.LinkedHashMap;
 import com.google.common.collect.ImmutableSortedMap;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
@@ -53,6 +54,9 @@ public final class TaskStateMachine {
   private final SerialOperation write = new SerialOperation();
   private final SerialOperation recovery = new SerialOperation();
   private final SerialOperation registryUpdate = new SerialOperation();
+
+  /** The newest state of each node. The claim reveals which of its segments need no check. */
+  private final Map<String, RunUploads> uploadsBeforeClaim = new LinkedHashMap<>();
 
   /** The claim raises the epoch if storage holds a higher one than the election has produced. */
   private Owner owner;
@@ -200,13 +204,20 @@ public final class TaskStateMachine {
     }
     // A lineage reveals a fork even if the owner never finds the report's objects.
     uploads.report().ifPresent(coverage::recordLineages);
-    verifier.addUploads(uploads);
+    if (stored == null) {
+      uploadsBeforeClaim.put(uploads.node(), uploads);
+    } else {
+      verifier.addUploads(uploads);
+    }
   }
 
   private void recordStoredCheckpoint(Checkpoint checkpoint) {
     write.recordCompletion();
     if (stored == null) {
       checkpoint.publication().map(Publication::lineages).ifPresent(coverage::inheritLineages);
+      checkpoint.publication().map(Publication::foundSegments).ifPresent(verifier::inheritFoundSegments);
+      uploadsBeforeClaim.values().forEach(verifier::addUploads);
+      uploadsBeforeClaim.clear();
     }
     stored = checkpoint;
     verifier.addRecordedStreams(checkpoint.streams());
@@ -319,7 +330,7 @@ public final class TaskStateMachine {
             minimumTs.getAsLong(),
             manifest.get(),
             verifier.getFoundStreams(),
-            coverage.exportLineages());
+            coverage.exportLineages(), verifier.exportFoundSegments());
     return Optional.of(new Transition.Publish(spec.incarnation(), owner, publication));
   }
 

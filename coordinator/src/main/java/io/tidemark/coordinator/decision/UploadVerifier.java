@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.decision;
 
+import java.util.HexFormat;
+import io.tidemark.archive.checkpoint.Publication.SequenceRange;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.feed.OffsetRange;
@@ -37,17 +39,20 @@ final class UploadVerifier {
 
   /** The latest run of one node. */
   private static final class Run {
+    final String name;
     final long runId;
     final boolean hasUncheckedCursors;
     final Set<GroupId> groups = new HashSet<>();
     final NavigableSet<Long> uncheckedSequences = new TreeSet<>();
     final Deque<FlushReport> pendingReports = new ArrayDeque<>();
+    long firstListedSequence;
     long nextSequence;
     boolean isRejected;
     Optional<String> missingObject = Optional.empty();
 
     Run(RunUploads uploads) {
       runId = uploads.runId();
+      name = uploads.node() + "-" + HexFormat.of().toHexDigits(runId);
       hasUncheckedCursors = uploads.hasUncheckedCursors();
     }
 
@@ -62,6 +67,7 @@ final class UploadVerifier {
   private final Map<String, Run> runsByNode = new HashMap<>();
   private final Set<Run> changedRuns = new LinkedHashSet<>();
   private Set<GroupId> recordedGroups = Set.of();
+  private Map<String, SequenceRange> inheritedSegments = Map.of();
   private int rejectionCount;
 
   UploadVerifier(ObjectChecks checks) {
@@ -79,11 +85,30 @@ final class UploadVerifier {
       return;
     }
     run.nextSequence = uploads.getLastSequence() + 1;
+    run.firstListedSequence = run.nextSequence - uploads.segments().size();
     uploads.listSegmentsFrom(firstSequence).forEach(segment -> checkSegment(run, segment));
     uploads
         .report()
         .filter(report -> report.sequence() >= firstSequence)
         .ifPresent(report -> addReport(run, report, /* isTrusted= */ uploads.segments().isEmpty()));
+  }
+
+  /** Accepts without a check the segments that the checkpoint object lists as found. */
+  void inheritFoundSegments(Map<String, SequenceRange> segments) {
+    inheritedSegments = segments;
+  }
+
+  /** Returns, by run, the listed segments before the first one that has not been found. */
+  Map<String, SequenceRange> exportFoundSegments() {
+    Map<String, SequenceRange> segments = new HashMap<>();
+    for (Run run : runsByNode.values()) {
+      long last =
+          run.uncheckedSequences.isEmpty() ? run.nextSequence : run.uncheckedSequences.first();
+      if (run.firstListedSequence < last) {
+        segments.put(run.name, new SequenceRange(run.firstListedSequence, last));
+      }
+    }
+    return segments;
   }
 
   /** Adds the offsets that the checkpoint object lists, which an owner has found before. */
@@ -166,6 +191,11 @@ final class UploadVerifier {
     segment
         .getIntervalsList()
         .forEach(interval -> run.groups.add(new GroupId(interval.getGroup())));
+    SequenceRange inherited = inheritedSegments.get(run.name);
+    if (inherited != null && inherited.contains(segment.getSequence())) {
+      segment.getIntervalsList().forEach(foundOffsets::addInterval);
+      return;
+    }
     run.uncheckedSequences.add(segment.getSequence());
     checks.requestCheck(
         segment.getObjectName(),

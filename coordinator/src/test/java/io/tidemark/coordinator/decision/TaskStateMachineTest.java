@@ -101,11 +101,37 @@ class TaskStateMachineTest {
         .containsExactly(new FindObject("log/0"), new FindObject("log/1"));
     assertThat(findObject("log/1")).isEmpty();
 
-    var publication = new Publication(FLUSH_TS, MANIFEST, Map.of(GROUP, new OffsetRange(0, 9)));
+    var publication = new Publication(FLUSH_TS, MANIFEST, Map.of(GROUP, new OffsetRange(0, 9)), Map.of(), Map.of("node-1-0000000000000007", new Publication.SequenceRange(0, 2)));
     assertThat(findObject("log/0"))
         .containsExactly(
             new WriteCheckpoint(
                 new Transition.Publish(INCARNATION, OWNER, publication), Optional.of(NO_BARRIER)));
+  }
+
+  @Test
+  void successorChecksOnlyTheSegmentsThatItsPredecessorHasNotFound() {
+    startRunning(NO_BARRIER);
+    var _ = reportSegments(createSegment(0, 0, 4));
+    SegmentReference[] segments = {
+      createSegment(0, 0, 4), createSegment(1, 4, 6), createSegment(2, 6, 9)
+    };
+    var _ = reportSegments(segments);
+    var _ =
+        completeWrite(
+            handleEvents(new ObjectChecked("log/0", true), new ObjectChecked("log/2", true)));
+    stored = CheckpointCodec.decodeCheckpoint("", CheckpointCodec.encodeCheckpoint(stored));
+
+    var successor = new Owner("coordinator-2", OWNER.epoch() + 1);
+    machine =
+        new TaskStateMachine(registry.tasks().getFirst(), successor, CLUSTER_ID, false, nowNanos);
+    List<TaskEffect> claim = updateTask();
+    assertThat(reportSegments(segments)).as("before the claim").isEmpty();
+
+    assertThat(Iterables.filter(completeWrite(claim), FindObject.class))
+        .containsExactly(new FindObject("log/1"), new FindObject("log/2"));
+    assertThat(handleEvents(createBacklog("node-2", segments[0])))
+        .as("the same sequence of another run")
+        .containsExactly(new FindObject("log/0"));
   }
 
   @Test

@@ -101,7 +101,7 @@ public final class Candidate implements AutoCloseable {
                           session,
                           path,
                           election.getHeartbeatPath(),
-                          stat.getCzxid(),
+                          new Election.Leader(processName, stat.getCzxid()),
                           monitor.readLastHeartbeatNanos()));
         });
   }

@@ -1,5 +1,9 @@
 package io.tidemark.metadata.election;
 
+import java.util.Optional;
+import io.tidemark.metadata.election.Election.Leader;
+import org.apache.zookeeper.KeeperException;
+import io.tidemark.metadata.zookeeper.DocumentCodec;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -26,13 +30,13 @@ final class LeaderMonitor implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(LeaderMonitor.class);
 
   /** One version of the heartbeat znode, and the monotonic time at which it was first seen. */
-  private record Heartbeat(Stat stat, long seenNanos) {}
+  private record Heartbeat(Stat stat, Optional<Leader> leader, long seenNanos) {}
 
   private final ZooKeeperSession session;
   private final Election election;
   private final LeaderProbe probe;
   private final CuratorCache watch;
-  private Heartbeat lastHeartbeat = new Heartbeat(new Stat(), System.nanoTime());
+  private Heartbeat lastHeartbeat = new Heartbeat(new Stat(), Optional.empty(), System.nanoTime());
 
   LeaderMonitor(ZooKeeperSession session, Election election, LeaderProbe probe) {
     this.session = session;
@@ -49,21 +53,21 @@ final class LeaderMonitor implements AutoCloseable {
             CuratorCacheListener.builder()
                 .forCreatesAndChanges(
                     (_, znode) -> {
-                      var _ = recordHeartbeat(znode.getStat());
+                      var _ = recordHeartbeat(znode.getStat(), znode.getData());
                     })
                 .build());
     watch.start();
   }
 
-  /** Deposes the leader if it has stopped. Sends no request while its heartbeat is recent. */
+  /**
+   * Deposes the author of the last heartbeat if it has stopped. The probe needs no request to
+   * ZooKeeper, so it overlaps an election there when both leaders have failed together.
+   */
   void checkLeader(String standbyName) {
-    if (!isLate(getLastHeartbeat())) {
-      return;
-    }
-    Heartbeat heartbeat = readHeartbeat();
-    election
-        .readLeader()
-        .filter(_ -> isLate(heartbeat))
+    Heartbeat heartbeat = getLastHeartbeat();
+    heartbeat
+        .leader()
+        .filter(_ -> System.nanoTime() - heartbeat.seenNanos() >= TIMEOUT.toNanos())
         .filter(leader -> !leader.name().equals(standbyName))
         .filter(leader -> !probe.isRunning(leader.name(), TIMEOUT))
         .filter(leader -> election.deposeLeader(leader.epoch(), heartbeat.stat().getVersion()))
@@ -91,37 +95,33 @@ final class LeaderMonitor implements AutoCloseable {
     watch.close();
   }
 
-  private static boolean isLate(Heartbeat heartbeat) {
-    return System.nanoTime() - heartbeat.seenNanos() >= TIMEOUT.toNanos();
-  }
-
   private Heartbeat readHeartbeat() {
     String path = election.getHeartbeatPath();
-    return recordHeartbeat(
-        session.runOperation(
-            "read " + path,
-            curator -> {
-              Stat stat = curator.checkExists().forPath(path);
-              if (stat == null) {
-                stat = new Stat();
-                curator
-                    .create()
-                    .orSetData()
-                    .storingStatIn(stat)
-                    .creatingParentsIfNeeded()
-                    .forPath(path);
-              }
-              return stat;
-            }));
+    return session.runOperation(
+        "read " + path,
+        curator -> {
+          var stat = new Stat();
+          byte[] content = new byte[0];
+          try {
+            content = curator.getData().storingStatIn(stat).forPath(path);
+          } catch (KeeperException.NoNodeException _) {
+            curator.create().orSetData().storingStatIn(stat).creatingParentsIfNeeded().forPath(path);
+          }
+          return recordHeartbeat(stat, content);
+        });
   }
 
   private synchronized Heartbeat getLastHeartbeat() {
     return lastHeartbeat;
   }
 
-  private synchronized Heartbeat recordHeartbeat(Stat stat) {
+  private synchronized Heartbeat recordHeartbeat(Stat stat, byte[] content) {
     if (stat.getMzxid() != lastHeartbeat.stat().getMzxid()) {
-      lastHeartbeat = new Heartbeat(stat, System.nanoTime());
+      Optional<Leader> leader =
+          content.length == 0
+              ? Optional.empty()
+              : Optional.of(DocumentCodec.decodeDocument(election.getHeartbeatPath(), content, Leader.class));
+      lastHeartbeat = new Heartbeat(stat, leader, System.nanoTime());
     }
     return lastHeartbeat;
   }

@@ -1,5 +1,6 @@
 package io.tidemark.metadata.election;
 
+import io.tidemark.metadata.zookeeper.DocumentCodec;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ public final class Term {
   private final ZooKeeperSession session;
   private final String path;
   private final String heartbeatPath;
+  private final byte[] heartbeat;
   private final long epoch;
   private final OptionalLong predecessorNanos;
   private volatile boolean resigned;
@@ -22,12 +24,13 @@ public final class Term {
       ZooKeeperSession session,
       String path,
       String heartbeatPath,
-      long epoch,
+      Election.Leader leader,
       OptionalLong predecessorNanos) {
     this.session = session;
     this.path = path;
     this.heartbeatPath = heartbeatPath;
-    this.epoch = epoch;
+    heartbeat = DocumentCodec.encodeDocument(heartbeatPath, leader);
+    epoch = leader.epoch();
     this.predecessorNanos = predecessorNanos;
   }
 
@@ -67,7 +70,7 @@ public final class Term {
         curator -> {
           var transaction = new ArrayList<>(operations.apply(curator));
           transaction.addFirst(curator.transactionOp().check().forPath(path));
-          transaction.add(curator.transactionOp().setData().forPath(heartbeatPath));
+          transaction.add(curator.transactionOp().setData().forPath(heartbeatPath, heartbeat));
           try {
             curator.transaction().forOperations(transaction);
             return true;
