@@ -1,11 +1,11 @@
 package io.tidemark.archive.checkpoint;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static com.fasterxml.jackson.annotation.JsonFormat.Shape.STRING;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.collect.ImmutableMap.toImmutableMap;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -41,7 +41,8 @@ record CheckpointDocument(
     boolean encrypted,
     @JsonSetter(nulls = Nulls.SET) @Nullable String snapshot,
     List<StreamEntry> streams,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Publication.SequenceRange> foundSegments) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        Map<String, Publication.SequenceRange> foundSegments) {
 
   static final int FORMAT_VERSION = 1;
 
@@ -101,7 +102,7 @@ record CheckpointDocument(
         task.encrypted(),
         publication.map(Publication::snapshot).orElse(null),
         StreamEntry.listEntries(checkpoint),
- publication.map(Publication::foundSegments).orElse(Map.of()));
+        publication.map(Publication::foundSegments).orElse(Map.of()));
   }
 
   Checkpoint toCheckpoint() {
@@ -140,7 +141,8 @@ record CheckpointDocument(
             .filter(entry -> entry.lineage() != null)
             .collect(
                 toImmutableMap(entry -> new GroupId(entry.group()), StreamEntry::decodeLineage));
-    return Optional.of(new Publication(checkpointTs, snapshot, toOffsets(), lineages, foundSegments));
+    return Optional.of(
+        new Publication(checkpointTs, snapshot, toOffsets(), lineages, foundSegments));
   }
 
   private Map<GroupId, OffsetRange> toOffsets() {

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.decision;
 
-import java.util.LinkedHashMap;
 import com.google.common.collect.ImmutableSortedMap;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
@@ -16,6 +15,7 @@ import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskSpec;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -215,7 +215,10 @@ public final class TaskStateMachine {
     write.recordCompletion();
     if (stored == null) {
       checkpoint.publication().map(Publication::lineages).ifPresent(coverage::inheritLineages);
-      checkpoint.publication().map(Publication::foundSegments).ifPresent(verifier::inheritFoundSegments);
+      checkpoint
+          .publication()
+          .map(Publication::foundSegments)
+          .ifPresent(verifier::inheritFoundSegments);
       uploadsBeforeClaim.values().forEach(verifier::addUploads);
       uploadsBeforeClaim.clear();
     }
@@ -330,7 +333,8 @@ public final class TaskStateMachine {
             minimumTs.getAsLong(),
             manifest.get(),
             verifier.getFoundStreams(),
-            coverage.exportLineages(), verifier.exportFoundSegments());
+            coverage.exportLineages(),
+            verifier.exportFoundSegments());
     return Optional.of(new Transition.Publish(spec.incarnation(), owner, publication));
   }
 

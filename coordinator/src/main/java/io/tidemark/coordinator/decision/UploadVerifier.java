@@ -1,7 +1,5 @@
 package io.tidemark.coordinator.decision;
 
-import java.util.HexFormat;
-import io.tidemark.archive.checkpoint.Publication.SequenceRange;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.feed.OffsetRange;
@@ -9,6 +7,7 @@ import io.tidemark.api.feed.StreamFlush;
 import io.tidemark.api.proto.SegmentReference;
 import io.tidemark.api.proto.UploadFeedback;
 import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.Publication.SequenceRange;
 import io.tidemark.coverage.GroupReport;
 import io.tidemark.coverage.RunUploads;
 import java.util.ArrayDeque;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;

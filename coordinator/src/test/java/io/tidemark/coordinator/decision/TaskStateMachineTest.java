@@ -101,7 +101,13 @@ class TaskStateMachineTest {
         .containsExactly(new FindObject("log/0"), new FindObject("log/1"));
     assertThat(findObject("log/1")).isEmpty();
 
-    var publication = new Publication(FLUSH_TS, MANIFEST, Map.of(GROUP, new OffsetRange(0, 9)), Map.of(), Map.of("node-1-0000000000000007", new Publication.SequenceRange(0, 2)));
+    var publication =
+        new Publication(
+            FLUSH_TS,
+            MANIFEST,
+            Map.of(GROUP, new OffsetRange(0, 9)),
+            Map.of(),
+            Map.of("node-1-0000000000000007", new Publication.SequenceRange(0, 2)));
     assertThat(findObject("log/0"))
         .containsExactly(
             new WriteCheckpoint(

@@ -1,14 +1,14 @@
 package io.tidemark.metadata.election;
 
-import java.util.Optional;
 import io.tidemark.metadata.election.Election.Leader;
-import org.apache.zookeeper.KeeperException;
 import io.tidemark.metadata.zookeeper.DocumentCodec;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.apache.curator.framework.recipes.cache.CuratorCache;
 import org.apache.curator.framework.recipes.cache.CuratorCacheListener;
+import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.data.Stat;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -105,7 +105,12 @@ final class LeaderMonitor implements AutoCloseable {
           try {
             content = curator.getData().storingStatIn(stat).forPath(path);
           } catch (KeeperException.NoNodeException _) {
-            curator.create().orSetData().storingStatIn(stat).creatingParentsIfNeeded().forPath(path);
+            curator
+                .create()
+                .orSetData()
+                .storingStatIn(stat)
+                .creatingParentsIfNeeded()
+                .forPath(path);
           }
           return recordHeartbeat(stat, content);
         });
@@ -120,7 +125,8 @@ final class LeaderMonitor implements AutoCloseable {
       Optional<Leader> leader =
           content.length == 0
               ? Optional.empty()
-              : Optional.of(DocumentCodec.decodeDocument(election.getHeartbeatPath(), content, Leader.class));
+              : Optional.of(
+                  DocumentCodec.decodeDocument(election.getHeartbeatPath(), content, Leader.class));
       lastHeartbeat = new Heartbeat(stat, leader, System.nanoTime());
     }
     return lastHeartbeat;

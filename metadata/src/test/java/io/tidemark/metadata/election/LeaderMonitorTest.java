@@ -55,7 +55,12 @@ class LeaderMonitorTest implements ElectionListener {
             .forPath("/election/latch-", "leader".getBytes(UTF_8));
     session.getCurator().create().forPath(election.getHeartbeatPath());
     leaderTerm =
-        new Term(session, path, election.getHeartbeatPath(), new Election.Leader("leader", stat.getCzxid()), OptionalLong.empty());
+        new Term(
+            session,
+            path,
+            election.getHeartbeatPath(),
+            new Election.Leader("leader", stat.getCzxid()),
+            OptionalLong.empty());
     assertThat(leaderTerm.confirmLeadership()).isTrue();
   }
 
