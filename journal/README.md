@@ -43,6 +43,7 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [An overloaded group stalled the checkpoint](hot-group-overload.md)
 - [Running at full size](full-scale-runs.md)
 - [Moving leaderships off a slow node](slow-nodes.md)
+- [Partial failures: relays, and one rule for all leaders](partial-failures.md)
 
 ## Coordinator
 

@@ -123,6 +123,21 @@ groups:
           summary: "{{ $labels.instance }} handed off its groups because it was slow or could not upload."
           runbook: "docs/runbook.md#slow-node"
 
+      - alert: TidemarkLinkFailing
+        expr: tidemark_rpc_relayed_links > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reaches {{ $labels.address }} only through a relay."
+          runbook: "docs/runbook.md#failing-link"
+
+      - alert: TidemarkLeaderResigned
+        expr: increase(tidemark_election_resignations_total[30m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} resigned because it made no progress."
+          runbook: "docs/runbook.md#resignation"
+
       - alert: TidemarkCompactionLagging
         expr: max by (task) (tidemark_compactor_uncompacted_seconds) > 3600
         for: 15m

@@ -159,6 +159,30 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tidemark_rpc_relayed_links{instance="a"}', values: 1x210}
+    alert_rule_test:
+      - {alertname: TidemarkLinkFailing, eval_time: 9m}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TidemarkLinkFailing"}
+        eval_time: 200m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TidemarkLinkFailing",alertstate="firing",severity="warning",instance="a"}'
+            value: 1
+
+  - interval: 1m
+    input_series:
+      - {series: 'tidemark_election_resignations_total{instance="a"}', values: 0x190 1x20}
+    alert_rule_test:
+      - {alertname: TidemarkLeaderResigned, eval_time: 9m}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TidemarkLeaderResigned"}
+        eval_time: 200m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TidemarkLeaderResigned",alertstate="firing",severity="warning",instance="a"}'
+            value: 1
+
+  - interval: 1m
+    input_series:
       - {series: 'tidemark_raft_rejoining_replicas{instance="a"}', values: 1x210}
     alert_rule_test:
       - {alertname: TidemarkReplicaNotVoting, eval_time: 9m}

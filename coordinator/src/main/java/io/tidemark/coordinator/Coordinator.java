@@ -1,5 +1,6 @@
 package io.tidemark.coordinator;
 
+import com.google.common.base.Ticker;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidemark.api.proto.TaskQueryGrpc;
 import io.tidemark.archive.storage.ObjectStore;
@@ -8,9 +9,8 @@ import io.tidemark.coordinator.admin.TaskQueryService;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.SourceStore;
 import io.tidemark.coordinator.context.StorageCache;
-import io.tidemark.coordinator.failover.LeaderProbeService;
+import io.tidemark.coordinator.failover.OwnerDuties;
 import io.tidemark.coordinator.failover.StandbyWarmUp;
-import io.tidemark.coordinator.failover.StorageProbeService;
 import io.tidemark.coordinator.heap.HeapMonitor;
 import io.tidemark.coordinator.owner.OwnerService;
 import io.tidemark.coordinator.status.StatusMonitor;
@@ -21,6 +21,7 @@ import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.election.Candidate;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
+import io.tidemark.metadata.watchdog.TermWatchdog;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.rpc.Role;
@@ -50,7 +51,14 @@ public final class Coordinator implements AutoCloseable {
     MetadataClient metadata = context.metadata();
     registration = metadata.registerServer(server, MemberRole.COORDINATOR);
     heapMonitor = new HeapMonitor(context);
-    var ownerService = new OwnerService(context, heapMonitor);
+    var watchdog =
+        new TermWatchdog(
+            metadata,
+            MemberRole.COORDINATOR,
+            context.channels(),
+            new OwnerDuties(context)::probeDuties,
+            Ticker.systemTicker());
+    var ownerService = new OwnerService(context, watchdog, heapMonitor);
     var statusReader =
         new StatusReader(metadata, context.channels(), context.storages(), STATUS_READ_TIMEOUT);
     statusMonitor = new StatusMonitor(statusReader);
@@ -61,8 +69,7 @@ public final class Coordinator implements AutoCloseable {
         .addHandler("/", new StatusPage(server.getName(), statusReader, statusMonitor));
     RpcServer rpcServer = server.getRpcServer();
     rpcServer.addService(ownerService, Role.READER);
-    rpcServer.addService(new StorageProbeService(context), Role.NODE);
-    rpcServer.addService(new LeaderProbeService(context), Role.NODE);
+    rpcServer.addService(watchdog, Role.NODE);
     rpcServer.addService(new TaskAdminService(context), Role.ADMIN);
     rpcServer.addService(
         new TaskQueryService(context, statusReader),

@@ -27,9 +27,8 @@ import io.tidemark.node.group.PeerProbe;
 import io.tidemark.node.group.RemovalCheck;
 import io.tidemark.node.group.ReplicaComparer;
 import io.tidemark.node.group.ReplicaSupervisor;
-import io.tidemark.node.health.ReplicaMonitor;
+import io.tidemark.node.health.ProgressMonitor;
 import io.tidemark.node.health.Slowness;
-import io.tidemark.node.health.UploadMonitor;
 import io.tidemark.node.ingest.FileReplicator;
 import io.tidemark.node.kv.KvService;
 import io.tidemark.node.maintenance.NodeMaintenance;
@@ -62,7 +61,7 @@ import java.util.Optional;
 /** A storage server. This class starts its parts in dependency order, and stops them in reverse. */
 public final class Node implements Closeable {
   private static final Duration MOVE_RESUME_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration UPLOAD_CHECK_INTERVAL = Duration.ofSeconds(1);
+
   private static final Duration HANDOFF_TIMEOUT = Duration.ofSeconds(3);
 
   private final ServerContext context;
@@ -130,7 +129,7 @@ public final class Node implements Closeable {
     startKvService();
     startAdminServices(
         startHeartbeats(),
-        startMonitors(probe),
+        startMonitor(probe),
         new LocalReplicas(name, origin, replicaHost, groups));
 
     parts.register(() -> replicaHost.transferAllLeaderships(HANDOFF_TIMEOUT));
@@ -225,16 +224,15 @@ public final class Node implements Closeable {
     return heartbeats;
   }
 
-  private Slowness startMonitors(PeerProbe probe) {
+  private Slowness startMonitor(PeerProbe probe) {
     var slowness = new Slowness(config.store().leaderReturnDelay());
-    var replicas = new ReplicaMonitor(groups, probe, slowness, config.store().electionTimeout());
+    var monitor =
+        new ProgressMonitor(
+            groups, probe, slowness, config.store().electionTimeout(), feed::getUploadAges);
     // Virtual threads that wait for a stalled disk inside RocksDB can occupy every carrier.
-    Thread.Builder platformThread = Thread.ofPlatform().name("replica-monitor").daemon();
+    Thread.Builder platformThread = Thread.ofPlatform().name("progress-monitor").daemon();
     parts.register(
-        PeriodicTask.start(platformThread, Duration.ZERO, replicas::sleepAndCheckNode)::close);
-    var uploads = new UploadMonitor(groups, probe, slowness, feed::getUploadAges);
-    parts.register(
-        PeriodicTask.start("upload-monitor", UPLOAD_CHECK_INTERVAL, uploads::checkUploads)::close);
+        PeriodicTask.start(platformThread, Duration.ZERO, monitor::sleepAndCheckProgress)::close);
     return slowness;
   }
 
@@ -254,7 +252,12 @@ public final class Node implements Closeable {
         new NodeAdminService(
             initializer,
             new RegionAdministrator(groups, startMover(caller), heartbeats::requestHeartbeat),
-            new GroupAdministrator(context.getName(), groups, metadata.getGroupTable(), slowness));
+            new GroupAdministrator(
+                context.getName(),
+                groups,
+                metadata.getGroupTable(),
+                slowness,
+                context.getChannelPool()));
     context.getRpcServer().addService(service, Role.ADMIN, NodeAdminService.METHOD_ROLES);
     context
         .getRpcServer()

@@ -1,6 +1,8 @@
 package io.tidemark.placement;
 
+import com.google.common.base.Ticker;
 import io.tidemark.api.proto.PlacementGrpc;
+import io.tidemark.api.proto.ProbeDutiesRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.routing.PlacementAddresses;
 import io.tidemark.metadata.MetadataClient;
@@ -10,20 +12,28 @@ import io.tidemark.metadata.election.Term;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
+import io.tidemark.metadata.watchdog.TermWatchdog;
 import io.tidemark.placement.timestamp.BoundCopy;
 import io.tidemark.runtime.ServerContext;
+import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.rpc.Role;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** The placement role of a process: a candidate in the election that serves while it leads. */
 public final class PlacementServer implements AutoCloseable {
+  private static final Duration PROGRESS_CHECK_INTERVAL = Duration.ofSeconds(1);
+
   private final ServerContext context;
   private final MetadataClient metadata;
   private final TidemarkClient client;
   private final AtomicReference<@Nullable PlacementTerm> currentTerm = new AtomicReference<>();
   private final Membership.Registration registration;
+  private final PlacementDuties duties;
+  private final TermWatchdog watchdog;
+  private final PeriodicTask progressCheck;
   private final BoundCopy boundCopy;
   private final Candidate candidate;
 
@@ -34,6 +44,17 @@ public final class PlacementServer implements AutoCloseable {
         MetadataClient.connectServer(context.getConfig(), MetadataClient.ELECTION_SESSION_TIMEOUT);
     registration = metadata.registerServer(context, MemberRole.PLACEMENT);
     client = TidemarkClient.connect(context.getConfig(), context.getChannelPool());
+    duties = new PlacementDuties(metadata.getMembership(), context.getChannelPool());
+    watchdog =
+        new TermWatchdog(
+            metadata,
+            MemberRole.PLACEMENT,
+            context.getChannelPool(),
+            _ -> duties.probeDuties(),
+            Ticker.systemTicker());
+    context.getRpcServer().addService(watchdog, Role.NODE);
+    progressCheck =
+        PeriodicTask.start("check-progress", PROGRESS_CHECK_INTERVAL, this::checkProgress);
     PlacementMetrics.IS_LEADER.set(0);
     context
         .getRpcServer()
@@ -54,10 +75,21 @@ public final class PlacementServer implements AutoCloseable {
   @Override
   public void close() {
     candidate.close();
+    progressCheck.close();
     boundCopy.close();
     registration.close();
     client.close();
     metadata.close();
+  }
+
+  /** A standby probes too, so that it knows the nodes' clocks when it is elected. */
+  private void checkProgress() {
+    var _ = duties.probeDuties();
+    PlacementTerm current = currentTerm.get();
+    if (current != null) {
+      watchdog.checkProgress(
+          current.getTerm(), duties::listStalledDuties, ProbeDutiesRequest.getDefaultInstance());
+    }
   }
 
   private PlacementTerm getCurrentTerm() {
@@ -76,7 +108,8 @@ public final class PlacementServer implements AutoCloseable {
     @Override
     public void startTerm(Term term) {
       currentTerm.set(
-          new PlacementTerm(term, metadata, client.getAdmin(), context, boundCopy.readBound()));
+          new PlacementTerm(
+              term, metadata, client.getAdmin(), context, boundCopy.readBound(), duties));
       PlacementMetrics.IS_LEADER.set(1);
     }
 

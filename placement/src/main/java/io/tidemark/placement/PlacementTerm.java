@@ -44,7 +44,8 @@ final class PlacementTerm implements AutoCloseable {
       MetadataClient metadata,
       ClusterAdmin admin,
       ServerContext context,
-      long predecessorBoundTs) {
+      long predecessorBoundTs,
+      PlacementDuties duties) {
     this.term = term;
     bound = metadata.getTimestampBound();
     OptionalLong releasedTs = bound.readReleasedTs(predecessorBoundTs);
@@ -69,12 +70,21 @@ final class PlacementTerm implements AutoCloseable {
         PeriodicTask.start(
             "timestamp-lease",
             RENEWAL_INTERVAL,
-            () -> oracle.renewLease(boundTs -> bound.raiseBound(term, boundTs)));
+            () ->
+                oracle.renewLease(
+                    boundTs -> {
+                      duties.checkClock();
+                      return bound.raiseBound(term, boundTs);
+                    }));
     upgradeCheck =
         PeriodicTask.start(
             "activate-protocol-version",
             UPGRADE_CHECK_INTERVAL,
             metadata.getClusterVersion()::activateLatestVersion);
+  }
+
+  Term getTerm() {
+    return term;
   }
 
   TimestampOracle getOracle() {

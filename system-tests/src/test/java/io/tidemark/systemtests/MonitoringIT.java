@@ -48,6 +48,7 @@ class MonitoringIT {
           "tidemark_tls_certificate_expiry_timestamp_seconds",
           "tidemark_task_backlog_remaining_seconds",
           "tidemark_node_kv_errors_total",
+          "tidemark_rpc_relayed_links",
           "tidemark_node_moves_total");
 
   @RegisterExtension

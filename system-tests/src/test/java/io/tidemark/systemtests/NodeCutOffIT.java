@@ -8,6 +8,7 @@ import io.tidemark.api.TaskName;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.metadata.election.Election;
+import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.TaskFaultFixture;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -75,6 +76,34 @@ class NodeCutOffIT {
   @Test
   void nodeReachesPlacementThroughARelay() {
     blockTraffic((sender, receiver) -> sender.equals("node-1") && receiver.startsWith("placement"));
+    assertCheckpointAdvances();
+    TaskFaultFixture.waitUntil(
+        "a status that names the link",
+        () ->
+            Cli.forCluster(fixture.cluster)
+                .run("node", "list")
+                .stdout()
+                .contains("Node node-1: its link to placement-1 fails"));
+  }
+
+  @Test
+  void ownerThatReachesOnlyZooKeeperResigns() {
+    blockTraffic(
+        (sender, receiver) -> receiver.equals(owner.name()) && !sender.startsWith("metadata"));
+    assertCheckpointAdvances();
+    assertThat(fixture.readCheckpoint(layout).owner().orElseThrow().name())
+        .isNotEqualTo(owner.name());
+  }
+
+  @Test
+  void groupsLeaveANodeThatDropsLargePackets() {
+    partition = (sender, receiver) -> sender.equals("node-1") != receiver.equals("node-1");
+    fixture.faults.network().dropLargePackets(partition);
+    TaskFaultFixture.waitUntil(
+        "other leaders",
+        () ->
+            fixture.client.getAdmin().listGroups().stream()
+                .noneMatch(group -> group.getLeader().getName().equals("node-1")));
     assertCheckpointAdvances();
   }
 

@@ -43,7 +43,7 @@ public final class ChaosCommand extends BaseCommand {
       split = ",",
       paramLabel = "KIND",
       description =
-          "Default: all of ${COMPLETION-CANDIDATES}. clock-skew needs faketime, and full-disk needs prlimit.")
+          "Default: all of ${COMPLETION-CANDIDATES}. The clock faults need faketime; full-disk and no-file-descriptors need prlimit.")
   private List<FaultKind> faultKinds = List.of(FaultKind.values());
 
   @Option(

@@ -23,7 +23,8 @@ record FleetDocument(List<Node> nodes, List<UnsettledGroup> unsettledGroups) {
       int leaderCount,
       int ledRegionCount,
       @Nullable String replicaFailure,
-      @Nullable String slowness) {
+      @Nullable String slowness,
+      List<String> failingLinks) {
     static Node fromMessage(NodeStatus node) {
       return new Node(
           node.getName(),
@@ -35,7 +36,8 @@ record FleetDocument(List<Node> nodes, List<UnsettledGroup> unsettledGroups) {
           node.getLeaderCount(),
           node.getLedRegionCount(),
           Strings.emptyToNull(node.getReplicaFailure()),
-          Strings.emptyToNull(node.getSlowness()));
+          Strings.emptyToNull(node.getSlowness()),
+          node.getFailingLinksList());
     }
   }
 
@@ -76,7 +78,7 @@ record FleetDocument(List<Node> nodes, List<UnsettledGroup> unsettledGroups) {
     }
     var text = new StringBuilder(table.toString());
     for (Node node : nodes) {
-      Stream.of(node.replicaFailure(), node.slowness())
+      Stream.concat(Stream.of(node.replicaFailure(), node.slowness()), node.failingLinks().stream())
           .filter(Objects::nonNull)
           .forEach(problem -> text.append("\nNode %s: %s".formatted(node.name(), problem)));
     }

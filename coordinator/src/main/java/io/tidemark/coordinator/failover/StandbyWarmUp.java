@@ -14,6 +14,7 @@ import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.feed.StreamFlush;
 import io.tidemark.api.feed.Watermark;
 import io.tidemark.api.proto.FlushReportMessage;
+import io.tidemark.api.proto.ProbeDutiesRequest;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coverage.Advancer;
 import io.tidemark.coverage.ReportCodec;
@@ -55,7 +56,8 @@ public final class StandbyWarmUp implements PeriodicTask.Action {
         && nodes.size() >= MIN_NODE_COUNT
         && !context.getRegistry().getCachedState().tasks().isEmpty()) {
       isWarmedUp = true;
-      var _ = StorageProbeService.probeTasks(context); // Uses the code path of a claim.
+      // Uses the code path of a claim.
+      var _ = new OwnerDuties(context).probeDuties(ProbeDutiesRequest.getDefaultInstance());
       runSyntheticRebuild();
     }
   }

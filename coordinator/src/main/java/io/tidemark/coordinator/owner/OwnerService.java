@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.owner;
 
-import com.google.common.base.Ticker;
 import io.grpc.stub.StreamObserver;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
@@ -11,10 +10,10 @@ import io.tidemark.api.proto.TaskOwnerGrpc;
 import io.tidemark.api.proto.TaskProgress;
 import io.tidemark.api.proto.TaskReference;
 import io.tidemark.coordinator.context.CoordinatorContext;
-import io.tidemark.coordinator.failover.OwnerWatchdog;
 import io.tidemark.coordinator.heap.HeapMonitor;
 import io.tidemark.metadata.election.ElectionListener;
 import io.tidemark.metadata.election.Term;
+import io.tidemark.metadata.watchdog.TermWatchdog;
 import io.tidemark.runtime.rpc.RpcErrors;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -37,13 +36,13 @@ public final class OwnerService extends TaskOwnerGrpc.TaskOwnerImplBase
 
   private final CoordinatorContext context;
   private final HeapMonitor heapMonitor;
-  private final OwnerWatchdog watchdog;
+  private final TermWatchdog watchdog;
   private volatile @Nullable OwnerTerm currentTerm;
 
-  public OwnerService(CoordinatorContext context, HeapMonitor heapMonitor) {
+  public OwnerService(CoordinatorContext context, TermWatchdog watchdog, HeapMonitor heapMonitor) {
     this.context = context;
     this.heapMonitor = heapMonitor;
-    watchdog = new OwnerWatchdog(context, Ticker.systemTicker());
+    this.watchdog = watchdog;
   }
 
   @Override

@@ -1,20 +1,22 @@
 package io.tidemark.coordinator.owner;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.proto.ProbeDutiesRequest;
 import io.tidemark.coordinator.context.CoordinatorContext;
-import io.tidemark.coordinator.failover.OwnerWatchdog;
 import io.tidemark.coordinator.heap.HeapBudget;
 import io.tidemark.coordinator.heap.HeapMonitor;
-import io.tidemark.coordinator.subscription.SubscriptionSet;
 import io.tidemark.metadata.election.Term;
 import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.metadata.watchdog.TermWatchdog;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import java.time.Duration;
 import java.util.HashMap;
@@ -42,19 +44,17 @@ final class OwnerTerm implements AutoCloseable {
 
   private final CoordinatorContext context;
   private final Term term;
-  private final OwnerWatchdog watchdog;
+  private final TermWatchdog watchdog;
   private final HeapMonitor heapMonitor;
   private final Map<IncarnationId, TaskDriver> drivers = new ConcurrentHashMap<>();
   private final PeriodicTask taskReconciler;
   private final PeriodicTask nodeReconciler;
   private final PeriodicTask retentionTask;
-  private final PeriodicTask writerChecker;
-  private final PeriodicTask subscriptionChecker;
+  private final PeriodicTask progressChecker;
   private final Runnable changeListener;
   private volatile Set<Member> listedNodes = Set.of();
 
-  OwnerTerm(
-      CoordinatorContext context, Term term, OwnerWatchdog watchdog, HeapMonitor heapMonitor) {
+  OwnerTerm(CoordinatorContext context, Term term, TermWatchdog watchdog, HeapMonitor heapMonitor) {
     this.context = context;
     this.term = term;
     this.watchdog = watchdog;
@@ -70,9 +70,7 @@ final class OwnerTerm implements AutoCloseable {
             "raise-retention",
             Comparators.min(historyWindow, MAX_RETENTION_INTERVAL),
             () -> raiseRetention(historyWindow));
-    writerChecker = PeriodicTask.start("check-writers", WATCHDOG_INTERVAL, this::checkWriters);
-    subscriptionChecker =
-        PeriodicTask.start("check-subscriptions", WATCHDOG_INTERVAL, this::checkSubscriptions);
+    progressChecker = PeriodicTask.start("check-progress", WATCHDOG_INTERVAL, this::checkProgress);
     changeListener = taskReconciler::requestRun;
     context.getRegistry().addListener(changeListener);
     context.metadata().getMembership().addListener(changeListener);
@@ -86,8 +84,7 @@ final class OwnerTerm implements AutoCloseable {
   public void close() {
     context.getRegistry().removeListener(changeListener);
     context.metadata().getMembership().removeListener(changeListener);
-    subscriptionChecker.close();
-    writerChecker.close();
+    progressChecker.close();
     retentionTask.close();
     nodeReconciler.close();
     taskReconciler.close();
@@ -98,10 +95,7 @@ final class OwnerTerm implements AutoCloseable {
     RegistryState registry = context.getRegistry().readState();
     Set<Member> nodes = Sets.union(Set.copyOf(context.getNodes()), listedNodes).immutableCopy();
     HeapBudget budget = heapMonitor.awaitBudget();
-    if (drivers.isEmpty()) {
-      // A rebuild can make the owner look cut off, and a successor would have to repeat it.
-      watchdog.postponeResignations(budget.estimateMaxRebuildTime(registry));
-    }
+
     Set<IncarnationId> suspendedTasks =
         budget.selectSuspendedTasks(
             registry, Maps.filterValues(drivers, TaskDriver::isSuspended).keySet());
@@ -128,24 +122,15 @@ final class OwnerTerm implements AutoCloseable {
     listedNodes = Set.copyOf(context.metadata().getMembership().readMembers(MemberRole.NODE));
   }
 
-  private void checkWriters() throws InterruptedException {
-    if (drivers.values().stream().anyMatch(TaskDriver::isStorageStalled)) {
-      watchdog.resignIfCutOffFromStorage(term);
-    }
-    for (TaskDriver driver : drivers.values()) {
-      watchdog.resignIfInAnotherLocation(term, driver.findMissingObjects());
-    }
-  }
-
-  /** Checks one task, because all tasks share the connection to a node. */
-  private void checkSubscriptions() throws InterruptedException {
-    Optional<SubscriptionSet> stalled =
-        drivers.values().stream()
-            .flatMap(driver -> driver.findStalledSubscriptions().stream())
-            .findFirst();
-    if (stalled.isPresent()) {
-      watchdog.resignIfCutOffFromLeader(term, stalled.get());
-    }
+  private void checkProgress() {
+    var request = ProbeDutiesRequest.newBuilder();
+    drivers
+        .values()
+        .forEach(driver -> driver.findMissingUploads().ifPresent(request::addMissingUploads));
+    watchdog.checkProgress(
+        term,
+        () -> drivers.values().stream().flatMap(TaskDriver::streamStalledDuties).collect(toSet()),
+        request.build());
   }
 
   /** Uses the store's time, because a fast local clock must not discard history that is in use. */

@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.tidemark.api.proto.KeySpaceSummary;
+import io.tidemark.api.proto.ProbeDutiesRequest.MissingUploads;
 import io.tidemark.api.proto.TaskBlocker.Reason;
 import io.tidemark.api.proto.TaskProgress;
 import io.tidemark.archive.checkpoint.Checkpoint;
@@ -17,7 +18,7 @@ import io.tidemark.coordinator.decision.TaskEvent;
 import io.tidemark.coordinator.decision.TaskStateMachine;
 import io.tidemark.coordinator.diagnosis.ProgressReporter;
 import io.tidemark.coordinator.diagnosis.TaskBlockers;
-import io.tidemark.coordinator.failover.MissingObjects;
+import io.tidemark.coordinator.failover.OwnerDuties;
 import io.tidemark.coordinator.subscription.NodeCondition;
 import io.tidemark.coordinator.subscription.SubscriptionSet;
 import io.tidemark.coverage.RunUploads;
@@ -36,7 +37,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +60,7 @@ final class TaskDriver implements AutoCloseable {
   private final TaskSpec spec;
   private final boolean isSuspended;
   private final Queue<TaskEvent> pendingEvents = new ConcurrentLinkedQueue<>();
+  private final Map<String, String> newestObjectsByNode = new ConcurrentHashMap<>();
 
   /** Guarded by its own monitor. */
   private final TaskStateMachine machine;
@@ -116,11 +120,21 @@ final class TaskDriver implements AutoCloseable {
     return storedCheckpoint.map(Checkpoint::findCheckpointTs).orElse(OptionalLong.empty());
   }
 
-  /** Returns whether a storage request has been failing or pending for too long. */
-  boolean isStorageStalled() {
+  /** Returns the duties of this task that make no progress, as {@link OwnerDuties} names them. */
+  Stream<String> streamStalledDuties() {
+    Stream.Builder<String> duties = Stream.builder();
     synchronized (machine) {
-      return machine.isStorageStalled(System.nanoTime());
+      if (machine.isStorageStalled(System.nanoTime())) {
+        duties.add(OwnerDuties.nameWriteDuty(spec));
+      }
     }
+    if (findMissingUploads().isPresent()) {
+      duties.add(OwnerDuties.nameLocationDuty(spec));
+    }
+    if (task.intent() == TaskIntent.RUN && subscriptions.areAllNodesSilent()) {
+      duties.add(OwnerDuties.REPORT_DUTY);
+    }
+    return duties.build();
   }
 
   /** Returns whether the task's URL now leads to another location, which needs a new driver. */
@@ -128,19 +142,22 @@ final class TaskDriver implements AutoCloseable {
     return hasStaleHandle;
   }
 
-  /** Returns the subscriptions if the task is running and one of its nodes is silent. */
-  Optional<SubscriptionSet> findStalledSubscriptions() {
-    return task.intent() == TaskIntent.RUN && !subscriptions.listSilentNodes().isEmpty()
-        ? Optional.of(subscriptions)
-        : Optional.empty();
-  }
-
-  /** Returns one missing object of each leader that has one, and the number of other leaders. */
-  MissingObjects findMissingObjects() {
+  /** Returns empty unless most leaders' uploads are missing. A minority hands off its groups. */
+  Optional<MissingUploads> findMissingUploads() {
     Map<String, String> objectsByNode = listMissingObjects();
     Set<String> leaders = objectsByNode.isEmpty() ? Set.of() : subscriptions.listConnectedLeaders();
-    List<String> names = List.copyOf(Maps.filterKeys(objectsByNode, leaders::contains).values());
-    return new MissingObjects(spec.incarnation(), names, leaders.size() - names.size());
+    // An outdated copy can hold an older object that the compactor has deleted from the original.
+    List<String> names =
+        Maps.filterKeys(objectsByNode, leaders::contains).entrySet().stream()
+            .map(missing -> newestObjectsByNode.getOrDefault(missing.getKey(), missing.getValue()))
+            .toList();
+    return Optional.of(
+            MissingUploads.newBuilder()
+                .setIncarnation(spec.incarnation().value())
+                .addAllObjectNames(names)
+                .setFoundLeaderCount(leaders.size() - names.size())
+                .build())
+        .filter(missing -> names.size() > missing.getFoundLeaderCount());
   }
 
   boolean isSuspended() {
@@ -196,6 +213,11 @@ final class TaskDriver implements AutoCloseable {
   }
 
   private void handleUploads(List<RunUploads> batch) {
+    for (RunUploads uploads : batch) {
+      if (!uploads.segments().isEmpty()) {
+        newestObjectsByNode.put(uploads.node(), uploads.segments().getLast().getObjectName());
+      }
+    }
     pendingEvents.addAll(Lists.transform(batch, TaskEvent.UploadsReported::new));
     runMachine();
   }

@@ -80,12 +80,13 @@ public final class SubscriptionSet implements AutoCloseable {
     return conditions;
   }
 
-  public IncarnationId getIncarnation() {
-    return incarnation;
+  public synchronized boolean areAllNodesSilent() {
+    return !subscriptions.isEmpty()
+        && subscriptions.values().stream().allMatch(NodeSubscription::isSilent);
   }
 
   /** Returns the nodes that have sent no recent update from any of their addresses. */
-  public synchronized Set<String> listSilentNodes() {
+  private synchronized Set<String> listSilentNodes() {
     Map<String, Boolean> isSilentByName = HashMap.newHashMap(subscriptions.size());
     subscriptions.forEach(
         (node, subscription) ->

@@ -19,6 +19,7 @@ import io.tidemark.node.group.HostedGroups;
 import io.tidemark.node.health.Slowness;
 import io.tidemark.replication.Replica;
 import io.tidemark.runtime.concurrent.Futures;
+import io.tidemark.runtime.rpc.ChannelPool;
 import io.tidemark.store.GroupStateMachine;
 import io.tidemark.store.GroupStatus;
 import java.time.Duration;
@@ -32,13 +33,19 @@ public final class GroupAdministrator {
   private final HostedGroups groups;
   private final Document<GroupTable> groupTable;
   private final Slowness slowness;
+  private final ChannelPool channels;
 
   public GroupAdministrator(
-      String nodeName, HostedGroups groups, Document<GroupTable> groupTable, Slowness slowness) {
+      String nodeName,
+      HostedGroups groups,
+      Document<GroupTable> groupTable,
+      Slowness slowness,
+      ChannelPool channels) {
     this.nodeName = nodeName;
     this.groups = groups;
     this.groupTable = groupTable;
     this.slowness = slowness;
+    this.channels = channels;
   }
 
   GroupAdminResponse transferLeader(TransferLeaderRequest request) {
@@ -94,12 +101,13 @@ public final class GroupAdministrator {
   }
 
   PingNodeResponse describeNode(PingNodeRequest request) {
-    var response = PingNodeResponse.newBuilder();
+    var response = PingNodeResponse.newBuilder().putAllRelays(channels.listRelayedAddresses());
     groups.findReplicaFailure().ifPresent(response::setReplicaFailure);
     groups.findDiskFailure().ifPresent(response::setDiskFailure);
     slowness.findDescription().ifPresent(response::setSlowness);
     for (HostedGroup group : groups.listGroups()) {
       Replica<?> replica = group.getReplica();
+      replica.findLeader().ifPresent(leader -> response.putLeaders(group.getId().value(), leader));
       List<String> awaitedMembers = replica.listAwaitedMembers();
       if (replica.findLeader().isEmpty() || !awaitedMembers.isEmpty()) {
         response.putWaitingReplicas(

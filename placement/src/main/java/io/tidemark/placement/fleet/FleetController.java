@@ -59,7 +59,7 @@ public final class FleetController implements AutoCloseable {
     groupsPerNode = config.groupsPerNode();
     var distributor = new RegionDistributor(groupTable, routingTable, admin);
     diskProbeTask =
-        PeriodicTask.start("disk-probes", DISK_PROBE_INTERVAL, () -> observer.probeDisks(probe));
+        PeriodicTask.start("disk-probes", DISK_PROBE_INTERVAL, () -> observer.probeNodes(probe));
     planningTask = startTask("fleet-planning", this::applyNextStep);
     distributionTask =
         startTask("region-distribution", () -> !isRestoring() && distributor.distributeRegions());
@@ -70,7 +70,9 @@ public final class FleetController implements AutoCloseable {
     GroupTable table = groupTable.readValue();
     var report = new FleetReport(table, view);
     return report.createStatus(
-        planStep(table, view), probe.pingNodes(report.listUnconfirmedNodes()));
+        planStep(table, view),
+        probe.pingNodes(report.listUnconfirmedNodes()),
+        observer::describeFailingLinks);
   }
 
   /** Returns a status that holds only the groups that would have no quorum without {@code node}. */

@@ -11,10 +11,14 @@ import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
 import io.tidemark.placement.routing.RoutingTable;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Collects a {@link FleetView}, and times how long each node has been down or had a faulty disk.
@@ -30,6 +34,7 @@ final class FleetObserver {
   private final Map<String, Stopwatch> downtimes = new HashMap<>();
 
   private final Set<String> faultyDiskNodes = new HashSet<>();
+  private volatile Map<String, Map<String, String>> relaysByNode = Map.of();
 
   FleetObserver(
       MetadataClient metadata,
@@ -42,11 +47,35 @@ final class FleetObserver {
     this.replacementDelay = replacementDelay;
   }
 
-  /** Asks every node about its disk. A node that does not answer keeps its last state. */
-  void probeDisks(NodeProbe probe) {
-    probe
-        .pingNodes(membership.getCachedMembers(MemberRole.NODE))
-        .forEach((node, answer) -> answer.ifPresent(response -> recordDiskState(node, response)));
+  /** Asks every node about its disk and links. One that does not answer keeps its disk's state. */
+  void probeNodes(NodeProbe probe) {
+    Map<String, Optional<PingNodeResponse>> answers =
+        probe.pingNodes(membership.getCachedMembers(MemberRole.NODE));
+    answers.forEach(
+        (node, answer) -> answer.ifPresent(response -> recordDiskState(node, response)));
+    relaysByNode =
+        Maps.transformValues(
+            answers, answer -> answer.map(PingNodeResponse::getRelaysMap).orElse(Map.of()));
+  }
+
+  /** Describes the links over which {@code node} could not call at the last probe. */
+  List<String> describeFailingLinks(String node) {
+    return new TreeMap<>(relaysByNode.getOrDefault(node, Map.of()))
+        .entrySet().stream()
+            .map(
+                link ->
+                    "its link to %s fails; %s relays the calls"
+                        .formatted(nameServer(link.getKey()), nameServer(link.getValue())))
+            .toList();
+  }
+
+  private String nameServer(String address) {
+    return Arrays.stream(MemberRole.values())
+        .flatMap(role -> membership.getCachedMembers(role).stream())
+        .filter(member -> member.address().equals(address))
+        .map(Member::name)
+        .findFirst()
+        .orElse(address);
   }
 
   private synchronized void recordDiskState(String node, PingNodeResponse response) {

@@ -11,6 +11,7 @@ import io.tidemark.metadata.topology.Member;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Describes the nodes and groups to an operator. */
@@ -25,7 +26,9 @@ record FleetReport(GroupTable table, FleetView view) {
 
   /** {@code plannedTable} includes the next change, so that the gap before it is not "settled". */
   FleetStatus createStatus(
-      GroupTable plannedTable, Map<String, Optional<PingNodeResponse>> answers) {
+      GroupTable plannedTable,
+      Map<String, Optional<PingNodeResponse>> answers,
+      Function<String, List<String>> failingLinks) {
     var status = FleetStatus.newBuilder();
     for (Member node : view.nodes().values()) {
       Optional<PingNodeResponse> answer =
@@ -33,6 +36,7 @@ record FleetReport(GroupTable table, FleetView view) {
       status.addNodes(
           describeNode(node)
               .setState(classifyNode(node.name(), answer.isPresent()))
+              .addAllFailingLinks(failingLinks.apply(node.name()))
               .setReplicaFailure(answer.map(FleetReport::describeFailure).orElse(""))
               .setSlowness(answer.map(PingNodeResponse::getSlowness).orElse("")));
     }
@@ -110,7 +114,7 @@ record FleetReport(GroupTable table, FleetView view) {
 
   private Optional<String> findUnsettledReason(GroupAssignment group, QuorumDiagnosis diagnosis) {
     if (!view.ledGroups().containsKey(group.group())) {
-      return Optional.of(diagnosis.describeMissingLeader());
+      return Optional.of(diagnosis.describeMissingReport());
     }
     if (group.change() != null) {
       return Optional.of("changing its members to " + group.listTargetMembers());

@@ -25,8 +25,28 @@ record QuorumDiagnosis(
     Optional<GroupRoute> route,
     Map<String, Optional<PingNodeResponse>> answers) {
 
+  /** Describes a group whose leader has not reported. It may well have one, and serve. */
+  String describeMissingReport() {
+    for (String node : group.replicas()) {
+      Optional<String> leader =
+          findAnswer(node).map(answer -> answer.getLeadersMap().get(group.group().value()));
+      if (leader.isPresent()) {
+        return "placement has no report from %s, which is the leader according to %s"
+            .formatted(leader.get(), node);
+      }
+    }
+    List<String> unreachableNodes =
+        group.replicas().stream()
+            .filter(node -> answers.containsKey(node) && findAnswer(node).isEmpty())
+            .toList();
+    return 2 * unreachableNodes.size() > group.replicas().size()
+        ? "placement has no report, and cannot reach %s, which may be serving"
+            .formatted(unreachableNodes)
+        : describeMissingLeader();
+  }
+
   /** Describes a group without a leader, and the nodes that it waits for. */
-  String describeMissingLeader() {
+  private String describeMissingLeader() {
     Map<String, WaitingReplica> replicas = new TreeMap<>();
     group
         .replicas()
@@ -60,7 +80,7 @@ record QuorumDiagnosis(
   /** Returns why the group would not serve without {@code node}. All its nodes must be asked. */
   Optional<String> findStopBlocker(String node) {
     if (route.isEmpty()) {
-      return Optional.of(describeMissingLeader());
+      return Optional.of(describeMissingReport());
     }
     List<String> remainingVoters =
         route.get().getCaughtUpMembersList().stream()

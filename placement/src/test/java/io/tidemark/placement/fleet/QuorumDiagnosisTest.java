@@ -24,7 +24,7 @@ class QuorumDiagnosisTest {
   void namesTheNodeThatARestartedReplicaWaitsFor() {
     var answers = Map.of("a", createAnswer(NODES), "b", createAnswer(NODES, "c"));
 
-    assertThat(new QuorumDiagnosis(GROUP, Optional.empty(), answers).describeMissingLeader())
+    assertThat(new QuorumDiagnosis(GROUP, Optional.empty(), answers).describeMissingReport())
         .isEqualTo("no leader among [a, b, c]; b has restarted and waits for [c]");
   }
 
@@ -32,8 +32,24 @@ class QuorumDiagnosisTest {
   void namesTheVoterThatALearnerCannotReplace() {
     var answers = Map.of("a", createAnswer(List.of("a", "b")), "c", createAnswer(NODES));
 
-    assertThat(new QuorumDiagnosis(GROUP, Optional.empty(), answers).describeMissingLeader())
+    assertThat(new QuorumDiagnosis(GROUP, Optional.empty(), answers).describeMissingReport())
         .endsWith("; a majority of its voters [a, b] waits for [b]");
+  }
+
+  @Test
+  void namesALeaderThatHasNotReported() {
+    var follower = PingNodeResponse.newBuilder().putLeaders(GROUP.group().value(), "a").build();
+    var answers = Map.of("b", Optional.of(follower), "c", createAnswer(NODES));
+    assertThat(new QuorumDiagnosis(GROUP, Optional.empty(), answers).describeMissingReport())
+        .isEqualTo("placement has no report from a, which is the leader according to b");
+  }
+
+  @Test
+  void assumesNothingAboutAnUnreachableMajority() {
+    Map<String, Optional<PingNodeResponse>> answers =
+        Map.of("a", Optional.empty(), "b", Optional.empty(), "c", createAnswer(NODES));
+    assertThat(new QuorumDiagnosis(GROUP, Optional.empty(), answers).describeMissingReport())
+        .isEqualTo("placement has no report, and cannot reach [a, b], which may be serving");
   }
 
   @Test

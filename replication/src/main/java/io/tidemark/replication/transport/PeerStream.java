@@ -2,6 +2,7 @@ package io.tidemark.replication.transport;
 
 import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.grpc.CallOptions;
@@ -27,10 +28,19 @@ import org.jspecify.annotations.Nullable;
  * every call, and its owner opens another. Thread-safe; the network thread never takes a lock.
  */
 final class PeerStream {
+  /**
+   * Exceeds an Ethernet packet. On a path that drops large packets it blocks all later heartbeats
+   * and votes, so Raft replaces a leader that could replicate and receive only small writes.
+   */
+  private static final ByteString PADDING = ByteString.copyFrom(new byte[1600]);
+
+  private static final long PADDING_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final String node;
   private final ClientCall<RaftRequest, RaftResponse> stream;
   private final AtomicLong nextCallId = new AtomicLong();
   private final Map<Long, PendingCall> pendingCalls = new ConcurrentHashMap<>();
+  private long nextPaddingNanos = System.nanoTime();
   private volatile long lastActivityNanos = System.nanoTime();
   private volatile @Nullable UnavailableException failure;
 
@@ -65,7 +75,8 @@ final class PeerStream {
     pendingCalls.put(envelope.getCallId(), call);
     synchronized (this) {
       if (failure == null) {
-        stream.sendMessage(envelope);
+        stream.sendMessage(
+            StreamType.forRequest(request) == StreamType.CONTROL ? padIfDue(envelope) : envelope);
       } else {
         failCall(envelope.getCallId(), failure);
       }
@@ -92,6 +103,15 @@ final class PeerStream {
   synchronized void cancelStream(String reason) {
     failAllCalls(reason);
     stream.cancel(reason, null);
+  }
+
+  private synchronized RaftRequest padIfDue(RaftRequest envelope) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - nextPaddingNanos < 0) {
+      return envelope;
+    }
+    nextPaddingNanos = nowNanos + PADDING_INTERVAL_NANOS;
+    return envelope.toBuilder().setPadding(PADDING).build();
   }
 
   private void failAllCalls(String reason) {

@@ -1,6 +1,7 @@
 package io.tidemark.replication.transport;
 
 import com.alipay.sofa.jraft.error.RaftError;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -38,8 +39,13 @@ public final class RaftService extends RaftGrpc.RaftImplBase {
     @Override
     public void onNext(RaftRequest envelope) {
       long callId = envelope.getCallId();
+      ByteString padding = envelope.getPadding();
       Consumer<PeerResponse> responder =
-          response -> sendResponse(MessageCodec.encodeResponse(callId, response));
+          response ->
+              sendResponse(
+                  MessageCodec.encodeResponse(callId, response).toBuilder()
+                      .setPadding(padding)
+                      .build());
       var group = new GroupId(envelope.getGroup());
       Optional<RequestHandler> handler = handlerResolver.apply(group);
       if (handler.isEmpty()) {

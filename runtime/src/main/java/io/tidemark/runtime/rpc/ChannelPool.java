@@ -117,16 +117,6 @@ public final class ChannelPool implements AutoCloseable {
     return relays;
   }
 
-  /** Returns whether a new connection to {@code address} answers within {@code timeout}. */
-  public boolean probeNewConnection(String address, Duration timeout) throws InterruptedException {
-    ManagedChannel connection = createChannel(address);
-    try {
-      return new PathProbe(connection, timeout).awaitSuccess();
-    } finally {
-      connection.shutdownNow();
-    }
-  }
-
   /** Returns the channel for relayed calls. It is direct, so that no call travels in a cycle. */
   Optional<Channel> findDirectChannel(String address) {
     Link link = getLink(address);

@@ -28,10 +28,12 @@ final class Link extends Channel {
   /** The calls that have sent their only request and are still open. */
   private final AtomicInteger waitingCallCount = new AtomicInteger();
 
+  private final AtomicInteger openCallCount = new AtomicInteger();
   private volatile boolean isWaiting;
   private volatile long waitStartNanos;
   private volatile long lastResponseNanos;
   private volatile boolean hasResponded;
+  private volatile boolean hasFailedProbe;
 
   Link(String address, ManagedChannel connection) {
     this.address = address;
@@ -61,6 +63,7 @@ final class Link extends Channel {
     Channel channel = relayAddress == null ? connection : Relay.createChannel(connection, address);
     path = new Path(connection, channel, relayAddress);
     previous.connection().shutdownNow();
+    restartWait();
   }
 
   /** Returns whether a request has been followed by no response of any call for {@code period}. */
@@ -72,9 +75,23 @@ final class Link extends Channel {
     return hasResponded && System.nanoTime() - lastResponseNanos < period.toNanos();
   }
 
+  /** Returns whether the last probe of the path failed, and no response has followed. */
+  boolean hasFailedProbe() {
+    return hasFailedProbe;
+  }
+
+  void recordProbe(boolean hasSucceeded) {
+    hasFailedProbe = !hasSucceeded;
+  }
+
+  boolean hasOpenCall() {
+    return openCallCount.get() > 0;
+  }
+
   /** Measures the wait again from now, or from the next request if no call is waiting. */
-  void restartWait(long nowNanos) {
-    waitStartNanos = nowNanos;
+  void restartWait() {
+    waitStartNanos = System.nanoTime();
+    // Cleared first, so that a call that starts concurrently is not overlooked.
     isWaiting = false;
     if (waitingCallCount.get() > 0) {
       isWaiting = true;
@@ -92,6 +109,7 @@ final class Link extends Channel {
     return new SimpleForwardingClientCall<>(path.channel().newCall(method, options)) {
       @Override
       public void start(Listener<R> listener, Metadata headers) {
+        openCallCount.incrementAndGet();
         waitingCallCount.addAndGet(hasOneRequest ? 1 : 0);
         super.start(new ResponseListener<>(listener, hasOneRequest), headers);
       }
@@ -108,10 +126,10 @@ final class Link extends Channel {
   }
 
   private void recordResponse() {
-    long nowNanos = System.nanoTime();
-    lastResponseNanos = nowNanos;
+    lastResponseNanos = System.nanoTime();
     hasResponded = true;
-    restartWait(nowNanos);
+    hasFailedProbe = false;
+    restartWait();
   }
 
   /** An error is no response, because this process or a relay may have generated it. */
@@ -131,6 +149,7 @@ final class Link extends Channel {
 
     @Override
     public void onClose(Status status, Metadata trailers) {
+      openCallCount.decrementAndGet();
       waitingCallCount.addAndGet(hasOneRequest ? -1 : 0);
       if (status.isOk()) {
         recordResponse();

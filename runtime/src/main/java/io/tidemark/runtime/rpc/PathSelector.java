@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.grpc.Channel;
 import io.grpc.ManagedChannel;
 import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Gauge;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,13 @@ record PathSelector(
           .labelNames("path")
           .register();
 
+  private static final Gauge RELAYED_LINKS =
+      Gauge.builder()
+          .name("tidemark_rpc_relayed_links")
+          .help("Connections to the address that pass through a relay, because its link fails.")
+          .labelNames("address")
+          .register();
+
   /** Tests the path of a link whose callers are waiting. Blocks for up to two seconds. */
   void repairLink(Link link) throws InterruptedException {
     var current = new PathProbe(link.getPathChannel(), CURRENT_PATH_TIMEOUT);
@@ -49,7 +57,11 @@ record PathSelector(
     if (!current.hasSucceeded() && link.hasWaitedFor(RESPONSE_TIMEOUT)) {
       comparePaths(link, current);
     }
-    link.restartWait(System.nanoTime());
+    link.recordProbe(current.hasSucceeded() || !link.hasWaitedFor(RESPONSE_TIMEOUT));
+    // A stream whose window is full sends nothing more, so a failed path is tested again unasked.
+    if (current.hasSucceeded() || !link.hasOpenCall()) {
+      link.restartWait();
+    }
   }
 
   /** Ends the use of a relay if a direct connection answers. */
@@ -69,8 +81,9 @@ record PathSelector(
     ManagedChannel direct = connector.apply(address);
     try {
       var directProbe = new PathProbe(direct, CANDIDATE_TIMEOUT);
-      Map<Link, PathProbe> relayProbes =
-          Maps.toMap(relayLister.apply(address), relay -> probeRelay(relay, address));
+      // An overloaded server can miss one probe, and would gain nothing from a relay.
+      List<Link> relays = link.hasFailedProbe() ? relayLister.apply(address) : List.of();
+      Map<Link, PathProbe> relayProbes = Maps.toMap(relays, relay -> probeRelay(relay, address));
       if (current.awaitSuccess()) {
         return;
       }
@@ -97,6 +110,9 @@ record PathSelector(
 
   private static void replacePath(
       Link link, ManagedChannel connection, @Nullable String relayAddress) {
+    if (link.findRelayAddress().isPresent() != (relayAddress != null)) {
+      RELAYED_LINKS.labelValues(link.getAddress()).inc(relayAddress == null ? -1 : 1);
+    }
     link.replacePath(connection, relayAddress);
     PATH_CHANGES.labelValues(relayAddress == null ? "direct" : "relayed").inc();
     if (relayAddress == null) {

@@ -48,6 +48,7 @@ public final class RpcServer implements AutoCloseable {
     var methods = new MethodRegistry(identity);
     methods.addMethod(RunProbe.createMethod(identity), Role.READER, null);
     methods.addMethod(PathProbe.createMethod(), Role.READER, null);
+    methods.addMethod(ClockProbe.createMethod(), Role.READER, null);
     Server server =
         NettyServerBuilder.forAddress(Addresses.resolveAddress(listenAddress), credentials)
             .channelType(NioServerSocketChannel.class)

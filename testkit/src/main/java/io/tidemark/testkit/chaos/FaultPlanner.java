@@ -1,8 +1,10 @@
 package io.tidemark.testkit.chaos;
 
+import static io.tidemark.launcher.plan.ProcessRole.COORDINATOR;
 import static io.tidemark.launcher.plan.ProcessRole.METADATA;
 import static io.tidemark.launcher.plan.ProcessRole.NODE;
 import static io.tidemark.launcher.plan.ProcessRole.OBJECT_STORE;
+import static io.tidemark.launcher.plan.ProcessRole.PLACEMENT;
 
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
@@ -65,6 +67,10 @@ final class FaultPlanner {
       case METADATA_ROLLBACK, METADATA_BIT_FLIP -> role == METADATA;
       case NEW_PORT, CLONE, CLONE_DURING_PAUSE, ISOLATE, ONE_WAY_PARTITION ->
           role != OBJECT_STORE && role != METADATA;
+      case CUT_FROM_NODES, ISOLATE_EXCEPT_METADATA, NO_FILE_DESCRIPTORS ->
+          role == PLACEMENT || role == COORDINATOR;
+      case CLOCK_OFF_BY_AN_HOUR -> role == PLACEMENT;
+      case CUT_LINKS, DROP_LARGE_PACKETS, DROP_LARGE_PACKETS_ON_LINKS -> role == NODE;
       case SWAPPED_PORTS, FLIPPED_BIT -> role == NODE;
       case ISOLATE_FROM_PEERS, SILENT_STREAM, NODE_WRONG_LOCATION, NODE_UPLOADS_BLOCKED ->
           role == NODE;

@@ -9,12 +9,14 @@ import io.tidemark.testkit.storage.StorageRequest;
 import io.tidemark.testkit.storage.StorageRule;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Injects one fault into a cluster. */
 public record FaultInjector(FaultCluster faultCluster, Fault fault) {
@@ -46,6 +48,9 @@ public record FaultInjector(FaultCluster faultCluster, Fault fault) {
             hasRole(target, ProcessRole.PLACEMENT) ? MAX_PLACEMENT_SKEW_SECONDS : MAX_SKEW_SECONDS;
         processFaults.skewClock(target, random.nextInt(-limit, limit));
       }
+      case CLOCK_OFF_BY_AN_HOUR ->
+          processFaults.skewClock(target, random.nextBoolean() ? 3600 : -3600);
+      case NO_FILE_DESCRIPTORS -> processFaults.exhaustFileDescriptors(target);
       case METADATA_ROLLBACK -> metadataFaults.rollBackQuorum(target);
       case METADATA_BIT_FLIP -> metadataFaults.flipLogBit(target, random);
       case KILL_CLUSTER -> processFaults.killCluster();
@@ -76,6 +81,19 @@ public record FaultInjector(FaultCluster faultCluster, Fault fault) {
           blockTraffic(
               (sender, receiver) ->
                   sender.equals(target) && hasRole(receiver, ProcessRole.COORDINATOR));
+      case CUT_LINKS -> blockTraffic(chooseLinks(target, random));
+      case CUT_FROM_NODES ->
+          blockTraffic(matchLinks(target, peer -> hasRole(peer, ProcessRole.NODE)));
+      case ISOLATE_EXCEPT_METADATA -> {
+        StorageRule rule =
+            StorageRule.of(
+                request -> request.source().equals(target), new StorageFault.LoseRequest());
+        faultCluster.storage().addRule(rule);
+        blockTraffic(matchLinks(target, peer -> !hasRole(peer, ProcessRole.METADATA)));
+        faultCluster.storage().removeRule(rule);
+      }
+      case DROP_LARGE_PACKETS -> dropLargePackets(matchLinks(target, _ -> true));
+      case DROP_LARGE_PACKETS_ON_LINKS -> dropLargePackets(chooseLinks(target, random));
       case STORAGE_SLOW ->
           failRequests(
               _ -> true, _ -> new StorageFault.Delay(Duration.ofMillis(random.nextInt(4000))));
@@ -109,6 +127,33 @@ public record FaultInjector(FaultCluster faultCluster, Fault fault) {
 
   private boolean hasRole(String name, ProcessRole role) {
     return faultCluster.cluster().getProcess(name).role() == role;
+  }
+
+  /**
+   * Matches both directions between {@code target} and each of its peers that passes the filter.
+   */
+  private static BiPredicate<String, String> matchLinks(
+      String target, Predicate<String> peerFilter) {
+    return (sender, receiver) ->
+        sender.equals(target) != receiver.equals(target)
+            && peerFilter.test(sender.equals(target) ? receiver : sender);
+  }
+
+  /** Chooses each direction between {@code target} and another process with probability 1/3. */
+  private BiPredicate<String, String> chooseLinks(String target, Random random) {
+    Set<List<String>> links =
+        faultCluster.cluster().listProcesses().stream()
+            .filter(peer -> peer.role() != ProcessRole.METADATA && !peer.name().equals(target))
+            .flatMap(peer -> Stream.of(List.of(target, peer.name()), List.of(peer.name(), target)))
+            .filter(_ -> random.nextInt(3) == 0)
+            .collect(toSet());
+    return (sender, receiver) -> links.contains(List.of(sender, receiver));
+  }
+
+  private void dropLargePackets(BiPredicate<String, String> links) throws InterruptedException {
+    faultCluster.network().dropLargePackets(links);
+    Thread.sleep(fault.duration());
+    faultCluster.network().removePartition(links);
   }
 
   private void blockTraffic(BiPredicate<String, String> partition) throws InterruptedException {

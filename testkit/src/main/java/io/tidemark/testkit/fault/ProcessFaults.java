@@ -75,8 +75,17 @@ record ProcessFaults(LocalCluster cluster, Duration duration) {
 
   /** Fails every file write of the process, then restarts it as its supervisor would. */
   void fillDisk(String name) throws InterruptedException {
+    limitResource(name, "--fsize=0");
+  }
+
+  /** Lets the process open no further file or socket, then restarts it. */
+  void exhaustFileDescriptors(String name) throws InterruptedException {
+    limitResource(name, "--nofile=3:");
+  }
+
+  private void limitResource(String name, String limitOption) throws InterruptedException {
     Programs.runProgram(
-            "prlimit", "--pid=" + cluster.findHandle(name).orElseThrow().pid(), "--fsize=0")
+            "prlimit", "--pid=" + cluster.findHandle(name).orElseThrow().pid(), limitOption)
         .getOutputOrThrow();
     Thread.sleep(duration);
     restartProcess(cluster.getProcess(name));

@@ -26,10 +26,18 @@ import java.util.function.IntFunction;
  */
 public final class NetworkProxy implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final int MAX_PACKET_BYTES = 1400;
 
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-  private final List<BiPredicate<String, String>> partitions = new CopyOnWriteArrayList<>();
+  private final List<Partition> partitions = new CopyOnWriteArrayList<>();
   private final IntFunction<String> processByPort;
+
+  /** Blocks a connection's direction from its first read of more than {@code maxByteCount}. */
+  private record Partition(BiPredicate<String, String> links, int maxByteCount) {
+    boolean blocksRead(String sender, String receiver, int byteCount) {
+      return byteCount > maxByteCount && links.test(sender, receiver);
+    }
+  }
 
   private interface PortResolver {
     int resolvePort(Socket connection) throws IOException;
@@ -52,11 +60,16 @@ public final class NetworkProxy implements AutoCloseable {
 
   /** Blocks the bytes of every (sender, receiver) pair that {@code partition} matches. */
   public void addPartition(BiPredicate<String, String> partition) {
-    partitions.add(partition);
+    partitions.add(new Partition(partition, Integer.MIN_VALUE));
+  }
+
+  /** As {@link #addPartition}, but a connection works until it needs a packet above 1,400 bytes. */
+  public void dropLargePackets(BiPredicate<String, String> partition) {
+    partitions.add(new Partition(partition, MAX_PACKET_BYTES));
   }
 
   public void removePartition(BiPredicate<String, String> partition) {
-    partitions.remove(partition);
+    partitions.removeIf(existing -> existing.links().equals(partition));
   }
 
   private int openListener(String source, PortResolver resolver) {
@@ -106,7 +119,8 @@ public final class NetworkProxy implements AutoCloseable {
       long byteCount = 0;
       while (true) {
         int length = input.getInputStream().read(buffer);
-        while (partitions.stream().anyMatch(partition -> partition.test(sender, receiver))) {
+        while (partitions.stream()
+            .anyMatch(partition -> partition.blocksRead(sender, receiver, length))) {
           Thread.sleep(POLL_INTERVAL);
         }
         if (length < 0) {

@@ -12,7 +12,6 @@ import io.tidemark.client.admin.FleetAdmin;
 import io.tidemark.node.InProcessCluster;
 import io.tidemark.node.batch.Urgency;
 import io.tidemark.node.group.HostedGroup;
-import io.tidemark.node.group.PeerProbe;
 import java.io.Closeable;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -20,7 +19,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
@@ -29,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Blocks the threads that serve reads, as a stalled disk does. Raft's heartbeats continue. */
-class ReplicaMonitorTest {
+class ProgressMonitorTest {
   private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(5);
 
   @RegisterExtension
@@ -95,26 +93,6 @@ class ReplicaMonitorTest {
       }
       waitUpToTimeout().until(() -> listLedGroups("node-3").contains(group));
     }
-  }
-
-  @Test
-  void nodeThatLacksCpuTimeHandsOffItsGroups() {
-    var slowness = new Slowness(Duration.ofMinutes(1));
-    var monitor =
-        new ReplicaMonitor(
-            cluster.getNode("node-2").getGroups(),
-            new PeerProbe("node-2", node -> Optional.of(cluster.getChannel(node))),
-            slowness,
-            Duration.ofSeconds(1));
-
-    waitUpToTimeout()
-        .until(
-            () -> {
-              monitor.checkNode(/* wakeUpDelay= */ Duration.ofMillis(200));
-              return listLedGroups("node-2").isEmpty();
-            });
-
-    assertThat(slowness.findDescription().orElseThrow()).contains("wait 200 ms for a CPU");
   }
 
   private void stallNode(String node) {

@@ -1,0 +1,160 @@
+package io.tidemark.metadata.watchdog;
+
+import com.google.common.base.Ticker;
+import com.google.common.collect.Sets;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.StreamObserver;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.tidemark.api.ProtocolVersion;
+import io.tidemark.api.proto.DutyProbeGrpc;
+import io.tidemark.api.proto.ProbeDutiesRequest;
+import io.tidemark.api.proto.ProbeDutiesResponse;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.election.Term;
+import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.runtime.concurrent.ConcurrentCalls;
+import io.tidemark.runtime.leadership.ProgressRule;
+import io.tidemark.runtime.rpc.ChannelPool;
+import io.tidemark.runtime.rpc.RpcErrors;
+import java.io.IOException;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies {@link ProgressRule} to the terms of one elected server, and answers the probes of the
+ * other candidates. Resigning needs no new connection, file or answer. Thread-safe.
+ */
+public final class TermWatchdog extends DutyProbeGrpc.DutyProbeImplBase {
+  private static final Logger logger = LoggerFactory.getLogger(TermWatchdog.class);
+  private static final String CONNECTION_DUTY = "open connections";
+  private static final int MAX_CONCURRENT_PROBES = 8;
+
+  /** Twice the time that a standby's own probes may take. */
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+  /**
+   * An overloaded leader can fail its probes, and so would each successor. Within this interval the
+   * first leader is elected again, which ends the rotation.
+   */
+  private static final Duration MIN_RESIGNATION_INTERVAL = Duration.ofSeconds(30);
+
+  private static final Counter RESIGNATIONS =
+      Counter.builder()
+          .name("tidemark_election_resignations_total")
+          .help("Terms that this server ended because its work had stalled.")
+          .register();
+
+  private final MetadataClient metadata;
+  private final MemberRole role;
+  private final ChannelPool channels;
+  private final Function<ProbeDutiesRequest, Map<String, String>> dutyProbe;
+  private final Ticker ticker;
+  private volatile long earliestResignationNanos;
+
+  /** {@code dutyProbe} returns the error of each duty that this server cannot perform. */
+  public TermWatchdog(
+      MetadataClient metadata,
+      MemberRole role,
+      ChannelPool channels,
+      Function<ProbeDutiesRequest, Map<String, String>> dutyProbe,
+      Ticker ticker) {
+    this.metadata = metadata;
+    this.role = role;
+    this.channels = channels;
+    this.dutyProbe = dutyProbe;
+    this.ticker = ticker;
+    earliestResignationNanos = ticker.read();
+  }
+
+  @Override
+  public void probeDuties(
+      ProbeDutiesRequest request, StreamObserver<ProbeDutiesResponse> observer) {
+    RpcErrors.respond(
+        observer, () -> ProbeDutiesResponse.newBuilder().putAllErrors(runProbes(request)).build());
+  }
+
+  /** Call periodically during {@code term}. It does I/O only while a duty is stalled. */
+  public void checkProgress(
+      Term term, Supplier<Set<String>> stalledDuties, ProbeDutiesRequest request) {
+    Supplier<Set<String>> allStalledDuties =
+        () -> Sets.union(stalledDuties.get(), probeConnections().keySet());
+    if (ticker.read() - earliestResignationNanos < 0 || allStalledDuties.get().isEmpty()) {
+      return;
+    }
+    List<String> standbys =
+        metadata.getElection(role).readCandidateNames().stream().skip(1).toList();
+    Map<String, Set<String>> answers = new ConcurrentHashMap<>();
+    ConcurrentCalls.runAll(
+        standbys,
+        MAX_CONCURRENT_PROBES,
+        standby -> callStandby(standby, request).ifPresent(failed -> answers.put(standby, failed)));
+    // Every standby has a session, so if none answers, the leader is the one that is cut off.
+    boolean isCutOff =
+        answers.isEmpty()
+            && metadata.getClusterVersion().getActiveVersion().isAtLeast(ProtocolVersion.V2);
+    var duties =
+        new ProgressRule.Duties() {
+          @Override
+          public Set<String> listStalledDuties() {
+            return allStalledDuties.get();
+          }
+
+          @Override
+          public Map<String, String> probeLeader() {
+            return runProbes(request);
+          }
+
+          @Override
+          public Optional<Set<String>> probeCandidate(String standby) {
+            return Optional.ofNullable(isCutOff ? Set.of() : answers.get(standby));
+          }
+        };
+    ProgressRule.findHandoff(duties, standbys).ifPresent(handoff -> resignTerm(term, handoff));
+  }
+
+  private void resignTerm(Term term, ProgressRule.Handoff handoff) {
+    earliestResignationNanos = ticker.read() + MIN_RESIGNATION_INTERVAL.toNanos();
+    term.resignLeadership();
+    RESIGNATIONS.inc();
+    logger.warn("Resigning in favor of {} because {}", handoff.successor(), handoff.cause());
+  }
+
+  private Optional<Set<String>> callStandby(String standby, ProbeDutiesRequest request) {
+    try {
+      return metadata
+          .getMembership()
+          .findCachedMember(standby)
+          .map(member -> channels.getChannel(standby, member.address()))
+          .map(channel -> DutyProbeGrpc.newBlockingStub(channel).withDeadlineAfter(CALL_TIMEOUT))
+          .map(stub -> stub.probeDuties(request).getErrorsMap().keySet());
+    } catch (StatusRuntimeException e) {
+      logger.info("{} did not answer a probe: {}", standby, e.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  private Map<String, String> runProbes(ProbeDutiesRequest request) {
+    Map<String, String> errors = new HashMap<>(dutyProbe.apply(request));
+    errors.putAll(probeConnections());
+    return errors;
+  }
+
+  /** A server without file descriptors serves its old callers, and never sees the new ones. */
+  private static Map<String, String> probeConnections() {
+    try (var _ = SocketChannel.open()) {
+      return Map.of();
+    } catch (IOException e) {
+      return Map.of(CONNECTION_DUTY, String.valueOf(e.getMessage()));
+    }
+  }
+}
