@@ -56,6 +56,14 @@ class BackupCommandsIT {
         .assertSuccess();
     cli.run("task", "wait", "drill", "--until=now").assertSuccess();
     cli.run("keyset", "rotate", keysetFile).assertSuccess();
+    cli.run(
+            "keyset",
+            "add",
+            keysetFile,
+            "--task=drill",
+            "--storage",
+            fixture.getCluster().getStorageUrl())
+        .assertSuccess();
     target = fixture.startTargetCluster(_ -> {});
     goodTs =
         applyTransaction(

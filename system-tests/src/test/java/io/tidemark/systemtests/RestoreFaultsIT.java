@@ -32,6 +32,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -80,6 +81,8 @@ class RestoreFaultsIT {
   void balancesAndResumesAfterCommandCrashWithPinnedTime() throws IOException {
     KeyRanges ranges = createRanges("a/0", "a/4");
     long timestamp = openBackup().getCheckpointTs() - Timestamps.fromMillis(1500);
+    // An abort in another test has made RocksDB delete its links to that test's files.
+    List<Path> earlierAttachments = listAttachments();
     crashWhileLoading(ranges, new RecoveryTarget.At(timestamp));
     assertThatThrownBy(() -> client.openSnapshot().computeChecksum(ranges))
         .hasMessageContaining("restore");
@@ -101,16 +104,19 @@ class RestoreFaultsIT {
     assertExact(result, ranges);
     assertThat(client.getAdmin().listRegions(ranges).stream().map(RegionLocation::group).distinct())
         .hasSize(4);
+    Path attachment =
+        listAttachments().stream()
+            .filter(file -> !earlierAttachments.contains(file))
+            .findFirst()
+            .orElseThrow();
+    assertThat((int) Files.getAttribute(attachment, "unix:nlink"))
+        .as("links to an ingested file from the Raft log and RocksDB")
+        .isGreaterThan(1);
+  }
+
+  private static List<Path> listAttachments() throws IOException {
     try (var files = Files.walk(fixture.getCluster().getDataDirectory("node-1").resolve("raft"))) {
-      Path attachment =
-          files
-              .filter(file -> file.toString().endsWith(".attachment"))
-              .sorted()
-              .findFirst()
-              .orElseThrow();
-      assertThat((int) Files.getAttribute(attachment, "unix:nlink"))
-          .as("links to an ingested file from the Raft log and RocksDB")
-          .isGreaterThan(1);
+      return files.filter(file -> file.toString().endsWith(".attachment")).sorted().toList();
     }
   }
 
