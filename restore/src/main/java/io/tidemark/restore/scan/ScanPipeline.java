@@ -32,8 +32,9 @@ import java.util.function.ToIntFunction;
  * Scans a lazy sequence of files concurrently, and delivers the results in order.
  *
  * <p>It takes the files in rounds, and divides each round into batches of one partition of the
- * scanner. The segments of a source node tend to have the same keys, so they share a partition,
- * which can then drop old versions early. A round also ends at its share of the heap for results.
+ * scanner. The objects of one node or uploader tend to have the same keys, so they share a
+ * partition, which can then drop old versions early. A round also ends at its share of the heap for
+ * results.
  */
 final class ScanPipeline {
   private static final int MAX_BATCH_FILES = 16;
@@ -221,10 +222,6 @@ final class ScanPipeline {
   }
 
   private int assignPartition(ScanInput file) {
-    if (BackupLayout.isCombinedName(file.getName())) {
-      // There are too few uploaders to keep every partition busy.
-      return Math.floorMod(file.getName().hashCode(), scanner.getPartitionCount());
-    }
     return partitionsBySource.computeIfAbsent(
         BackupLayout.findSegmentNode(file.getName()).orElse(""),
         _ -> partitionsBySource.size() % scanner.getPartitionCount());

@@ -77,9 +77,12 @@ public record LedgerBackupGenerator(int groupCount, int regionCount, LoadProfile
               .parallel()
               .mapToObj(index -> sealSegment(writer, index, postingsByGroup.get(index), flushTs))
               .toList();
-      Lists.partition(Lists.transform(flushes, GroupFlush::segment), SEGMENTS_PER_OBJECT)
-          .parallelStream()
-          .forEach(segments -> writer.writeCombinedObject(segments, flushTs));
+      var teams =
+          Lists.partition(Lists.transform(flushes, GroupFlush::segment), SEGMENTS_PER_OBJECT);
+      IntStream.range(0, teams.size())
+          .parallel()
+          .forEach(
+              team -> writer.writeCombinedObject("uploader-" + team, teams.get(team), flushTs));
       checksum =
           flushes.stream().map(GroupFlush::checksumDelta).reduce(checksum, StateChecksum::plus);
       closedTs = flushTs;

@@ -68,9 +68,9 @@ public final class SyntheticBackupWriter {
   }
 
   /** Uploads {@code segments}, which close {@code closedTs}, as one object. */
-  void writeCombinedObject(List<SealedSegment> segments, long closedTs) {
+  void writeCombinedObject(String uploader, List<SealedSegment> segments, long closedTs) {
     store.putImmutable(
-        layout.generateCombinedName(Timestamps.toInstant(closedTs), "uploader", Set.of()),
+        layout.generateCombinedName(Timestamps.toInstant(closedTs), uploader, Set.of()),
         LogObjects.combineSegments(Lists.transform(segments, SealedSegment::content)));
   }
 
