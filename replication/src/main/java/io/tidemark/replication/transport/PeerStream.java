@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerStream {
   /**
-   * Exceeds an Ethernet packet. On a path that drops large packets it blocks all later heartbeats
-   * and votes, so Raft replaces a leader that could replicate and receive only small writes.
+   * Exceeds an Ethernet packet. On a path that drops large packets it blocks all later messages, so
+   * Raft replaces a leader that could replicate and receive only small writes.
    */
   private static final ByteString PADDING = ByteString.copyFrom(new byte[1600]);
 
@@ -75,8 +75,7 @@ final class PeerStream {
     pendingCalls.put(envelope.getCallId(), call);
     synchronized (this) {
       if (failure == null) {
-        stream.sendMessage(
-            StreamType.forRequest(request) == StreamType.CONTROL ? padIfDue(envelope) : envelope);
+        stream.sendMessage(padIfDue(envelope));
       } else {
         failCall(envelope.getCallId(), failure);
       }
