@@ -21,7 +21,6 @@ import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.LockInfo;
 import io.tidemark.store.maintenance.GarbageCollector;
-import io.tidemark.store.maintenance.RowDigest;
 import io.tidemark.store.move.MoveCommandIterator;
 import io.tidemark.store.move.OutgoingMoves;
 import io.tidemark.store.move.PageLimits;

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.MoreFiles;
 import io.tidemark.api.DamagedFileException;
 import io.tidemark.api.UnavailableException;
-import io.tidemark.store.maintenance.RowDigest;
 import io.tidemark.store.proto.ComputeDigest;
 import io.tidemark.store.proto.RowPosition;
 import io.tidemark.store.storage.SstFiles;

@@ -1,7 +1,7 @@
 package io.tidemark.node.group;
 
 import io.tidemark.store.GroupStateMachine;
-import io.tidemark.store.maintenance.RowDigest;
+import io.tidemark.store.RowDigest;
 import io.tidemark.store.proto.ComputeDigest;
 import io.tidemark.store.proto.RowPosition;
 import java.util.Map;

@@ -1,10 +1,9 @@
-package io.tidemark.store.maintenance;
+package io.tidemark.store;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
-import io.tidemark.store.GroupStatus;
 import io.tidemark.store.mvcc.ExpiringRows;
 import io.tidemark.store.mvcc.Version;
 import io.tidemark.store.mvcc.VersionStore;
