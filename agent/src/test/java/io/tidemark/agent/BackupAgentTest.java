@@ -70,6 +70,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
@@ -144,6 +146,31 @@ class BackupAgentTest {
     agent.close();
     channel.shutdownNow();
     server.shutdownNow();
+  }
+
+  @Test
+  void flushesDuringASlowUploadAndReportsNeitherSegmentBeforeIt() throws InterruptedException {
+    var release = new Semaphore(0);
+    var secondStored = new CountDownLatch(1);
+    uploadInterceptor =
+        (name, upload) -> {
+          if (name.endsWith("-000000000000.segment")) {
+            release.acquireUninterruptibly();
+            release.release();
+          }
+          upload.run();
+          if (name.endsWith("-000000000001.segment")) {
+            secondStored.countDown();
+          }
+        };
+    TaskSpec spec = startTask("ledger", SHORT_INTERVAL);
+    assertThat(secondStored.await(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
+    Iterator<AgentUpdate> updates = subscribeTo(spec);
+    assertThat(List.of(updates.next(), updates.next())).noneMatch(AgentUpdate::hasReport);
+
+    release.release();
+    assertThat(Iterators.find(updates, AgentUpdate::hasReport).getSegments().getFirstSequence())
+        .isZero();
   }
 
   @Test

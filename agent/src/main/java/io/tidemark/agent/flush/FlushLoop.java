@@ -26,20 +26,17 @@ import io.tidemark.runtime.config.BackupConfig;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,13 +45,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Drives the {@link FlushRun} of one incarnation on its own thread. Public methods are thread-safe.
  *
- * <p>Flushes do not overlap. During a storage outage the loop holds a few sealed segments and the
+ * <p>A flush may begin while the previous one is being uploaded, so that a slow upload does not
+ * take the node off its ticks. During a storage outage the loop holds a few sealed segments and the
  * rest of the backlog stays in the changelog, so memory is bounded and the store is never blocked.
  */
 public final class FlushLoop implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(FlushLoop.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final int MAX_PARALLEL_UPLOADS = 4;
+  private static final int MAX_PARALLEL_FLUSHES = 2;
 
   private final ChangeFeed feed;
   private final Supplier<TaskRecord> currentTask;
@@ -162,9 +161,9 @@ public final class FlushLoop implements AutoCloseable {
     collector.invalidateCursors();
     // Opening storage takes up to a second in a new process; no watermark should age meanwhile.
     uploader.awaitDestination();
-    try {
+    try (var uploads = new PendingUploads(run, executor, this::recordProgress)) {
       while (!Thread.currentThread().isInterrupted() && ledger.acceptsFlush()) {
-        flushAndAwaitNextFlush(run);
+        flushAndAwaitNextFlush(run, uploads);
       }
     } catch (RuntimeException | ExecutionException e) {
       violationLatch.recordFailure(e);
@@ -174,19 +173,20 @@ public final class FlushLoop implements AutoCloseable {
   }
 
   /** Flushes every led group, and retries those that fail, until a flush is due or requested. */
-  private void flushAndAwaitNextFlush(FlushRun run)
+  private void flushAndAwaitNextFlush(FlushRun run, PendingUploads uploads)
       throws InterruptedException, ExecutionException {
+    uploads.awaitUploads(MAX_PARALLEL_FLUSHES - 1);
     schedule.beginFlush(
         System.nanoTime(), Instant.now(), allowsStaggering && !router.isCombining());
     flushRequests.drainPermits();
-    Set<GroupId> failedGroups = flushGroups(run, listActiveGroups());
+    Set<GroupId> failedGroups = flushGroups(run, uploads, listActiveGroups());
     while (!failedGroups.isEmpty()
         && ledger.acceptsFlush()
         && schedule.getDelay(System.nanoTime()).compareTo(RETRY_DELAY) > 0) {
       if (awaitFlushRequest(RETRY_DELAY)) {
         return;
       }
-      failedGroups = flushGroups(run, failedGroups);
+      failedGroups = flushGroups(run, uploads, failedGroups);
     }
     if (ledger.acceptsFlush()) {
       var _ = awaitFlushRequest(schedule.getDelay(System.nanoTime()));
@@ -201,7 +201,7 @@ public final class FlushLoop implements AutoCloseable {
    * Flushes if any of {@code dueGroups} yields a watermark, and returns the led groups that did
    * not. The other led groups join that flush, because each report is the node's whole state.
    */
-  private Set<GroupId> flushGroups(FlushRun run, Set<GroupId> dueGroups)
+  private Set<GroupId> flushGroups(FlushRun run, PendingUploads uploads, Set<GroupId> dueGroups)
       throws InterruptedException, ExecutionException {
     Map<GroupId, ClosedStream> streams;
     try (var _ = FlushStage.CLOSE.startTimer()) {
@@ -215,7 +215,7 @@ public final class FlushLoop implements AutoCloseable {
         (group, stream) ->
             run.resumeStream(group, ledger.limitStoredOffsets(group, stream.storedOffsets())));
     run.beginFlush(streams.values().stream().map(ClosedStream::watermark).toList());
-    uploadSegments(run);
+    uploadSegments(run, uploads);
     runError = null;
     return Sets.difference(listActiveGroups(), streams.keySet()).immutableCopy();
   }
@@ -224,29 +224,24 @@ public final class FlushLoop implements AutoCloseable {
     return currentTask.get().intent() == TaskIntent.RUN ? feed.listLedGroups() : Set.of();
   }
 
-  private void uploadSegments(FlushRun run) throws InterruptedException, ExecutionException {
-    Deque<Future<Long>> uploads = new ArrayDeque<>();
-    try {
-      while (run.isFlushing() && !ledger.isRejected()) {
-        Callable<Long> upload = sealExecutor.submit(() -> sealSegment(run)).get();
-        // The last segment waits for the others, so that a report in storage is true by itself.
-        int maxUploadCount = run.isFlushing() ? MAX_PARALLEL_UPLOADS - 1 : 0;
-        awaitUploads(run, uploads, maxUploadCount);
-        uploads.add(executor.submit(upload));
-      }
-      awaitUploads(run, uploads, 0);
-    } finally {
-      uploads.forEach(upload -> upload.cancel(true));
+  private void uploadSegments(FlushRun run, PendingUploads uploads)
+      throws InterruptedException, ExecutionException {
+    for (boolean isBacklog = false; run.isFlushing() && !ledger.isRejected(); isBacklog = true) {
+      LongSupplier upload = sealExecutor.submit(() -> sealSegment(uploads)).get();
+      // The last segment of a backlog waits for the others, which its report cannot be used
+      // without.
+      uploads.awaitUploads(isBacklog && !run.isFlushing() ? 0 : MAX_PARALLEL_UPLOADS - 1);
+      uploads.startUpload(upload);
     }
   }
 
   /**
    * Returns the upload of the next segment, which retains only its bytes and yields its sequence.
    */
-  private Callable<Long> sealSegment(FlushRun run) {
+  private LongSupplier sealSegment(PendingUploads uploads) {
     Segment segment;
     try (var _ = FlushStage.SEAL.startTimer()) {
-      segment = run.sealSegment(feed::readChanges);
+      segment = uploads.sealSegment(feed::readChanges);
     }
     byte[] content;
     try (var _ = FlushStage.ENCODE.startTimer()) {
@@ -278,16 +273,10 @@ public final class FlushLoop implements AutoCloseable {
     };
   }
 
-  private void awaitUploads(FlushRun run, Deque<Future<Long>> uploads, int maxRemainingCount)
-      throws InterruptedException, ExecutionException {
-    while (uploads.size() > maxRemainingCount) {
-      for (FlushRun.Progress progress : run.acknowledgeUpload(uploads.element().get())) {
-        uploadConsumer.accept(ledger.recordUpload(progress));
-        if (hasUncheckedCursors()) {
-          cursorCommitter.raiseCursors(progress.cursors());
-        }
-      }
-      uploads.remove();
+  private void recordProgress(FlushRun.Progress progress) {
+    uploadConsumer.accept(ledger.recordUpload(progress));
+    if (hasUncheckedCursors()) {
+      cursorCommitter.raiseCursors(progress.cursors());
     }
   }
 

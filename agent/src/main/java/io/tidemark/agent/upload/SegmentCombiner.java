@@ -15,6 +15,7 @@ import io.tidemark.api.proto.RelaySegmentRequest;
 import io.tidemark.archive.format.LogObjects;
 import io.tidemark.runtime.concurrent.Futures;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * keyset, and holds nothing that a node would not send again. Thread-safe.
  */
 public final class SegmentCombiner implements AutoCloseable {
-  /** The longest wait for a node that is late, unless half of the interval is shorter. */
+  /** The longest wait for a node that is late, unless the interval is shorter. */
   private static final Duration MAX_LINGER = Duration.ofMillis(200);
 
   private static final int MAX_OBJECT_BYTES = 16 << 20;
@@ -57,6 +58,7 @@ public final class SegmentCombiner implements AutoCloseable {
     final CountDownLatch closed = new CountDownLatch(1);
     final CompletableFuture<String> objectName = new CompletableFuture<>();
     int sizeBytes;
+    Instant sealTime = Instant.EPOCH;
 
     /** The earliest tick of a segment from an expected node. */
     long firstTick = Long.MAX_VALUE;
@@ -72,11 +74,12 @@ public final class SegmentCombiner implements AutoCloseable {
       RateLimiter.create(1.0 / LOCATION_CHECK_INTERVAL.toSeconds());
   private volatile boolean isLocationConfirmed;
   private @Nullable Batch openBatch;
+  private Instant lastSealTime = Instant.EPOCH;
 
   public SegmentCombiner(String node, Duration flushInterval, Uploader uploader) {
     this.node = node;
     this.uploader = uploader;
-    linger = Comparators.min(MAX_LINGER, flushInterval.dividedBy(2));
+    linger = Comparators.min(MAX_LINGER, flushInterval);
     arrivals = new TickArrivals(flushInterval);
   }
 
@@ -143,6 +146,11 @@ public final class SegmentCombiner implements AutoCloseable {
   private synchronized void closeBatch(Batch batch) {
     if (batch.equals(openBatch)) {
       openBatch = null;
+      // Names in upload order spare readers a second pass over the log.
+      long closedTs =
+          batch.segments.stream().mapToLong(RelaySegmentRequest::getClosedTs).max().orElseThrow();
+      lastSealTime = Comparators.max(lastSealTime.plusMillis(1), Timestamps.toInstant(closedTs));
+      batch.sealTime = lastSealTime;
       batch.closed.countDown();
     }
   }
@@ -159,13 +167,11 @@ public final class SegmentCombiner implements AutoCloseable {
     byte[] content =
         LogObjects.combineSegments(
             batch.segments.stream().map(segment -> segment.getContent().toByteArray()).toList());
-    long closedTs =
-        batch.segments.stream().mapToLong(RelaySegmentRequest::getClosedTs).max().orElseThrow();
     String name =
         uploader
             .getLayout()
             .generateCombinedName(
-                Timestamps.toInstant(closedTs),
+                batch.sealTime,
                 node,
                 Set.copyOf(Lists.transform(batch.segments, RelaySegmentRequest::getRunId)));
     try (var _ = FlushStage.PUT.startTimer()) {
