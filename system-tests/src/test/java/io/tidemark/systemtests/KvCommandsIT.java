@@ -4,7 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
+import io.tidemark.api.Key;
 import io.tidemark.cli.command.ExitCode;
+import io.tidemark.client.CommitResult;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.Transaction;
+import io.tidemark.client.TransactionId;
 import io.tidemark.runtime.text.Json;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.ClusterExtension;
@@ -37,6 +43,30 @@ class KvCommandsIT {
         .isEqualTo("{\"key\":\"single\",\"value\":\"\"}");
     cli.run("kv", "get", "single", "--at", "2999-01-01T00:00:00Z")
         .assertFailure(ExitCode.FAILURE, "in the future");
+  }
+
+  @Test
+  void printsTheFinalOutcomeOfATransaction() {
+    try (var client = TidemarkClient.connect(fixture.getCluster().loadConfig())) {
+      Key key = Key.ofUtf8("outcome");
+      Transaction committed = client.beginTransaction();
+      committed.put(key, ByteString.EMPTY);
+      long commitTs = ((CommitResult.Committed) committed.commit()).commitTs();
+      Transaction undecided = client.beginTransaction();
+      undecided.delete(key);
+      undecided.prepare();
+
+      assertThat(readOutcome(new TransactionId(committed.getStartTs(), key)))
+          .isEqualTo("{\"outcome\":\"committed\",\"commit_ts\":\"%d\"}", commitTs);
+      assertThat(readOutcome(new TransactionId(undecided.getStartTs(), key)))
+          .isEqualTo("{\"outcome\":\"aborted\",\"commit_ts\":null}");
+      assertThat(undecided.commit()).isInstanceOf(CommitResult.Aborted.class);
+    }
+    assertThat(cli.run("kv", "outcome", "12").stderr()).contains("'12' is not START_TS:");
+  }
+
+  private String readOutcome(TransactionId transaction) {
+    return cli.run("kv", "outcome", transaction.toString(), "--json").readJson().toString();
   }
 
   @Test

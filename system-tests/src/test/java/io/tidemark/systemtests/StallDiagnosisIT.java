@@ -77,6 +77,9 @@ class StallDiagnosisIT {
                 .addConfigOverrides(Map.of("client.relayed_calls", "false"))
                 .addConfigOverrides(
                     Map.of(
+                        // No flush asks about a younger lock, as if its primary were unreachable.
+                        "store.lock_push_age",
+                        "10s",
                         "store.history_window",
                         "5s",
                         "store.max_backlog_bytes",
@@ -181,7 +184,7 @@ class StallDiagnosisIT {
   }
 
   @Test
-  void reportsLockWhosePrimaryIsAbsentUntilItExpires() throws Exception {
+  void reportsLockUntilItHasAFloor() throws Exception {
     long startTs = fixture.client.fetchTimestamp();
     var prewrite =
         PrewriteRequest.newBuilder()

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
-import io.tidemark.api.Change;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.encryption.Encryption;
@@ -14,7 +13,6 @@ import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.LogObjects;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
-import io.tidemark.testkit.history.Outcome;
 import io.tidemark.testkit.history.TransactionRecord;
 import io.tidemark.testkit.recording.LifecycleEvent;
 import io.tidemark.testkit.recording.LifecycleEvent.Task;
@@ -24,12 +22,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 
 /** Checks a complete recording of a run that began with an empty store. */
 public final class HistoryChecker {
@@ -107,41 +102,13 @@ public final class HistoryChecker {
         && !event.putsObject(WINDOW_NAME);
   }
 
-  /**
-   * A transaction with an unknown outcome must be present whole, at one timestamp at or above its
-   * lower bound, if any of its values is stored. A value contains the start timestamp, so it
-   * identifies its transaction.
-   */
   private List<TransactionRecord> listCommittedTransactions() throws IOException {
-    List<TransactionRecord> transactions = new ArrayList<>();
-    Map<Change, TransactionRecord> unknownByValue = new HashMap<>();
-    for (TransactionRecord transaction : recording.readTransactions()) {
-      if (transaction.outcome() == Outcome.COMMITTED) {
-        transactions.add(transaction);
-      } else if (transaction.outcome() == Outcome.UNKNOWN) {
-        transaction.listWrites().stream()
-            .filter(write -> write.value() != null)
-            .forEach(
-                write ->
-                    unknownByValue.put(new Change(write.key(), 0, write.value()), transaction));
-      }
-    }
-    Set<Long> foundStartTimestamps = new HashSet<>();
-    listTasks().stream()
-        .flatMap(task -> listEvents(task).stream())
-        .filter(HistoryChecker::putsData)
-        .flatMap(event -> readChanges(event).stream())
-        .forEach(
-            change -> {
-              TransactionRecord unknown =
-                  unknownByValue.get(new Change(change.key(), 0, change.value()));
-              if (unknown != null
-                  && change.commitTs() >= unknown.commitTs().orElseThrow()
-                  && foundStartTimestamps.add(unknown.startTs())) {
-                transactions.add(unknown.withCommitTs(change.commitTs()));
-              }
-            });
-    return transactions;
+    return CommittedTransactions.findCommitted(
+        recording.readTransactions(),
+        listTasks().stream()
+            .flatMap(task -> listEvents(task).stream())
+            .filter(HistoryChecker::putsData)
+            .flatMap(event -> readChanges(event).stream()));
   }
 
   private List<CheckpointWrite> replayEvents(Task task, List<StorageEvent> taskEvents) {
