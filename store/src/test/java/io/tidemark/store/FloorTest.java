@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.feed.RegionWatermark;
+import io.tidemark.api.feed.Watermark;
 import io.tidemark.api.proto.LockInfo;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.FloorRequest;
@@ -133,6 +134,22 @@ class FloorTest extends GroupTestBase {
         .containsExactly(
             new RegionWatermark(createRange("m", "w"), 10),
             new RegionWatermark(createRange("w", ""), 10));
+  }
+
+  @Test
+  void floorAtItsTargetLowersTheClosedTimestamp() {
+    second.applyCommands(createLaterCommitPrewrite(45, "b", "m=1"));
+    first.applyCommands(createClose(50));
+    tracker.beginRound(second.machine().listUnboundedTransactions(40), 40);
+    FloorTracker.Check check = tracker.takeCheck(new GroupId(1)).orElseThrow();
+    tracker.applyResponse(check, first.machine().readFloors(check.buildRequest()));
+    second.applyCommands(createClose(100));
+
+    Watermark watermark = second.machine().readWatermark(tracker.prepareClose(100).floors());
+
+    assertThat(watermark.closedTs()).isEqualTo(50);
+    assertThat(watermark.lockedRegions())
+        .containsExactly(new RegionWatermark(createRange("m", "w"), 45));
   }
 
   @Test

@@ -72,12 +72,6 @@ public record Watermark(
     return findLowestTs(_ -> true);
   }
 
-  /** Returns how far the oldest lock within {@code ranges} is below the closed timestamp. */
-  public Duration computeLockLag(KeyRanges ranges) {
-    long lowestTs = findLowestTs(region -> ranges.overlaps(region.range()));
-    return Duration.ofMillis(Timestamps.toMillis(closedTs - lowestTs));
-  }
-
   /** Returns the weaker statement in which every installed region has the lowest timestamp. */
   public Watermark lowerToOldestLock() {
     return copyWith(getLowestTs(), regions, List.of());

@@ -8,7 +8,6 @@ import com.google.common.collect.Lists;
 import io.prometheus.metrics.core.datapoints.Timer;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.snapshots.Unit;
-import io.tidemark.api.KeyRanges;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.Watermark;
@@ -126,7 +125,8 @@ public final class TimestampCloser {
     Watermark watermark =
         timeStage("watermark", () -> group.getStore().readWatermark(close.floors()));
     LOCK_LAG_SECONDS.observe(
-        Unit.millisToSeconds(watermark.computeLockLag(KeyRanges.ALL).toMillis()));
+        Unit.millisToSeconds(
+            Timestamps.toMillis(Math.max(0, currentTs - watermark.getLowestTs()))));
     return watermark;
   }
 

@@ -10,10 +10,11 @@ import io.tidemark.store.watermark.FloorTracker;
 /** One leader's collection of floors, from replicas that lag by any amount, and its close. */
 record FloorRound(Environment environment, Cluster cluster, Replica replica) {
   private static final int MAX_WAIT_MILLIS = 300;
+  private static final int MAX_TARGET_AGE_MILLIS = 500;
 
   void startRound() {
     FloorTracker tracker = replica.getFloorTracker();
-    long targetTs = environment.issueTimestamp();
+    long targetTs = environment.drawPastTimestamp(MAX_TARGET_AGE_MILLIS);
     tracker.beginRound(replica.getMachine().listUnboundedTransactions(targetTs), targetTs);
     sendChecks(tracker);
     environment.scheduleWithin(MAX_WAIT_MILLIS, () -> closeTimestamp(tracker));

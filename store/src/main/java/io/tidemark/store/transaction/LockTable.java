@@ -77,9 +77,9 @@ public final class LockTable {
   public List<LockedTransaction> listUnboundedTransactions(long timestamp) {
     List<LockedTransaction> result = new ArrayList<>();
     for (TransactionLocks transaction : transactionsByStartTs.values()) {
-      long minCommitTs = transaction.getLowestMinCommitTs();
-      if (minCommitTs <= timestamp && !commitsAboveClosedTs(transaction)) {
-        result.add(new LockedTransaction(transaction.getFirstLock(), minCommitTs));
+      LockedTransaction summary = transaction.getSummary();
+      if (summary.minCommitTs() <= timestamp && !commitsAboveClosedTs(transaction)) {
+        result.add(summary);
       }
     }
     return result;

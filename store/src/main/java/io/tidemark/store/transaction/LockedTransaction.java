@@ -3,7 +3,7 @@ package io.tidemark.store.transaction;
 /**
  * A transaction that has locks in a group.
  *
- * @param lock one of those locks
- * @param minCommitTs the lowest {@code min_commit_ts} among them
+ * @param minCommitTs the lowest {@code min_commit_ts} among those locks
+ * @param lock one of them
  */
-public record LockedTransaction(Lock lock, long minCommitTs) {}
+public record LockedTransaction(long startTs, long minCommitTs, Lock lock) {}

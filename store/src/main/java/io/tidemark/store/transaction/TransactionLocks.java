@@ -11,7 +11,14 @@ final class TransactionLocks {
   private final NavigableMap<Long, Integer> lockCountsByMinCommitTs = new TreeMap<>();
   private @Nullable Lock primaryLock;
 
+  /**
+   * Spares a watermark two tree lookups for each transaction. Null after any change. Concurrent
+   * readers may each compute it, which is safe because it is immutable.
+   */
+  private @Nullable LockedTransaction summary;
+
   void putLock(Lock lock) {
+    summary = null;
     Lock previous = locksByKey.put(lock.key(), lock);
     lockCountsByMinCommitTs.merge(lock.minCommitTs(), 1, Integer::sum);
     if (previous != null) {
@@ -23,6 +30,7 @@ final class TransactionLocks {
   }
 
   void removeLock(Lock lock) {
+    summary = null;
     Lock removed = locksByKey.remove(lock.key());
     if (removed != null) {
       decrementCount(removed);
@@ -44,8 +52,14 @@ final class TransactionLocks {
     return primaryLock;
   }
 
-  long getLowestMinCommitTs() {
-    return lockCountsByMinCommitTs.firstKey();
+  LockedTransaction getSummary() {
+    LockedTransaction result = summary;
+    if (result == null) {
+      Lock lock = getFirstLock();
+      result = new LockedTransaction(lock.startTs(), lockCountsByMinCommitTs.firstKey(), lock);
+      summary = result;
+    }
+    return result;
   }
 
   private void decrementCount(Lock lock) {

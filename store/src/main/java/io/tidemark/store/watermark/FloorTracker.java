@@ -66,6 +66,7 @@ public final class FloorTracker {
   public record Close(List<Command> commands, Floors floors) {}
 
   private static final class Entry {
+    final long startTs;
     final Lock lock;
     GroupId primaryGroup;
     long floorTs;
@@ -78,6 +79,7 @@ public final class FloorTracker {
 
     Entry(Lock lock) {
       this.lock = lock;
+      startTs = lock.startTs();
       primaryGroup = lock.primaryGroup();
     }
   }
@@ -96,7 +98,7 @@ public final class FloorTracker {
     entriesByStartTs = HashMap.newHashMap(transactions.size());
     dueEntriesByGroup.clear();
     for (LockedTransaction transaction : transactions) {
-      Long startTs = transaction.lock().startTs();
+      Long startTs = transaction.startTs();
       Entry entry = previousEntries.get(startTs);
       if (entry == null) {
         entry = new Entry(transaction.lock());
@@ -145,7 +147,7 @@ public final class FloorTracker {
         scheduleCheck(entry);
       }
       lowestFloorTs = Math.min(lowestFloorTs, entry.floorTs);
-      maxStartTs = Math.max(maxStartTs, entry.lock.startTs());
+      maxStartTs = Math.max(maxStartTs, entry.startTs);
     }
     check.request.setGroup(group.value()).setLowestFloorTs(lowestFloorTs).setMaxStartTs(maxStartTs);
     return Optional.of(check);
@@ -166,7 +168,7 @@ public final class FloorTracker {
     for (int index = 0; index < check.namedEntries.size(); index++) {
       Entry entry = check.namedEntries.get(index);
       if (unheldIndexes.contains(index)) {
-        movedPrimaries.add(new MovedPrimary(entry.lock.startTs(), entry.lock.primaryKey()));
+        movedPrimaries.add(new MovedPrimary(entry.startTs, entry.lock.primaryKey()));
       } else if (entry.primaryGroup.equals(group)) {
         raiseFloor(entry, response, exceptions);
       }
@@ -216,7 +218,7 @@ public final class FloorTracker {
           }
         });
     commands.add(Command.newBuilder().setCloseTimestamp(closedTs).build());
-    return new Close(commands, new Floors(floorTsByStartTs));
+    return new Close(commands, new Floors(floorTsByStartTs, targetTs));
   }
 
   private void scheduleCheck(Entry entry) {
@@ -230,7 +232,7 @@ public final class FloorTracker {
     if (entry.isCommitted) {
       return;
     }
-    TransactionFloor exception = exceptions.get(entry.lock.startTs());
+    TransactionFloor exception = exceptions.get(entry.startTs);
     entry.heldTs = response.getClosedTs();
     if (exception != null) {
       entry.isCommitted = exception.getIsCommitted();

@@ -100,27 +100,36 @@ public final class WatermarkTracker {
     return resolvedTs;
   }
 
+  /**
+   * Returns the watermark. A floor that has reached its target lowers the closed timestamp instead
+   * of the transaction's regions. That changes no minimum, and saves a region lookup for each of
+   * the transactions that pile up in an overloaded cluster.
+   */
   public Watermark readWatermark(Floors floors) {
     long closedTs = timestamps.getClosedTs();
     Map<KeyRange, Long> resolvedTsByRange = new HashMap<>();
     for (LockedTransaction transaction : locks.listUnboundedTransactions(closedTs)) {
-      long startTs = transaction.lock().startTs();
+      long startTs = transaction.startTs();
       long boundTs = floors.computeBound(startTs, transaction.minCommitTs());
-      if (boundTs < closedTs) {
+      if (floors.hasReachedTarget(transaction.minCommitTs(), boundTs)) {
+        closedTs = Math.min(closedTs, boundTs);
+      } else if (boundTs < closedTs) {
         locks
             .listLockedRegions(startTs)
             .forEach(range -> resolvedTsByRange.merge(range, boundTs, Math::min));
       }
     }
+    long foldedTs = closedTs;
     List<RegionWatermark> lockedRegions =
         resolvedTsByRange.entrySet().stream()
+            .filter(entry -> entry.getValue() < foldedTs)
             .map(entry -> new RegionWatermark(entry.getKey(), entry.getValue()))
             .sorted(comparing(region -> region.range().startKey()))
             .toList();
     return new Watermark(
         group,
         changelog.getOffsets().last(),
-        timestamps.getClosedTs(),
+        foldedTs,
         timestamps.getRetentionTs(),
         regions.getRegionSet(),
         lockedRegions,
