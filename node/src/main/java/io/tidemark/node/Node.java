@@ -202,7 +202,11 @@ public final class Node implements Closeable {
         config.store(),
         metadata.getClusterVersion()::getActiveVersion,
         service,
-        new FloorClient(service, metadata.getGroupTable(), this::findChannel));
+        new FloorClient(
+            service,
+            metadata.getGroupTable(),
+            this::findChannel,
+            config.store().lockPushTimeout()));
   }
 
   private void startKvService() {

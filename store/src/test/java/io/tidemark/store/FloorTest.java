@@ -153,6 +153,22 @@ class FloorTest extends GroupTestBase {
   }
 
   @Test
+  void asksTheGroupsWithTheLowestFloorsAndEveryOverdueOne() {
+    for (int group = 3; group <= 6; group++) {
+      Command.Builder prewrite =
+          createLaterCommitPrewrite(10L * group, "a", "y" + group + "=1").toBuilder();
+      prewrite.getKvBuilder().getPrewriteBuilder().setPrimaryGroup(group);
+      second.applyCommands(prewrite.build());
+    }
+    tracker.beginRound(second.machine().listUnboundedTransactions(100), 100);
+
+    tracker.limitDueGroups(2, /* overdueTs= */ 45);
+    assertThat(tracker.listDueGroups()).map(GroupId::value).containsExactlyInAnyOrder(1, 3, 4);
+    tracker.limitDueGroups(2, /* overdueTs= */ 0);
+    assertThat(tracker.listDueGroups()).map(GroupId::value).containsExactlyInAnyOrder(1, 3);
+  }
+
+  @Test
   void messagesDoNotGrowWithTheStalledTransactions() {
     for (int index = 0; index < 5000; index++) {
       second.applyCommands(createLaterCommitPrewrite(11 + index, "a" + index, "x" + index + "=1"));

@@ -37,8 +37,8 @@ public interface ChangeFeed {
       GroupId group, IncarnationId incarnation, long registryVersion, long floorTs);
 
   /**
-   * Closes a fresh timestamp, advances past old locks under a deadline, and returns the group's
-   * watermark. No later prewrite can commit at or below the closed timestamp.
+   * Closes a fresh timestamp, and returns the group's watermark. No later prewrite can commit at or
+   * below the closed timestamp.
    */
   Watermark closeTimestamp(GroupId group);
 

@@ -30,8 +30,6 @@ import org.slf4j.LoggerFactory;
 public final class FloorClient {
   private static final Logger logger = LoggerFactory.getLogger(FloorClient.class);
 
-  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
-
   private static final Counter REQUESTS =
       Counter.builder()
           .name("tidemark_node_floor_requests_total")
@@ -42,13 +40,16 @@ public final class FloorClient {
   private final FloorService localService;
   private final Document<GroupTable> groupTable;
   private final Function<String, Optional<Channel>> channelResolver;
+  private final Duration attemptTimeout;
   private final Map<GroupId, String> nodesByGroup = new ConcurrentHashMap<>();
 
   /** Creates a client. {@code channelResolver} returns the channel to a node, given its name. */
   public FloorClient(
       FloorService localService,
       Document<GroupTable> groupTable,
-      Function<String, Optional<Channel>> channelResolver) {
+      Function<String, Optional<Channel>> channelResolver,
+      Duration attemptTimeout) {
+    this.attemptTimeout = attemptTimeout;
     this.localService = localService;
     this.groupTable = groupTable;
     this.channelResolver = channelResolver;
@@ -110,7 +111,7 @@ public final class FloorClient {
     return RpcErrors.call(
         () ->
             FloorSourceGrpc.newBlockingStub(channel)
-                .withDeadlineAfter(ATTEMPT_TIMEOUT)
+                .withDeadlineAfter(attemptTimeout)
                 .readFloors(request));
   }
 }

@@ -1,12 +1,9 @@
 package io.tidemark.node.feed;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.grpc.Deadline;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.api.Timestamps;
 import io.tidemark.api.proto.LockInfo;
 import io.tidemark.client.routing.RouteCache;
 import io.tidemark.runtime.concurrent.Deadlines;
@@ -15,11 +12,10 @@ import io.tidemark.store.proto.FloorResponse;
 import io.tidemark.store.transaction.LockedTransaction;
 import io.tidemark.store.watermark.FloorTracker;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +25,12 @@ import org.slf4j.LoggerFactory;
  */
 final class FloorCollector {
   private static final Logger logger = LoggerFactory.getLogger(FloorCollector.class);
+
+  /**
+   * When commits slow down, most locks become old, and a request for each would slow them further.
+   * See journal/lock-floors.md.
+   */
+  private static final int MAX_GROUPS_PER_ROUND = 6;
 
   private static final Duration ROUTE_TIMEOUT = Duration.ofSeconds(1);
 
@@ -43,8 +45,7 @@ final class FloorCollector {
 
   // Guarded by this.
   private final FloorTracker tracker = new FloorTracker();
-  private final Map<GroupId, Long> startRoundsByActiveGroup = new HashMap<>();
-  private long round;
+  private final Set<GroupId> activeGroups = new HashSet<>();
   private long targetTs;
 
   FloorCollector(FloorClient client, RouteCache routes) {
@@ -53,28 +54,21 @@ final class FloorCollector {
   }
 
   /**
-   * Tries to raise the floors of {@code transactions} to {@code targetTs}. A late response benefits
-   * the next round, which does not wait for a group that is still busy with this one.
+   * Starts to raise the floors of {@code transactions} to {@code targetTs}, the lowest first. Never
+   * waits.
    *
-   * @param timeoutPolicy returns how long to wait, given the distance of the lowest floor from
-   *     {@code targetTs}
+   * @param overdueTs a floor below it is raised even if that exceeds the limit on requests
    */
-  synchronized void collectFloors(
-      List<LockedTransaction> transactions, long targetTs, UnaryOperator<Duration> timeoutPolicy) {
+  synchronized void startRound(
+      List<LockedTransaction> transactions, long targetTs, long overdueTs) {
     this.targetTs = targetTs;
-    long currentRound = ++round;
     tracker.beginRound(transactions, targetTs);
-    Duration distance =
-        Duration.ofMillis(Timestamps.toMillis(targetTs - tracker.findLowestDueFloorTs()));
-    Deadline deadline = Deadlines.createDeadline(timeoutPolicy.apply(distance));
-    startChecks(currentRound);
-    try {
-      while (startRoundsByActiveGroup.containsValue(currentRound) && !deadline.isExpired()) {
-        NANOSECONDS.timedWait(this, deadline.timeRemaining(NANOSECONDS));
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
+    tracker.limitDueGroups(MAX_GROUPS_PER_ROUND, overdueTs);
+    startChecks();
+  }
+
+  synchronized void forgetTransactions() {
+    tracker.beginRound(List.of(), targetTs);
   }
 
   synchronized FloorTracker.Close prepareClose(long closedTs) {
@@ -85,18 +79,18 @@ final class FloorCollector {
     return tracker.listLocksToPush(timestamp);
   }
 
-  private synchronized void startChecks(long startRound) {
+  private synchronized void startChecks() {
     for (GroupId group : tracker.listDueGroups()) {
-      if (startRoundsByActiveGroup.putIfAbsent(group, startRound) == null) {
-        Thread.startVirtualThread(() -> runChecks(group, startRound));
+      if (activeGroups.add(group)) {
+        Thread.startVirtualThread(() -> runChecks(group));
       }
     }
   }
 
-  private void runChecks(GroupId group, long startRound) {
+  private void runChecks(GroupId group) {
     for (var check = takeCheck(group); check.isPresent(); check = takeCheck(group)) {
       try {
-        runCheck(check.get(), startRound);
+        runCheck(check.get());
       } catch (TidemarkException e) {
         logger.debug("Cannot locate a primary that has left group {}: {}", group, e.getMessage());
       } catch (RuntimeException e) {
@@ -105,7 +99,7 @@ final class FloorCollector {
     }
   }
 
-  private void runCheck(FloorTracker.Check check, long startRound) {
+  private void runCheck(FloorTracker.Check check) {
     FloorRequest request = check.buildRequest();
     NAMED_TRANSACTIONS.inc(request.getPrimaryKeysCount());
     Optional<FloorResponse> response = client.fetchFloors(request, getTargetTs());
@@ -120,7 +114,7 @@ final class FloorCollector {
       }
       synchronized (this) {
         tracker.relocatePrimary(moved.startTs(), group);
-        startChecks(startRound);
+        startChecks();
       }
     }
   }
@@ -129,10 +123,7 @@ final class FloorCollector {
   private synchronized Optional<FloorTracker.Check> takeCheck(GroupId group) {
     Optional<FloorTracker.Check> check = tracker.takeCheck(group);
     if (check.isEmpty()) {
-      Long startRound = startRoundsByActiveGroup.remove(group);
-      if (!startRoundsByActiveGroup.containsValue(startRound)) {
-        notifyAll();
-      }
+      activeGroups.remove(group);
     }
     return check;
   }

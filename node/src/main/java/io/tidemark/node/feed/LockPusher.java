@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,8 +66,9 @@ public final class LockPusher {
     }
   }
 
-  /** Pushes {@code locks} in the background, unless the previous call for the group is running. */
-  void startPush(GroupId group, List<LockInfo> locks, long currentTs) {
+  /** Pushes some locks in the background, unless the previous call for the group is running. */
+  void startPush(GroupId group, Supplier<List<LockInfo>> lockSource, long currentTs) {
+    List<LockInfo> locks = activeGroups.contains(group) ? List.of() : lockSource.get();
     if (!locks.isEmpty() && activeGroups.add(group)) {
       Thread.startVirtualThread(
           () -> {

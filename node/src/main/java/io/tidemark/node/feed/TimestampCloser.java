@@ -10,6 +10,7 @@ import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.snapshots.Unit;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.Watermark;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.node.batch.Urgency;
@@ -20,18 +21,22 @@ import io.tidemark.store.proto.Command;
 import io.tidemark.store.watermark.FloorTracker;
 import io.tidemark.store.watermark.Floors;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Produces watermarks that are as close to the present as the group's locks allow. Thread-safe. */
 public final class TimestampCloser {
-  /**
-   * A push can reject the commit of a client of release 0.4.0 or earlier. It raises the floor to
-   * the present, so such a client has this long to commit before the next one.
-   */
-  private static final Duration MIN_PUSH_AGE = Duration.ofSeconds(1);
+  private static final Logger logger = LoggerFactory.getLogger(TimestampCloser.class);
 
-  private static final int LOCK_AGE_PER_WAIT = 3;
+  /**
+   * A lock that is this far behind gets a floor request beyond the usual limit, or a push if it
+   * needs one. A push can reject the commit of a client of release 0.4.0 or earlier, which then has
+   * this long before the next one.
+   */
+  private static final Duration OVERDUE_AGE = Duration.ofSeconds(1);
 
   /** Keeps an entry far below its size limit. */
   private static final int MAX_COMMANDS_PER_ENTRY = 16_384;
@@ -87,34 +92,40 @@ public final class TimestampCloser {
   }
 
   /**
-   * Closes a timestamp, without waiting, in each of {@code ledGroups} that has locks or is asked
-   * for floors. Both a new lock and a floor start from the closed timestamp, so it must stay recent
-   * between flushes, and also in a group that no task flushes.
+   * Keeps the closed timestamps and floors of {@code ledGroups} recent, without waiting for either.
+   * Both a new lock and a floor start from the closed timestamp, so a group that has locks or is
+   * asked for floors closes one, even if no task flushes it.
    */
-  public void refreshClosedTimestamps(List<HostedGroup> ledGroups) {
-    List<HostedGroup> groups =
-        ledGroups.stream()
-            .filter(
-                group ->
-                    group.getLockUsage().heapBytes() > 0 || floorService.isRequested(group.getId()))
-            .toList();
-    if (!groups.isEmpty()) {
-      Command command = Command.newBuilder().setCloseTimestamp(client.fetchTimestamp()).build();
-      for (HostedGroup group : groups) {
-        var _ = group.getBatcher().submitCommands(List.of(command), Urgency.PACED);
+  public void refreshTimestamps(List<HostedGroup> ledGroups) {
+    List<HostedGroup> groups = new ArrayList<>();
+    for (HostedGroup group : ledGroups) {
+      if (group.getLockUsage().heapBytes() > 0 || floorService.isRequested(group.getId())) {
+        groups.add(group);
+      } else {
+        states.getUnchecked(group).collector.forgetTransactions();
+      }
+    }
+    if (groups.isEmpty()) {
+      return;
+    }
+    long currentTs = client.fetchTimestamp();
+    Command command = Command.newBuilder().setCloseTimestamp(currentTs).build();
+    for (HostedGroup group : groups) {
+      var _ = group.getBatcher().submitCommands(List.of(command), Urgency.PACED);
+    }
+    for (HostedGroup group : groups) {
+      try (Timer _ = STAGE_SECONDS.labelValues("floors").startTimer()) {
+        advanceOldLocks(group, currentTs);
+      } catch (UnavailableException e) {
+        logger.debug("Skipped the locks of group {}: {}", group.getId(), e.getMessage());
       }
     }
   }
 
-  /**
-   * Raises the floors of old locks under a deadline, closes a timestamp and reads the watermark.
-   */
+  /** Closes a fresh timestamp, and reads the watermark with the floors that are already known. */
   Watermark closeTimestamp(HostedGroup group) {
     ReplicaState state = states.getUnchecked(group);
     long currentTs = timeStage("timestamp", client::fetchTimestamp);
-    try (Timer _ = STAGE_SECONDS.labelValues("floors").startTimer()) {
-      advanceOldLocks(group, state.collector, currentTs);
-    }
     FloorTracker.Close close = state.collector.prepareClose(currentTs);
     try (Timer _ = STAGE_SECONDS.labelValues("replicate").startTimer()) {
       for (List<Command> commands : Lists.partition(close.commands(), MAX_COMMANDS_PER_ENTRY)) {
@@ -135,30 +146,21 @@ public final class TimestampCloser {
     return states.getUnchecked(group).floors;
   }
 
-  /**
-   * Returns how long a flush waits for floors. The wait delays every region of the node, so it
-   * stays well below the lock age that the floors can remove.
-   *
-   * @param excessAge by how much the oldest lock exceeds {@code store.lock_push_age}
-   */
-  static Duration computeFloorTimeout(StoreConfig config, Duration excessAge) {
-    return Comparators.min(
-        excessAge.plus(config.lockPushAge().dividedBy(2)).dividedBy(LOCK_AGE_PER_WAIT),
-        config.lockPushTimeout());
-  }
-
-  private void advanceOldLocks(HostedGroup group, FloorCollector collector, long currentTs) {
-    long pushTs = Timestamps.minus(currentTs, Comparators.max(MIN_PUSH_AGE, config.lockPushAge()));
+  private void advanceOldLocks(HostedGroup group, long currentTs) {
+    if (group.getStore().listStreams().isEmpty()) {
+      return;
+    }
+    long overdueTs =
+        Timestamps.minus(currentTs, Comparators.max(OVERDUE_AGE, config.lockPushAge()));
     if (!activeVersion.get().isAtLeast(ProtocolVersion.V2)) {
-      pusher.startPush(group.getId(), group.getStore().listBlockingLocks(pushTs), currentTs);
+      pusher.startPush(
+          group.getId(), () -> group.getStore().listBlockingLocks(overdueTs), currentTs);
       return;
     }
     long targetTs = Timestamps.minus(currentTs, config.lockPushAge());
-    collector.collectFloors(
-        group.getStore().listUnboundedTransactions(targetTs),
-        targetTs,
-        excessAge -> computeFloorTimeout(config, excessAge));
-    pusher.startPush(group.getId(), collector.listLocksToPush(pushTs), currentTs);
+    FloorCollector collector = states.getUnchecked(group).collector;
+    collector.startRound(group.getStore().listUnboundedTransactions(targetTs), targetTs, overdueTs);
+    pusher.startPush(group.getId(), () -> collector.listLocksToPush(overdueTs), currentTs);
   }
 
   private static <T> T timeStage(String stage, Supplier<T> action) {

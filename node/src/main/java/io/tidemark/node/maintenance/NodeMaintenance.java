@@ -69,7 +69,7 @@ public final class NodeMaintenance implements AutoCloseable {
                 "close-timestamps",
                 Comparators.max(
                     MIN_CLOSE_INTERVAL, context.getConfig().store().lockPushAge().dividedBy(2)),
-                () -> closer.refreshClosedTimestamps(groups.listLedGroups())),
+                () -> closer.refreshTimestamps(groups.listLedGroups())),
             PeriodicTask.start(
                 "abandoned-locks",
                 SHORT_INTERVAL,

@@ -12,21 +12,18 @@ import io.tidemark.api.proto.PrewriteRequest;
 import io.tidemark.client.CommitResult;
 import io.tidemark.client.Transaction;
 import io.tidemark.client.TransactionId;
+import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.node.InProcessCluster;
 import io.tidemark.node.batch.Urgency;
 import io.tidemark.node.group.HostedGroup;
-import io.tidemark.runtime.config.ClusterConfig;
-import io.tidemark.runtime.config.StoreConfig;
 import io.tidemark.store.proto.Command;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class TimestampCloserTest {
   private static final GroupId GROUP = InProcessCluster.GROUPS.getFirst();
@@ -35,6 +32,15 @@ class TimestampCloserTest {
   @RegisterExtension
   static final InProcessCluster cluster =
       new InProcessCluster(Map.of("client.lock_ttl", "10m", "store.lock_push_age", "1ms"));
+
+  @BeforeAll
+  static void openStream() {
+    TaskRecord task = cluster.registerTask();
+    cluster
+        .getNode(cluster.awaitLeader(GROUP))
+        .getFeed()
+        .openStream(GROUP, task.getIncarnation(), task.registryVersion(), task.holdTs());
+  }
 
   @Test
   void watermarkPassesEveryOpenTransactionAndAllCommit() {
@@ -116,16 +122,6 @@ class TimestampCloserTest {
                 assertThat(group.getStore().readWatermark().closedTs()).isGreaterThan(preparedTs));
 
     assertThat(transaction.commit()).isInstanceOf(CommitResult.Committed.class);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"20, 40", "200, 100", "60000, 250"})
-  void waitsLongerForTheFloorOfAnOlderLock(long excessAgeMillis, long expectedWaitMillis) {
-    StoreConfig config =
-        ClusterConfig.create("test", List.of("127.0.0.1:1"), List.of(), List.of()).store();
-
-    assertThat(TimestampCloser.computeFloorTimeout(config, Duration.ofMillis(excessAgeMillis)))
-        .hasMillis(expectedWaitMillis);
   }
 
   private static Transaction prepareTransaction(int index) {

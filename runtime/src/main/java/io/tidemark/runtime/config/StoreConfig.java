@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param maxBacklogBytes the size of one group's changelog above which the task that holds it fails
  * @param diskReserveBytes the free disk space that backlogs and restores leave to commits; null for
  *     a quarter of the disk, up to 4 GiB
- * @param lockPushAge the age from which a flush asks a lock's primary for a floor
- * @param lockPushTimeout how long a flush waits for the primaries of those locks
+ * @param lockPushAge the age from which a leader asks a lock's primary for a floor
+ * @param lockPushTimeout how long it waits for one replica's answer
  * @param blockCacheBytes the read cache of a node; null for a quarter of its maximum heap size
  * @param writeBufferBytes the write buffers of a node; null for a quarter of its maximum heap size
  * @param snapshotLogBytes the growth of a Raft log after which its replica saves a snapshot

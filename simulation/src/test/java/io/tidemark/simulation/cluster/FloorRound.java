@@ -11,11 +11,14 @@ import io.tidemark.store.watermark.FloorTracker;
 record FloorRound(Environment environment, Cluster cluster, Replica replica) {
   private static final int MAX_WAIT_MILLIS = 300;
   private static final int MAX_TARGET_AGE_MILLIS = 500;
+  private static final int MAX_OVERDUE_AGE_MILLIS = 3000;
 
   void startRound() {
     FloorTracker tracker = replica.getFloorTracker();
     long targetTs = environment.drawPastTimestamp(MAX_TARGET_AGE_MILLIS);
     tracker.beginRound(replica.getMachine().listUnboundedTransactions(targetTs), targetTs);
+    tracker.limitDueGroups(
+        1 + environment.drawInt(3), environment.drawPastTimestamp(MAX_OVERDUE_AGE_MILLIS));
     sendChecks(tracker);
     environment.scheduleWithin(MAX_WAIT_MILLIS, () -> closeTimestamp(tracker));
   }

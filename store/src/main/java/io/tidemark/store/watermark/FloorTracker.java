@@ -1,9 +1,11 @@
 package io.tidemark.store.watermark;
 
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
 import static java.util.function.BinaryOperator.minBy;
 import static java.util.stream.Collectors.toMap;
 
+import com.google.common.collect.Maps;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.proto.KvOperation;
@@ -29,7 +31,8 @@ import java.util.Set;
  * and is not thread-safe.
  *
  * <p>A round is {@link #beginRound}, then {@link #takeCheck} and {@link #applyResponse} for each
- * due group, then {@link #prepareClose}. A response may arrive in any later round, or never.
+ * due group. A response may arrive in any later round, or never. {@link #prepareClose} takes the
+ * floors that are known at any moment.
  */
 public final class FloorTracker {
   /** Keeps a request under the message size limit. The other keys follow in the next request. */
@@ -55,7 +58,7 @@ public final class FloorTracker {
   public record MovedPrimary(long startTs, Key primaryKey) {}
 
   /**
-   * The end of a round.
+   * What a flush proposes, and the floors that it may use afterward.
    *
    * <p>A forgotten commit looks like an absent primary. Its locks were resolved before that, but a
    * deposed leader can still have them. So {@code floors} is true only on a replica that has
@@ -71,6 +74,9 @@ public final class FloorTracker {
     GroupId primaryGroup;
     long floorTs;
 
+    /** The latest round in which the transaction had a lock. */
+    long round;
+
     /** The closed timestamp at which {@link #primaryGroup} last held the primary key, or 0. */
     long heldTs;
 
@@ -84,8 +90,9 @@ public final class FloorTracker {
     }
   }
 
-  private Map<Long, Entry> entriesByStartTs = new HashMap<>();
+  private final Map<Long, Entry> entriesByStartTs = new HashMap<>();
   private final Map<GroupId, List<Entry>> dueEntriesByGroup = new HashMap<>();
+  private long round;
   private long targetTs;
 
   /**
@@ -94,33 +101,43 @@ public final class FloorTracker {
    */
   public void beginRound(List<LockedTransaction> transactions, long targetTs) {
     this.targetTs = targetTs;
-    Map<Long, Entry> previousEntries = entriesByStartTs;
-    entriesByStartTs = HashMap.newHashMap(transactions.size());
+    round++;
     dueEntriesByGroup.clear();
     for (LockedTransaction transaction : transactions) {
-      Long startTs = transaction.startTs();
-      Entry entry = previousEntries.get(startTs);
-      if (entry == null) {
-        entry = new Entry(transaction.lock());
-      }
+      Entry entry =
+          entriesByStartTs.computeIfAbsent(
+              transaction.startTs(), _ -> new Entry(transaction.lock()));
+      entry.round = round;
       if (!entry.isCommitted) {
         entry.floorTs = Math.max(entry.floorTs, transaction.minCommitTs() - 1);
       }
-      entriesByStartTs.put(startTs, entry);
       scheduleCheck(entry);
     }
+    entriesByStartTs.values().removeIf(entry -> entry.round != round);
+  }
+
+  /**
+   * Leaves only the {@code groupCount} groups with the lowest floors due in this round, and any
+   * other with a floor below {@code overdueTs}. Only the lowest floor limits a checkpoint.
+   */
+  public void limitDueGroups(int groupCount, long overdueTs) {
+    Map<GroupId, Long> lowestFloorTsByGroup =
+        Maps.toMap(
+            dueEntriesByGroup.keySet(),
+            group ->
+                requireNonNull(dueEntriesByGroup.get(group)).stream()
+                    .mapToLong(entry -> entry.floorTs)
+                    .min()
+                    .orElseThrow());
+    lowestFloorTsByGroup.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .skip(groupCount)
+        .filter(lowest -> lowest.getValue() >= overdueTs)
+        .forEach(lowest -> dueEntriesByGroup.remove(lowest.getKey()));
   }
 
   public Set<GroupId> listDueGroups() {
     return Set.copyOf(dueEntriesByGroup.keySet());
-  }
-
-  /** Returns the lowest floor of the transactions that are due, or the round's target. */
-  public long findLowestDueFloorTs() {
-    return dueEntriesByGroup.values().stream()
-        .flatMap(List::stream)
-        .mapToLong(entry -> entry.floorTs)
-        .reduce(targetTs, Math::min);
   }
 
   /** Returns the check for the due transactions of {@code group}, which are then no longer due. */

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
+import io.tidemark.api.Change;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.encryption.Encryption;
