@@ -83,6 +83,26 @@ public final class LogObjects {
         () -> new LogObjects(store, name, sizeBytes, encryption).readSegments(prefetchBytes));
   }
 
+  /** Returns the footer's frame and the trailer of each segment of a combined object, undecoded. */
+  static List<byte[]> readTails(ObjectStore store, String name, long sizeBytes) {
+    return Rereads.readIntact(() -> new LogObjects(store, name, sizeBytes, Encryption.NONE).readTails());
+  }
+
+  private List<byte[]> readTails() {
+    fetchSuffix(Math.max(0, sizeBytes - BlockFileReader.FOOTER_PREFETCH_BYTES));
+    List<IndexEntry> entries = readIndex(Trailer.decode(name, suffix));
+    long offset = entries.stream().mapToLong(IndexEntry::blockBytes).sum();
+    fetchSuffix(offset);
+    List<byte[]> tails = new ArrayList<>();
+    for (IndexEntry entry : entries) {
+      byte[] tail = new byte[entry.tailBytes()];
+      sliceSuffix(offset, tail.length).get(tail);
+      tails.add(tail);
+      offset += tail.length;
+    }
+    return tails;
+  }
+
   private static IndexEntry measureSegment(byte[] segment) {
     int tailBytes = Trailer.decode("segment", segment).footerBytes() + Trailer.SIZE_BYTES;
     return new IndexEntry(segment.length - tailBytes, tailBytes);

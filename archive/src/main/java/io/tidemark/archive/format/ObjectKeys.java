@@ -1,5 +1,6 @@
 package io.tidemark.archive.format;
 
+import java.util.stream.Collectors;
 import com.google.common.collect.ImmutableSet;
 import io.tidemark.archive.encryption.KeyId;
 import io.tidemark.archive.storage.ObjectStore;
@@ -7,13 +8,14 @@ import io.tidemark.archive.storage.ObjectSummary;
 import java.util.Optional;
 import java.util.Set;
 
-/** Reads, without a keyset, which keys a block file was encrypted with. */
+/** Reads, without a keyset, which keys a block file or combined object was encrypted with. */
 public final class ObjectKeys {
   private ObjectKeys() {}
 
   /**
    * Returns the keys of the first and the last frame, or none if the file is in clear or has been
-   * deleted. They differ only if release 0.4.0 wrote the file during a rotation.
+   * deleted. They differ only if release 0.4.0 wrote the file during a rotation. For a combined object,
+   * returns the key of each segment.
    */
   public static Set<KeyId> readKeyIds(ObjectStore store, ObjectSummary object) {
     String name = object.name();
@@ -24,6 +26,9 @@ public final class ObjectKeys {
                 store
                     .getRange(name, trailerOffset, Trailer.SIZE_BYTES)
                     .map(bytes -> Trailer.decode(name, bytes)));
+    if (trailer.filter(Trailer::isCombined).isPresent()) {
+      return readSegmentKeyIds(store, object);
+    }
     ImmutableSet.Builder<KeyId> keyIds = ImmutableSet.builder();
     if (trailer.isPresent() && trailer.get().isEncrypted()) {
       for (long offset : ImmutableSet.of(0L, trailerOffset - trailer.get().footerBytes())) {
@@ -34,5 +39,19 @@ public final class ObjectKeys {
       }
     }
     return keyIds.build();
+  }
+
+  private static Set<KeyId> readSegmentKeyIds(ObjectStore store, ObjectSummary object) {
+    try {
+      return LogObjects.readTails(store, object.name(), object.sizeBytes()).stream()
+          .filter(tail -> Trailer.decode(object.name(), tail).isEncrypted())
+          .flatMap(tail -> KeyId.findInCiphertext(tail).stream())
+          .collect(Collectors.toSet());
+    } catch (DamagedObjectException e) {
+      if (store.containsObject(object.name())) {
+        throw e;
+      }
+      return Set.of();
+    }
   }
 }

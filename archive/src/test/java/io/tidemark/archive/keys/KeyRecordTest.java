@@ -1,5 +1,11 @@
 package io.tidemark.archive.keys;
 
+import java.time.Instant;
+import java.util.Set;
+import java.util.stream.Stream;
+import io.tidemark.archive.format.BlockFileWriter;
+import io.tidemark.archive.format.LogObjects;
+import io.tidemark.archive.proto.SegmentFooter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,6 +72,18 @@ class KeyRecordTest {
     var _ = storeObject(rotated);
     assertThat(records.countObjectsByKey())
         .isEqualTo(Map.of(original.getPrimaryKeyId(), 1L, rotated.getPrimaryKeyId(), 2L));
+  }
+
+  @Test
+  void countsACombinedObjectForTheKeyOfEachSegment() {
+    List<byte[]> segments =
+        Stream.of(original, rotated, rotated)
+            .map(keyset -> new BlockFileWriter(LAYOUT.incarnation(), keyset).sealSegment(SegmentFooter.getDefaultInstance()).content())
+            .toList();
+    store.putImmutable(LAYOUT.generateCombinedName(Instant.EPOCH, "node-1", Set.of()), LogObjects.combineSegments(segments));
+
+    assertThat(records.countObjectsByKey())
+        .isEqualTo(Map.of(original.getPrimaryKeyId(), 1L, rotated.getPrimaryKeyId(), 1L));
   }
 
   @Test
