@@ -85,7 +85,8 @@ public final class LogObjects {
 
   /** Returns the footer's frame and the trailer of each segment of a combined object, undecoded. */
   static List<byte[]> readTails(ObjectStore store, String name, long sizeBytes) {
-    return Rereads.readIntact(() -> new LogObjects(store, name, sizeBytes, Encryption.NONE).readTails());
+    return Rereads.readIntact(
+        () -> new LogObjects(store, name, sizeBytes, Encryption.NONE).readTails());
   }
 
   private List<byte[]> readTails() {

@@ -1,12 +1,12 @@
 package io.tidemark.archive.format;
 
-import java.util.stream.Collectors;
 import com.google.common.collect.ImmutableSet;
 import io.tidemark.archive.encryption.KeyId;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectSummary;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Reads, without a keyset, which keys a block file or combined object was encrypted with. */
 public final class ObjectKeys {
@@ -14,8 +14,8 @@ public final class ObjectKeys {
 
   /**
    * Returns the keys of the first and the last frame, or none if the file is in clear or has been
-   * deleted. They differ only if release 0.4.0 wrote the file during a rotation. For a combined object,
-   * returns the key of each segment.
+   * deleted. They differ only if release 0.4.0 wrote the file during a rotation. For a combined
+   * object, returns the key of each segment.
    */
   public static Set<KeyId> readKeyIds(ObjectStore store, ObjectSummary object) {
     String name = object.name();

@@ -1,11 +1,5 @@
 package io.tidemark.archive.keys;
 
-import java.time.Instant;
-import java.util.Set;
-import java.util.stream.Stream;
-import io.tidemark.archive.format.BlockFileWriter;
-import io.tidemark.archive.format.LogObjects;
-import io.tidemark.archive.proto.SegmentFooter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,14 +13,20 @@ import io.tidemark.archive.encryption.Keyset;
 import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.encryption.Keysets;
 import io.tidemark.archive.format.BlockFileReader;
+import io.tidemark.archive.format.BlockFileWriter;
+import io.tidemark.archive.format.LogObjects;
+import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,9 +78,15 @@ class KeyRecordTest {
   void countsACombinedObjectForTheKeyOfEachSegment() {
     List<byte[]> segments =
         Stream.of(original, rotated, rotated)
-            .map(keyset -> new BlockFileWriter(LAYOUT.incarnation(), keyset).sealSegment(SegmentFooter.getDefaultInstance()).content())
+            .map(
+                keyset ->
+                    new BlockFileWriter(LAYOUT.incarnation(), keyset)
+                        .sealSegment(SegmentFooter.getDefaultInstance())
+                        .content())
             .toList();
-    store.putImmutable(LAYOUT.generateCombinedName(Instant.EPOCH, "node-1", Set.of()), LogObjects.combineSegments(segments));
+    store.putImmutable(
+        LAYOUT.generateCombinedName(Instant.EPOCH, "node-1", Set.of()),
+        LogObjects.combineSegments(segments));
 
     assertThat(records.countObjectsByKey())
         .isEqualTo(Map.of(original.getPrimaryKeyId(), 1L, rotated.getPrimaryKeyId(), 1L));
