@@ -8,17 +8,14 @@ import org.jspecify.annotations.Nullable;
  * The position of one attempt of a transaction in the wait queues of contended keys.
  *
  * @param reservationId the start timestamp of the first attempt, or 0 if there will be no retry
- * @param reservedKey the key whose reservation the attempt holds, so that others wait for it
+ * @param reservedKey the key whose reservation the attempt holds
+ * @param isUrgent whether that key is hot, so that every delay of the attempt lowers its throughput
  */
-record AttemptPriority(long reservationId, @Nullable Key reservedKey) {
-  static final AttemptPriority NONE = new AttemptPriority(0, null);
-
-  boolean isUrgent() {
-    return reservedKey != null;
-  }
+record AttemptPriority(long reservationId, @Nullable Key reservedKey, boolean isUrgent) {
+  static final AttemptPriority NONE = new AttemptPriority(0, null, false);
 
   /** Starts a read, prewrite or commit of the attempt. Its cleanup delays no other transaction. */
   KvOperation.Builder createOperation() {
-    return KvOperation.newBuilder().setReservationId(reservationId).setIsUrgent(isUrgent());
+    return KvOperation.newBuilder().setReservationId(reservationId).setIsUrgent(isUrgent);
   }
 }

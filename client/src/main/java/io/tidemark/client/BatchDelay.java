@@ -2,16 +2,15 @@ package io.tidemark.client;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.time.Duration;
 import java.util.concurrent.Semaphore;
 
 /** The pause of a sender between two messages, which an urgent request ends early. Thread-safe. */
 final class BatchDelay {
-  private final long intervalNanos;
+  private final BatchInterval interval;
   private final Semaphore urgentRequests = new Semaphore(0);
 
-  BatchDelay(Duration interval) {
-    intervalNanos = interval.toNanos();
+  BatchDelay(BatchInterval interval) {
+    this.interval = interval;
   }
 
   /** Call this after the urgent request has been queued. */
@@ -25,6 +24,10 @@ final class BatchDelay {
   }
 
   void awaitNextBatch() throws InterruptedException {
-    var _ = urgentRequests.tryAcquire(intervalNanos, NANOSECONDS);
+    try {
+      var _ = urgentRequests.tryAcquire(interval.startPause(), NANOSECONDS);
+    } finally {
+      interval.finishPause();
+    }
   }
 }

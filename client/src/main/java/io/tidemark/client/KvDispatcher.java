@@ -51,6 +51,7 @@ final class KvDispatcher implements AutoCloseable {
   private final RouteCache routes;
   private final ChannelPool channels;
   private final ClientConfig config;
+  private final BatchInterval batchInterval;
   private final Map<NodeAddress, NodeConnection> connectionsByNode = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
@@ -58,6 +59,7 @@ final class KvDispatcher implements AutoCloseable {
     this.routes = routes;
     this.channels = channels;
     this.config = config;
+    this.batchInterval = new BatchInterval(config.batchInterval());
   }
 
   /** Executes an operation that no lock can block, on the group that holds {@code key}. */
@@ -174,7 +176,7 @@ final class KvDispatcher implements AutoCloseable {
   private NodeConnection getConnection(NodeAddress node) {
     NodeConnection connection =
         connectionsByNode.computeIfAbsent(
-            node, _ -> new NodeConnection(channels.getChannel(node), config.batchInterval()));
+            node, _ -> new NodeConnection(channels.getChannel(node), batchInterval));
     if (closed) {
       connection.close();
       throw new ClientClosedException();

@@ -6,6 +6,7 @@ import io.grpc.Deadline;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.Limits;
+import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.Mutation;
 import io.tidemark.api.proto.ReleaseKeyRequest;
 import io.tidemark.api.proto.ReserveKeyRequest;
@@ -77,14 +78,15 @@ final class LockMemoryQueue {
   private boolean tryReserveGroup(GroupId group, long reservationId) {
     Deadline deadline = Deadlines.createDeadline(config.operationTimeout());
     return ReservationClient.pollReservation(
-        () ->
+        requestDeadline ->
             dispatcher
                 .executeAtGroup(
                     group,
                     () ->
-                        ReservationClient.createOperation(reservationId)
+                        KvOperation.newBuilder()
+                            .setReservationId(reservationId)
                             .setReserveKey(ReserveKeyRequest.getDefaultInstance()),
-                    deadline)
+                    requestDeadline)
                 .getReserveKey(),
         deadline);
   }
@@ -93,7 +95,8 @@ final class LockMemoryQueue {
     dispatcher.executeAtGroup(
         group,
         () ->
-            ReservationClient.createOperation(reservationId)
+            KvOperation.newBuilder()
+                .setReservationId(reservationId)
                 .setReleaseKey(ReleaseKeyRequest.getDefaultInstance()),
         Deadlines.createDeadline(config.attemptTimeout()));
   }

@@ -35,7 +35,7 @@ final class NodeConnection implements AutoCloseable {
   /** Written only by the thread of {@link #sender}, and after it has ended. */
   private volatile @Nullable KvStream currentStream;
 
-  NodeConnection(Channel channel, Duration batchInterval) {
+  NodeConnection(Channel channel, BatchInterval batchInterval) {
     this.channel = channel;
     this.batchDelay = new BatchDelay(batchInterval);
     this.sender = PeriodicTask.start("kv-sender", IDLE_INTERVAL, this::sendQueuedRequests);

@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
  * The operations that wait to be sent to one node, in the order that best relieves an overload.
  * Many threads add; one polls.
  *
- * <p>Operations that release or renew locks go first, then prewrites, whose transactions hold locks
- * elsewhere, then reads. The newest read goes first: a transaction whose read has waited is likely
- * to conflict, so in arrival order a long queue would complete almost none. Every fourth read is
- * the oldest, so none waits for more than four times the reads that preceded it.
+ * <p>Urgent operations and those that release or renew locks go first, then prewrites, whose
+ * transactions hold locks elsewhere, then reads. The newest read goes first: a transaction whose
+ * read has waited is likely to conflict, so in arrival order a long queue would complete almost
+ * none. Every fourth read is the oldest, so none waits for more than four times the reads that
+ * preceded it.
  */
 final class RequestQueue {
   static final int CAPACITY_PER_KIND = 1 << 16;
@@ -29,9 +30,11 @@ final class RequestQueue {
 
   /** Returns false if the queue is full. */
   boolean offerRequest(KvStream.Request request) {
+    if (request.operation().getIsUrgent()) {
+      return completions.offer(request);
+    }
     return switch (request.operation().getRequestCase()) {
-      case GET, SCAN, CHECKSUM ->
-          (request.operation().getIsUrgent() ? prewrites : reads).offer(request);
+      case GET, SCAN, CHECKSUM -> reads.offer(request);
       case PREWRITE -> prewrites.offer(request);
       default -> completions.offer(request);
     };

@@ -7,6 +7,7 @@ import com.google.common.cache.LoadingCache;
 import io.grpc.Deadline;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.ReleaseKeyRequest;
@@ -17,22 +18,22 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /**
- * Waits in the nodes' queues for contended keys, and remembers which keys those are. A reservation
+ * Waits in the nodes' queues for contended keys, and remembers which keys are hot. A reservation
  * only avoids conflicts, so a transaction can always run without one. Thread-safe.
  */
 final class ReservationClient {
-  private static final Duration CONTENTION_MEMORY = Duration.ofSeconds(10);
-  private static final int MAX_CONTENDED_KEYS = 4096;
+  private static final Duration HOT_KEY_EXPIRY = Duration.ofSeconds(10);
+  private static final int MAX_HOT_KEYS = 4096;
+
+  /** A node answers a request for a reservation after about a second at the latest. */
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
   private final KvDispatcher dispatcher;
-  private final Cache<Key, Boolean> contendedKeys =
-      CacheBuilder.newBuilder()
-          .maximumSize(MAX_CONTENDED_KEYS)
-          .expireAfterWrite(CONTENTION_MEMORY)
-          .build();
+  private final Cache<Key, Boolean> hotKeys =
+      CacheBuilder.newBuilder().maximumSize(MAX_HOT_KEYS).expireAfterWrite(HOT_KEY_EXPIRY).build();
 
   /** One transaction for each key waits at the node, and the others wait here. */
   private final LoadingCache<Key, Semaphore> localQueues =
@@ -44,51 +45,52 @@ final class ReservationClient {
     this.dispatcher = dispatcher;
   }
 
-  /** Returns one of {@code keys} for which a transaction has recently had to wait. */
-  Optional<Key> findContendedKey(Collection<Key> keys) {
-    return contendedKeys.size() == 0
-        ? Optional.empty()
-        : keys.stream().filter(key -> contendedKeys.getIfPresent(key) != null).findFirst();
+  /** Returns one of {@code keys} that its leader has recently reported as hot. */
+  Optional<Key> findHotKey(Collection<Key> keys) {
+    return hotKeys.size() == 0 ? Optional.empty() : keys.stream().filter(this::isHot).findFirst();
   }
 
-  /** Returns whether the reservation of {@code key} was granted before {@code deadline}. */
+  boolean isHot(Key key) {
+    return hotKeys.getIfPresent(key) != null;
+  }
+
+  /** Returns whether the reservation of {@code key} was granted. See {@link #pollReservation}. */
   boolean tryReserveKey(Key key, long reservationId, Deadline deadline) {
     Semaphore localQueue = localQueues.getUnchecked(key);
     if (!Deadlines.tryAcquire(localQueue, 1, deadline)) {
       return false;
     }
     try {
-      var request = ReserveKeyRequest.newBuilder().setKey(key.toByteString());
       return pollReservation(
-          () -> {
-            ReserveKeyResponse response =
-                dispatcher
-                    .executeAtKey(
-                        key, () -> createOperation(reservationId).setReserveKey(request), deadline)
-                    .getReserveKey();
-            if (response.getIsContended()) {
-              contendedKeys.put(key, true);
-            }
-            return response;
-          },
-          deadline);
+          requestDeadline -> requestReservation(key, reservationId, requestDeadline), deadline);
     } finally {
       localQueue.release();
     }
   }
 
-  void releaseKey(Key key, long reservationId, Deadline deadline) {
+  void releaseKey(Key key, long reservationId) {
     var request = ReleaseKeyRequest.newBuilder().setKey(key.toByteString());
-    var _ =
-        dispatcher.executeAtKey(
-            key, () -> createOperation(reservationId).setReleaseKey(request), deadline);
+    try {
+      var _ =
+          dispatcher.executeAtKey(
+              key,
+              () -> createOperation(key, reservationId).setReleaseKey(request),
+              Deadlines.createDeadline(REQUEST_TIMEOUT));
+    } catch (TidemarkException _) {
+      // The reservation ends at its timeout, or has ended with its leader's term.
+    }
   }
 
-  /** Repeats {@code request}, and returns whether it was granted before {@code deadline}. */
-  static boolean pollReservation(Supplier<ReserveKeyResponse> request, Deadline deadline) {
+  /**
+   * Repeats {@code request} until {@code deadline}, and returns whether it was granted. The last
+   * request may outlast the deadline: the oldest waiter is both the next to time out and the next
+   * to be granted, so abandoned requests would take every grant of a long queue.
+   */
+  static boolean pollReservation(
+      Function<Deadline, ReserveKeyResponse> request, Deadline deadline) {
     try {
       while (!deadline.isExpired()) {
-        if (request.get().getIsGranted()) {
+        if (request.apply(Deadlines.createDeadline(REQUEST_TIMEOUT)).getIsGranted()) {
           return true;
         }
       }
@@ -99,7 +101,20 @@ final class ReservationClient {
     }
   }
 
-  static KvOperation.Builder createOperation(long reservationId) {
-    return KvOperation.newBuilder().setReservationId(reservationId).setIsUrgent(true);
+  private ReserveKeyResponse requestReservation(Key key, long reservationId, Deadline deadline) {
+    var request = ReserveKeyRequest.newBuilder().setKey(key.toByteString());
+    ReserveKeyResponse response =
+        dispatcher
+            .executeAtKey(
+                key, () -> createOperation(key, reservationId).setReserveKey(request), deadline)
+            .getReserveKey();
+    if (response.getIsHot()) {
+      hotKeys.put(key, true);
+    }
+    return response;
+  }
+
+  private KvOperation.Builder createOperation(Key key, long reservationId) {
+    return new AttemptPriority(reservationId, key, isHot(key)).createOperation();
   }
 }

@@ -34,7 +34,7 @@ public final class TimestampClient implements AutoCloseable {
   public TimestampClient(PlacementClient placement, ClientConfig config) {
     this.placement = placement;
     this.config = config;
-    this.batchDelay = new BatchDelay(config.batchInterval());
+    this.batchDelay = new BatchDelay(new BatchInterval(config.batchInterval()));
     this.sender = PeriodicTask.startOnDemand("timestamps", this::sendBatch);
   }
 

@@ -172,12 +172,12 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
-  /** Sends a first attempt to the wait queue of a contended key before it takes any lock. */
+  /** Sends a first attempt to the wait queue of a hot key before it takes any lock. */
   private void checkContention() {
     if (isFirstAttempt) {
       context
           .reservations()
-          .findContendedKey(mutations.keySet())
+          .findHotKey(mutations.keySet())
           .ifPresent(
               key -> {
                 throw new TransactionConflictException(

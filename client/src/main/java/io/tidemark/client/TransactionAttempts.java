@@ -4,7 +4,6 @@ import com.google.errorprone.annotations.CheckReturnValue;
 import io.grpc.Deadline;
 import io.tidemark.api.Key;
 import io.tidemark.runtime.concurrent.Backoff;
-import io.tidemark.runtime.concurrent.Deadlines;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,13 +41,14 @@ public final class TransactionAttempts implements AutoCloseable {
 
   /** Starts the next attempt, which sees every transaction committed so far. */
   public Transaction beginTransaction() {
-    long startTs =
-        context.timestamps().fetchTimestamp(context.createOperationDeadline(), reservedKey != null);
+    boolean isUrgent = reservedKey != null && context.reservations().isHot(reservedKey);
+    long startTs = context.timestamps().fetchTimestamp(context.createOperationDeadline(), isUrgent);
     if (reservationId == 0) {
       reservationId = startTs;
     }
     lastAttempt =
-        new Transaction(context, startTs, new AttemptPriority(reservationId, reservedKey));
+        new Transaction(
+            context, startTs, new AttemptPriority(reservationId, reservedKey, isUrgent));
     return lastAttempt;
   }
 
@@ -58,22 +58,19 @@ public final class TransactionAttempts implements AutoCloseable {
    */
   @CheckReturnValue
   public boolean tryAwaitRetry(CommitResult result) {
-    Key conflictKey =
+    Key nextKey =
         result instanceof CommitResult.Aborted(TransactionConflictException conflict)
-            ? conflict.findKey().orElse(null)
+            ? conflict.findKey().map(this::chooseKeyToReserve).orElse(null)
             : null;
-    // A new request for the same key replaces the reservation, and a release could overtake it.
-    if (conflictKey == null || !conflictKey.equals(reservedKey)) {
-      releaseReservation();
-    }
+    releaseReservation();
     if (!result.isRetryable() || !backoff.tryAwaitRetry()) {
       return false;
     }
-    boolean isReserved =
-        conflictKey != null
-            && context.reservations().tryReserveKey(conflictKey, reservationId, deadline);
-    reservedKey = isReserved ? conflictKey : null;
-    lastAttempt = null;
+    if (nextKey != null && context.reservations().tryReserveKey(nextKey, reservationId, deadline)) {
+      reservedKey = nextKey;
+      lastAttempt = null;
+      return true;
+    }
     return !deadline.isExpired();
   }
 
@@ -83,16 +80,22 @@ public final class TransactionAttempts implements AutoCloseable {
     releaseReservation();
   }
 
+  /** A chance conflict on another key does not take a transaction out of a hot key's queue. */
+  private Key chooseKeyToReserve(Key conflictKey) {
+    ReservationClient reservations = context.reservations();
+    return reservedKey != null
+            && reservations.isHot(reservedKey)
+            && !reservations.isHot(conflictKey)
+        ? reservedKey
+        : conflictKey;
+  }
+
   private void releaseReservation() {
     Key key = reservedKey;
     reservedKey = null;
     // The commit of the reserved key as the primary has passed the reservation on.
     if (key != null && (lastAttempt == null || !lastAttempt.hasCommittedPrimary(key))) {
-      long id = reservationId;
-      Deadline releaseDeadline = Deadlines.createDeadline(context.config().attemptTimeout());
-      context
-          .background()
-          .startTask(() -> context.reservations().releaseKey(key, id, releaseDeadline));
+      context.reservations().releaseKey(key, reservationId);
     }
   }
 }

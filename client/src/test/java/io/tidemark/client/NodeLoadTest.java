@@ -113,6 +113,17 @@ class NodeLoadTest {
   }
 
   @Test
+  void batchIntervalGrowsWithTheBusySendersUpToItsLimit() {
+    var interval = new BatchInterval(Duration.ofMillis(2));
+
+    long[] pauseNanos = LongStream.range(0, 300).map(_ -> interval.startPause()).toArray();
+    LongStream.range(0, 300).forEach(_ -> interval.finishPause());
+
+    assertThat(List.of(pauseNanos[19], pauseNanos[99], pauseNanos[299], interval.startPause()))
+        .containsExactly(2_000_000L, 10_000_000L, 20_000_000L, 2_000_000L);
+  }
+
+  @Test
   void oldestReadIsSentAlthoughNewerOnesKeepArriving() {
     var queue = new RequestQueue();
     List<Long> sentIds = new ArrayList<>();

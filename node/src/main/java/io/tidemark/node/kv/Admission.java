@@ -81,6 +81,10 @@ final class Admission {
   }
 
   private static double getLimitFactor(KvOperation operation) {
+    if (operation.getIsUrgent()) {
+      // Each hot key has one urgent attempt at a time, and its whole queue waits for that one.
+      return Double.POSITIVE_INFINITY;
+    }
     if (GroupStateMachine.isRead(operation)) {
       return READ_LIMIT_FACTOR;
     }

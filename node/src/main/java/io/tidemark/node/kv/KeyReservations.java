@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +33,9 @@ import org.jspecify.annotations.Nullable;
  * change. See journal/hot-keys.md. Thread-safe; no method blocks.
  */
 final class KeyReservations implements AutoCloseable {
-  private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(50);
+  private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(100);
 
-  private static final Duration KEY_GRANT_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration KEY_GRANT_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration MEMORY_GRANT_TIMEOUT = Duration.ofSeconds(3);
 
   private static final Histogram WAIT_SECONDS =
@@ -55,7 +56,7 @@ final class KeyReservations implements AutoCloseable {
     }
   }
 
-  /** Holds no empty queue. A queue is accessed only within an atomic update of its entry. */
+  /** Holds no idle queue. A queue is accessed only within an atomic update of its entry. */
   private final Map<GroupKey, ReservationQueue> queues = new ConcurrentHashMap<>();
 
   private final PeriodicTask timer = PeriodicTask.startOnDemand("reservations", this::runTimer);
@@ -97,11 +98,8 @@ final class KeyReservations implements AutoCloseable {
       return Optional.empty();
     }
     for (Mutation mutation : operation.getPrewrite().getMutationsList()) {
-      boolean[] isReserved = {false};
-      updateQueue(
-          new GroupKey(group, mutation.getKey()),
-          queue -> isReserved[0] = queue.hasOlderTransaction(id));
-      if (isReserved[0]) {
+      if (testQueue(
+          new GroupKey(group, mutation.getKey()), queue -> queue.hasOlderTransaction(id))) {
         return Optional.of(
             KvError.newBuilder()
                 .setCode(KvError.Code.WRITE_CONFLICT)
@@ -115,9 +113,10 @@ final class KeyReservations implements AutoCloseable {
     return Optional.empty();
   }
 
-  /** Returns whether {@code operation} unlocks a key that has a queue. */
+  /** Returns whether {@code operation} unlocks a hot key for which a transaction waits. */
   boolean isAwaited(HostedGroup group, KvOperation operation) {
-    return !listAwaitedKeys(group, operation).isEmpty();
+    return listAwaitedKeys(group, operation).stream()
+        .anyMatch(key -> testQueue(key, ReservationQueue::isHot));
   }
 
   /**
@@ -125,7 +124,7 @@ final class KeyReservations implements AutoCloseable {
    * start timestamp is issued later, and its read and its prewrite queue behind that commit.
    */
   void handleSubmitted(HostedGroup group, KvOperation operation) {
-    if (operation.hasCommit() && operation.getIsUrgent()) {
+    if (operation.hasCommit() && operation.getReservationId() != 0) {
       updateQueue(
           new GroupKey(group, operation.getCommit().getPrimaryKey()),
           queue -> queue.passReservation(operation.getReservationId(), System.nanoTime()));
@@ -142,8 +141,9 @@ final class KeyReservations implements AutoCloseable {
           operation.getReservationId() == 0
               ? operation.getPrewrite().getStartTs()
               : operation.getReservationId();
-      updateQueue(
-          new GroupKey(group, null), queue -> queue.renewReservation(id, System.nanoTime()));
+      Consumer<ReservationQueue> renewal = queue -> queue.renewReservation(id, System.nanoTime());
+      updateQueue(new GroupKey(group, null), renewal);
+      updateQueue(new GroupKey(group, operation.getPrewrite().getPrimaryKey()), renewal);
     }
     listAwaitedKeys(group, operation).forEach(this::scheduleAdvance);
   }
@@ -163,7 +163,9 @@ final class KeyReservations implements AutoCloseable {
                 Stream.of(operation.getCommit().getPrimaryKey()),
                 operation.getCommit().getSecondaryKeysList().stream())
             : operation.getResolveLocks().getKeysList().stream();
-    return keys.map(key -> new GroupKey(group, key)).filter(queues::containsKey).toList();
+    return keys.map(key -> new GroupKey(group, key))
+        .filter(key -> testQueue(key, ReservationQueue::hasWaiters))
+        .toList();
   }
 
   private void runTimer() throws InterruptedException {
@@ -181,7 +183,8 @@ final class KeyReservations implements AutoCloseable {
   private void advanceQueue(GroupKey key) {
     try {
       key.group().checkLeader();
-      boolean isLocked = key.isLocked();
+      // A waiter that arrives meanwhile schedules its own advance.
+      boolean isLocked = !testQueue(key, ReservationQueue::hasWaiters) || key.isLocked();
       updateQueue(key, queue -> queue.advanceQueue(isLocked, System.nanoTime()));
     } catch (TidemarkException _) {
       // The waiters ask again, and are redirected.
@@ -189,12 +192,19 @@ final class KeyReservations implements AutoCloseable {
     }
   }
 
+  /** Returns false if {@code key} has no queue. */
+  private boolean testQueue(GroupKey key, Predicate<ReservationQueue> condition) {
+    boolean[] isMet = {false};
+    updateQueue(key, queue -> isMet[0] = condition.test(queue));
+    return isMet[0];
+  }
+
   private void updateQueue(GroupKey key, Consumer<ReservationQueue> update) {
     queues.computeIfPresent(
         key,
         (_, queue) -> {
           update.accept(queue);
-          return queue.isEmpty() ? null : queue;
+          return queue.isIdle(System.nanoTime()) ? null : queue;
         });
   }
 
@@ -203,8 +213,8 @@ final class KeyReservations implements AutoCloseable {
         .setId(operation.getId())
         .setReserveKey(
             ReserveKeyResponse.newBuilder()
-                .setIsGranted(answer != Answer.NOT_GRANTED)
-                .setIsContended(answer != Answer.GRANTED))
+                .setIsGranted(answer.isGranted())
+                .setIsHot(answer.isHot()))
         .build();
   }
 }

@@ -16,14 +16,14 @@ final class ReservationQueue {
   /** A waiter must ask again after this time, which shows both sides that the other is alive. */
   static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
+  /** A key is hot once this many transactions have asked for it without an idle period between. */
+  static final int HOT_TRANSACTION_COUNT = 5;
+
+  static final Duration IDLE_PERIOD = Duration.ofMillis(500);
+
   private static final long NO_HOLDER = 0;
 
-  enum Answer {
-    GRANTED,
-    /** Granted after another holder or a lock. */
-    GRANTED_AFTER_WAIT,
-    NOT_GRANTED
-  }
+  record Answer(boolean isGranted, boolean isHot) {}
 
   private record Waiter(long arrivalNanos, Consumer<Answer> callback) {}
 
@@ -31,7 +31,8 @@ final class ReservationQueue {
   private final long grantTimeoutNanos;
   private long holderId = NO_HOLDER;
   private long lastChangeNanos;
-  private boolean isContended;
+  private long largestId;
+  private long transactionCount;
 
   /** One holder, or one lock, delays the next grant by at most {@code grantTimeout}. */
   ReservationQueue(Duration grantTimeout, long nowNanos) {
@@ -43,6 +44,13 @@ final class ReservationQueue {
    * Queues {@code id}. {@code callback} is called exactly once, by a later method of this class.
    */
   void addWaiter(long id, Consumer<Answer> callback, long nowNanos) {
+    if (isEmpty()) {
+      lastChangeNanos = nowNanos;
+    }
+    if (id > largestId) {
+      largestId = id;
+      transactionCount++;
+    }
     releaseKey(id, nowNanos);
     waiters.put(id, new Waiter(nowNanos, callback));
   }
@@ -55,7 +63,7 @@ final class ReservationQueue {
     }
     Waiter waiter = waiters.remove(id);
     if (waiter != null) {
-      waiter.callback().accept(Answer.NOT_GRANTED);
+      waiter.callback().accept(new Answer(false, isHot()));
     }
   }
 
@@ -75,23 +83,25 @@ final class ReservationQueue {
 
   /** Grants the reservation if the key is free or the grant timeout has passed. */
   void advanceQueue(boolean isKeyLocked, long nowNanos) {
+    if (isEmpty()) {
+      return;
+    }
     if ((holderId == NO_HOLDER && !isKeyLocked)
         || nowNanos - lastChangeNanos >= grantTimeoutNanos) {
       grantNext(nowNanos);
     }
-    isContended |= !waiters.isEmpty();
     for (Iterator<Waiter> iterator = waiters.values().iterator(); iterator.hasNext(); ) {
       Waiter waiter = iterator.next();
       if (nowNanos - waiter.arrivalNanos() >= POLL_TIMEOUT.toNanos()) {
         iterator.remove();
-        waiter.callback().accept(Answer.NOT_GRANTED);
+        waiter.callback().accept(new Answer(false, isHot()));
       }
     }
   }
 
   /** Answers every waiter and forgets the holder. */
   void clearQueue() {
-    waiters.values().forEach(waiter -> waiter.callback().accept(Answer.NOT_GRANTED));
+    waiters.values().forEach(waiter -> waiter.callback().accept(new Answer(false, isHot())));
     waiters.clear();
     holderId = NO_HOLDER;
   }
@@ -100,6 +110,19 @@ final class ReservationQueue {
   boolean hasOlderTransaction(long id) {
     return holderId != id
         && ((holderId != NO_HOLDER && holderId < id) || waiters.lowerKey(id) != null);
+  }
+
+  boolean hasWaiters() {
+    return !waiters.isEmpty();
+  }
+
+  boolean isHot() {
+    return transactionCount >= HOT_TRANSACTION_COUNT;
+  }
+
+  /** Returns whether the queue can be discarded, and its key is no longer hot. */
+  boolean isIdle(long nowNanos) {
+    return isEmpty() && nowNanos - lastChangeNanos >= IDLE_PERIOD.toNanos();
   }
 
   boolean isEmpty() {
@@ -111,8 +134,7 @@ final class ReservationQueue {
     holderId = next == null ? NO_HOLDER : next.getKey();
     lastChangeNanos = nowNanos;
     if (next != null) {
-      next.getValue().callback().accept(isContended ? Answer.GRANTED_AFTER_WAIT : Answer.GRANTED);
+      next.getValue().callback().accept(new Answer(true, isHot()));
     }
-    isContended = true;
   }
 }

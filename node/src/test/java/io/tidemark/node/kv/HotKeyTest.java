@@ -2,16 +2,21 @@ package io.tidemark.node.kv;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import io.grpc.Deadline;
 import io.tidemark.api.Key;
 import io.tidemark.client.CommitResult;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.Transaction;
 import io.tidemark.node.InProcessCluster;
+import io.tidemark.runtime.concurrent.Deadlines;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -50,6 +55,41 @@ class HotKeyTest {
 
     assertThat(counters.stream().mapToInt(HotKeyTest::readCounter).sum())
         .isEqualTo(2 * TRANSACTION_COUNT);
+  }
+
+  @Test
+  void keyKeepsCommittingWhileItsOldestWaitersTimeOut() throws InterruptedException {
+    Key counter = Key.ofUtf8("saturated");
+    var config = cluster.getConfig().withOverrides(Map.of("client.operation_timeout", "2s"));
+    List<CompletableFuture<CommitResult>> results = new ArrayList<>();
+    try (var firstClient = TidemarkClient.connect(config);
+        var secondClient = TidemarkClient.connect(config)) {
+      // Arrivals continue faster than the key commits, so that its queue stays full.
+      Deadline deadline = Deadlines.createDeadline(InProcessCluster.TIMEOUT);
+      var hasTimedOut = new AtomicBoolean();
+      var laterCommitCount = new AtomicInteger();
+      while (laterCommitCount.get() < 100 && !deadline.isExpired()) {
+        results.add(
+            (results.size() % 2 == 0 ? firstClient : secondClient)
+                .runTransactionAsync(
+                    transaction -> {
+                      incrementCounter(transaction, counter);
+                      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(30));
+                    })
+                .whenComplete(
+                    (result, _) -> {
+                      if (!(result instanceof CommitResult.Committed)) {
+                        hasTimedOut.set(true);
+                      } else if (hasTimedOut.get()) {
+                        laterCommitCount.incrementAndGet();
+                      }
+                    }));
+        Thread.sleep(10);
+      }
+      results.forEach(CompletableFuture::join);
+
+      assertThat(laterCommitCount).hasValueGreaterThanOrEqualTo(100);
+    }
   }
 
   private void runConcurrently(Consumer<Transaction> body) {

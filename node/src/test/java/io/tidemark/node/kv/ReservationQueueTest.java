@@ -24,7 +24,7 @@ class ReservationQueueTest {
 
     queue.passReservation(20, 0);
     queue.passReservation(10, 0);
-    assertThat(answers).containsExactly("10 GRANTED", "20 GRANTED_AFTER_WAIT");
+    assertThat(answers).containsExactly("10 GRANTED", "20 GRANTED");
   }
 
   @Test
@@ -35,7 +35,7 @@ class ReservationQueueTest {
     assertThat(answers).isEmpty();
 
     queue.advanceQueue(false, GRANT_TIMEOUT_NANOS - 1);
-    assertThat(answers).containsExactly("10 GRANTED_AFTER_WAIT");
+    assertThat(answers).containsExactly("10 GRANTED");
   }
 
   @Test
@@ -44,7 +44,7 @@ class ReservationQueueTest {
     queue.advanceQueue(false, 0);
 
     queue.advanceQueue(true, GRANT_TIMEOUT_NANOS);
-    assertThat(answers).containsExactly("10 GRANTED", "20 GRANTED_AFTER_WAIT");
+    assertThat(answers).containsExactly("10 GRANTED", "20 GRANTED");
 
     queue.advanceQueue(true, 2 * GRANT_TIMEOUT_NANOS);
     assertThat(queue.isEmpty()).isTrue();
@@ -84,9 +84,29 @@ class ReservationQueueTest {
         .containsExactly(false, true, false, true);
   }
 
+  @Test
+  void keyIsHotAfterSeveralTransactionsButNotAfterRepeatedRequests() {
+    addWaiters(1, 2, 3, 4, 1, 2, 3, 4);
+    assertThat(queue.isHot()).isFalse();
+
+    addWaiters(5);
+    assertThat(queue.isHot()).isTrue();
+  }
+
+  @Test
+  void emptyQueueIsIdleAfterTheIdlePeriod() {
+    long idleNanos = ReservationQueue.IDLE_PERIOD.toNanos();
+    addWaiters(10);
+    queue.releaseKey(10, 0);
+    queue.advanceQueue(false, idleNanos - 1);
+
+    assertThat(List.of(idleNanos - 1, idleNanos)).map(queue::isIdle).containsExactly(false, true);
+  }
+
   private void addWaiters(long... ids) {
     for (long id : ids) {
-      queue.addWaiter(id, answer -> answers.add(id + " " + answer), 0);
+      queue.addWaiter(
+          id, answer -> answers.add(id + (answer.isGranted() ? " GRANTED" : " NOT_GRANTED")), 0);
     }
   }
 }
