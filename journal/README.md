@@ -74,6 +74,8 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [The client: blocking calls over batched streams](client-protocol.md)
 - [The write path: batching, and CPU per write](write-path-cost.md)
 - [The cost of a Raft entry](raft-cost.md)
+- [Hot keys: wait queues instead of retries](hot-keys.md)
+- [Admission: wait before the first read or lock](admission.md)
 - [What a write costs one replica](store-write-cost.md)
 - [Bounding the memory of indexes and filters](index-memory.md)
 

@@ -1,0 +1,43 @@
+# Hot keys: wait queues instead of retries
+
+## Problem
+One key committed at most 20 times a second, and on 15 nodes some payments on a key that was offered 15 a second starved for 30 s.
+
+Under snapshot isolation, the writers of a key run one after the other: a writer must take its start timestamp after its predecessor's commit timestamp. One cycle is a
+timestamp, a read, a prewrite, a timestamp, a commit and, for a secondary key, its resolution. Four of these steps waited for the group's next paced entry, up to 20 ms each.
+A loser slept for up to 1 s, so the key was also idle while writers waited, and new arrivals beat old ones.
+
+The floor is four round trips to a node, two to placement, and two Raft rounds, since the commit's round can overlap the next cycle. With 2 ms round trips and 4 ms entries
+that is about 20 ms, or 50 commits a second. On one machine, blind writes need about 4 ms.
+
+## Options
+
+| Option | Gain | CPU | Result |
+|---|---|---|---|
+| A shorter `store.batch_interval` | A shorter cycle, but still idle time and starvation | Every group pays. Halving the entry rate had [saved 8%](write-path-cost.md). | Not built |
+| A prewrite that waits for the lock | None: it then conflicts with the commit that it waited for, and holds its other locks meanwhile | | Not built |
+| Pessimistic locks with a second timestamp | No repeated attempt | One more Raft command for each key; changes the store and the isolation rules | Not built |
+| A queue in the leader's memory, and no pacing for any retry | | At 300 nodes, 50,000-66,000 entries/s instead of 15,000 | f71a2b7; failed |
+| The same queue, and no pacing only for a hot key | See below | At most five unpaced entries for each commit of a hot key | Chosen |
+
+The queue is advisory, so it needs no Raft command, no stored format and no protocol version. Its parts were not measured separately:
+
+- The order is the start timestamp of the first attempt, so a repeated request keeps its position and nobody starves.
+- The reserved key becomes the primary, which removes its resolution from the cycle.
+- The reservation passes on when the commit enters the batcher, which removes the commit's Raft round from the cycle.
+- A client that knows a key to be hot queues before it prewrites. Otherwise every first attempt would lock and roll back its other keys.
+- Only a prewrite that can wait is refused for a reserved key. Refusing the others would starve clients of 0.4.0.
+
+## What failed at 300 nodes
+The first version passed on 4 nodes, with 10 shared keys and a burst. At 300 nodes and 400,000 writes/s, the shared keys committed 0.06 times a second, and nodes used 286 cores.
+
+- **Every conflict was treated as contention.** An ordinary account gets 0.2 payments a second. With commits of 0.5 s, nodes saw 24,000 conflicts a second, and each retry skipped the batch
+  intervals. The extra entries slowed commits, which caused more conflicts. Now the leader calls a key hot only after five transactions without a pause of 500 ms, and a hot key has one
+  urgent attempt at a time, so slower commits cause fewer urgent entries.
+- **Grants went to waiters that had left.** Once a queue is as long as the operation timeout, its oldest waiter is the next to be granted and also the next to time out. The leader kept an abandoned
+  request for up to a second, and each grant to one cost the grant timeout. The keys did not recover even after the load had ended. This cause was found by reading. A client now waits for the answer to its last
+  request, and runs the attempt if it is granted.
+- **A grant timeout of 500 ms was below the time of an attempt** on saturated machines. It is now 1 s, and the holder's prewrite restarts it.
+
+## What remains
+A transaction reserves one key. One that writes several hot keys relies on its age for the others. A commit on a busy group without a hot key still waits for two paced entries.
