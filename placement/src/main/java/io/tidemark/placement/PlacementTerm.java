@@ -22,6 +22,10 @@ import org.slf4j.LoggerFactory;
 final class PlacementTerm implements AutoCloseable {
   private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(300);
   private static final Duration UPGRADE_CHECK_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration INDEX_CHECK_INTERVAL = Duration.ofSeconds(1);
+
+  /** Leaves about half of the time of the routing table's lock to lookups and heartbeats. */
+  private static final Duration INDEX_PAUSE = Duration.ofMillis(10);
 
   /**
    * The time without timestamps after a leader has failed, and the longest outage of ZooKeeper that
@@ -38,6 +42,7 @@ final class PlacementTerm implements AutoCloseable {
   private final FleetController fleet;
   private final PeriodicTask leaseRenewal;
   private final PeriodicTask upgradeCheck;
+  private final PeriodicTask indexer;
 
   PlacementTerm(
       Term term,
@@ -76,6 +81,7 @@ final class PlacementTerm implements AutoCloseable {
                       duties.checkClock();
                       return bound.raiseBound(term, boundTs);
                     }));
+    indexer = PeriodicTask.start("index-routes", INDEX_CHECK_INTERVAL, this::indexRoutes);
     upgradeCheck =
         PeriodicTask.start(
             "activate-protocol-version",
@@ -103,11 +109,18 @@ final class PlacementTerm implements AutoCloseable {
   public void close() {
     leaseRenewal.close();
     upgradeCheck.close();
+    indexer.close();
     fleet.close();
     try {
       oracle.stopAllocation().ifPresent(lastTs -> bound.releaseBound(term, lastTs));
     } catch (UnavailableException e) {
       logger.info("The next leader must wait for the timestamp lease: {}", e.getMessage());
+    }
+  }
+
+  private void indexRoutes() throws InterruptedException {
+    while (routingTable.indexNextGroup()) {
+      Thread.sleep(INDEX_PAUSE);
     }
   }
 }

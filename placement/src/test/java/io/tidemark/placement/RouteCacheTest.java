@@ -1,6 +1,7 @@
 package io.tidemark.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
 import io.grpc.Deadline;
@@ -57,6 +58,7 @@ class RouteCacheTest {
   @BeforeEach
   void startPlacement() {
     IntStream.range(0, GROUP_COUNT).forEach(this::reportGroup);
+    while (table.indexNextGroup()) {}
     server.addService(new LookupService(), Role.CLIENT);
   }
 
@@ -111,6 +113,26 @@ class RouteCacheTest {
     assertRoutesAreCurrent(cache);
     assertThat(cache.findLeader(new GroupId(9), createDeadline()).getName()).isEqualTo("node-9");
     assertThat(lookupCount).hasValue(1);
+  }
+
+  @Test
+  void newLeaderAnswersLookupsBeforeItHasIndexedTheRegions() {
+    assertRoutesAreCurrent(cache);
+    table = createTable(2);
+    IntStream.range(0, GROUP_COUNT).forEach(this::reportGroup);
+    moveRegion(298, 299);
+
+    assertThat(cache.fetchGroup(createKey(298), createDeadline())).isEqualTo(new GroupId(299));
+    try (RouteCache newCache = createCache()) {
+      assertRouteIsCurrent(newCache, 31_199);
+    }
+    assertThatThrownBy(() -> table.listRoutes(KeyRange.ALL, 2, List.of()))
+        .hasMessageContaining("still indexing");
+
+    while (table.indexNextGroup()) {}
+    assertThat(table.listRoutes(KeyRange.ALL, REGION_COUNT, List.of()).getRoutesCount())
+        .isGreaterThan(REGION_COUNT - 2);
+    assertRoutesAreCurrent(cache);
   }
 
   private void assertRoutesAreCurrent(RouteCache routes) {

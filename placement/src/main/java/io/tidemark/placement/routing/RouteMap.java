@@ -11,8 +11,10 @@ import io.tidemark.api.RegionSet;
 import io.tidemark.api.Route;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.stream.Stream;
 
 /**
@@ -21,10 +23,49 @@ import java.util.stream.Stream;
  * <p>Reports of different groups arrive in any order, so two groups can claim a moved region. The
  * later claim wins, and when a claim is withdrawn, a remaining one takes over. The map is therefore
  * exact once every group's last report is current, without region epochs.
+ *
+ * <p>Indexing 600,000 regions takes seconds, and a transaction that waits for a route holds the
+ * checkpoint. So a new leader can store the claims first, and index single keys ahead of the rest.
  */
 final class RouteMap {
   private final Map<GroupId, RegionSet> claims = new HashMap<>();
   private final RangeMap<Key, GroupId> routes = TreeRangeMap.create();
+
+  private final SequencedSet<GroupId> unindexedGroups = new LinkedHashSet<>();
+
+  /** Stores the first report of {@code group}, and changes no route yet. */
+  void addUnindexedGroup(GroupId group, RegionSet regions) {
+    claims.put(group, regions);
+    unindexedGroups.add(group);
+  }
+
+  boolean hasUnindexedGroups() {
+    return !unindexedGroups.isEmpty();
+  }
+
+  /** Indexes the oldest unindexed group, which must exist, and returns the route changes. */
+  List<Route> indexNextGroup() {
+    GroupId group = unindexedGroups.removeFirst();
+    List<Route> changes = new ArrayList<>();
+    getRegions(group).forEach(region -> assignRange(new Route(region, group), changes));
+    return changes;
+  }
+
+  /** Indexes the unindexed regions that contain {@code key}, and returns the route changes. */
+  List<Route> indexKey(Key key) {
+    var range = new KeyRange(key, key.getSuccessor());
+    List<Route> changes = new ArrayList<>();
+    for (GroupId group : unindexedGroups) {
+      for (KeyRange region : getRegions(group).findOverlapping(range)) {
+        assignRange(new Route(region, group), changes);
+      }
+    }
+    return changes;
+  }
+
+  int countRegions() {
+    return claims.values().stream().mapToInt(RegionSet::size).sum();
+  }
 
   RegionSet getRegions(GroupId group) {
     return claims.getOrDefault(group, RegionSet.EMPTY);

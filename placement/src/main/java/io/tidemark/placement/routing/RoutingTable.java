@@ -10,6 +10,7 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.Limits;
 import io.tidemark.api.RegionSet;
 import io.tidemark.api.Route;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.GetRouteChangesResponse;
 import io.tidemark.api.proto.GroupHeartbeat;
 import io.tidemark.api.proto.GroupRoute;
@@ -40,6 +41,9 @@ public final class RoutingTable {
   private static final int REPORT_EXPIRY_INTERVALS = 10;
 
   private static final int LEADER_TIMEOUT_INTERVALS = 3;
+
+  /** Beyond this count, a group's first report waits for {@link #indexNextGroup}. */
+  private static final int MAX_EAGER_REGION_COUNT = 10_000;
 
   private sealed interface Change {}
 
@@ -76,21 +80,47 @@ public final class RoutingTable {
     if (previous == null ? heartbeat.hasParentSequence() : !isSuccessor(heartbeat, previous)) {
       return false;
     }
-    List<Route> changedRoutes = routes.applyDifference(group, decodeDifference(group, heartbeat));
+    List<Route> changedRoutes = List.of();
+    if (previous == null && routes.countRegions() > MAX_EAGER_REGION_COUNT) {
+      routes.addUnindexedGroup(
+          group, RegionSet.copyOf(decodeRanges(heartbeat.getAddedRegionsList())));
+    } else {
+      changedRoutes = routes.applyDifference(group, decodeDifference(group, heartbeat));
+    }
     GroupRoute route = createGroupRoute(leader, heartbeat, routes.getRegions(group).size());
     reports.put(group, new GroupReport(route, heartbeat.getSequence(), ticker.read()));
     if (previous == null || !hasSameNodes(previous.route(), route)) {
       changeLog.appendChange(new GroupChange(route));
     }
+    recordChanges(changedRoutes);
+    return true;
+  }
+
+  /** Indexes the regions of one group, or returns false if all are indexed. */
+  public synchronized boolean indexNextGroup() {
+    if (!routes.hasUnindexedGroups()) {
+      return false;
+    }
+    recordChanges(routes.indexNextGroup());
+    return true;
+  }
+
+  private void recordChanges(List<Route> changedRoutes) {
     for (Route changed : changedRoutes) {
       changeLog.appendChange(new RouteChange(changed.toMessage()));
       pages.invalidatePages(changed.range());
     }
-    return true;
   }
 
   /** Returns a page of the routes in {@code range}, and the route of each of {@code keys}. */
   public synchronized ListRoutesResponse listRoutes(KeyRange range, int limit, List<Key> keys) {
+    if (routes.hasUnindexedGroups()) {
+      if (limit > 1) {
+        throw new UnavailableException("the placement leader is still indexing the regions");
+      }
+      recordChanges(routes.indexKey(range.startKey()));
+      keys.forEach(key -> recordChanges(routes.indexKey(key)));
+    }
     List<Route> found = routes.streamRoutes(range).limit(limit + 1L).toList();
     List<Route> page = found.subList(0, Math.min(limit, found.size()));
     var response = ListRoutesResponse.newBuilder().setVersion(changeLog.getVersion());

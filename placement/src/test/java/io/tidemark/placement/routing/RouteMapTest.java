@@ -32,14 +32,22 @@ class RouteMapTest {
     var groupsByStartKey = new TreeMap<Integer, Integer>();
     groupsByStartKey.put(0, 0);
     RegionSet[] reportsInFlight = {RegionSet.EMPTY, RegionSet.EMPTY, RegionSet.EMPTY};
+    if (seed % 2 == 1) {
+      map.addUnindexedGroup(new GroupId(0), listRegions(groupsByStartKey, 0));
+      map.addUnindexedGroup(new GroupId(1), RegionSet.of(createRange(3, 9)));
+    }
     for (int step = 0; step < 100; step++) {
+      if (map.hasUnindexedGroups() && random.nextInt(50) == 0) {
+        changes.addAll(map.indexNextGroup());
+      }
       int key = random.nextInt(1, KEY_COUNT);
       int group = random.nextInt(GROUP_COUNT);
-      switch (random.nextInt(5)) {
+      switch (random.nextInt(6)) {
         case 0 -> groupsByStartKey.put(key, groupsByStartKey.floorEntry(key).getValue());
         case 1 -> groupsByStartKey.remove(key);
         case 2 -> groupsByStartKey.put(groupsByStartKey.floorKey(key), group);
         case 3 -> reportsInFlight[group] = listRegions(groupsByStartKey, group);
+        case 4 -> changes.addAll(map.indexKey(createRange(key, key + 1).startKey()));
         default -> changes.addAll(applyReport(map, group, reportsInFlight[group]));
       }
     }
@@ -49,6 +57,7 @@ class RouteMapTest {
 
     for (int key = 0; key < KEY_COUNT; key++) {
       KeyRange range = createRange(key, key + 1);
+      changes.addAll(map.indexKey(range.startKey()));
       var expectedGroup = new GroupId(groupsByStartKey.floorEntry(key).getValue());
       assertThat(map.streamRoutes(range).map(Route::group))
           .as("seed=%d, key=%d", seed, key)
