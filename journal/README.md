@@ -50,6 +50,7 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [The coverage map: one shared timestamp per group](coverage-map.md)
 - [The coordinator at 600,000 and 6 million regions](coordinator-scale.md)
 - [Many tasks and the owner's heap](task-memory.md)
+- [The time of a clean failover](failover-time.md)
 
 ## Restore and storage
 

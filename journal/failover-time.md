@@ -1,0 +1,98 @@
+# The time of a clean failover
+
+## Problem
+
+The lag must stay within 4 s across a kill, pause or restart of any role. With a flush interval of 250 ms the steady lag is
+0.3 s on five nodes, and a paused placement leader still cost 5.4 s. The logs divided each case into these terms.
+
+| Fault | Terms before |
+|---|---|
+| The owner dies | 3.0-3.2 s for its session to expire, and 0.2-0.5 s for the first publish |
+| The placement leader dies | The same session |
+| The placement leader pauses | The session, and callers that waited 1 s, 2 s and again 2 s for the paused server |
+| The placement leader stops cleanly | 2.4 s until the successor's clock had passed the bound |
+| ZooKeeper's leader dies | A short election, and a client that sleeps for up to 1 s before each attempt |
+
+Two more terms exist only at 300 nodes and 600,000 regions, and were measured on the component alone: a new owner's
+[object checks](#a-new-owners-object-checks), and a new placement leader's [route index](#a-new-placement-leaders-routes).
+
+The floor is the steady lag, plus the shortest silence that proves a failure, plus one flush and publish. A lost packet is
+sent again after 0.2, 0.6 and 1.4 s, so that silence cannot be much under 1.5 s at 10% loss. That gives about 2 s.
+
+## Result
+
+Five nodes, 800 writes/s, a 250 ms interval, on a shared machine at a load average of 30-120. The figure is the maximum lag in
+seconds, from one run each. Each row changed for one reason, so it also shows what that change gains by itself.
+
+RESULTS
+
+## Detection
+
+| Option | Verdict |
+|---|---|
+| A session of 1.5 s | A client gives up its session when it is disconnected for that long, so a pause of ZooKeeper's leader would end every term. A new ZooKeeper leader also restarts all timeouts, which adds the two when one machine holds both leaders. |
+| A standby probes the leader | Two candidates with a bad link between them would depose each other without end. |
+| A standby watches a heartbeat in ZooKeeper | After an outage of ZooKeeper, the leader's first heartbeat races the standby's deletion. |
+| **Both: a late heartbeat, then a failed probe, then a deletion that is conditional on the heartbeat's version** | Built |
+
+The condition also covers a standby that was paused itself, because the heartbeat has changed when it resumes. A pause of the
+leader for over 1.5 s now ends its term, where it took about 3 s before. That cannot be avoided: it looks the same as the pause
+that must cost under 4 s.
+
+The first plan wrote the heartbeat into the leader's election znode. Curator's latch sets a one-time watch on that znode and
+acts only on a deletion, so a write would have left the successor waiting forever.
+
+The first version read the leader from ZooKeeper before it probed. When ZooKeeper's leader failed at the same time, the probe
+began only after that election, and the lag was 3.99 s. The heartbeat now names its author.
+
+## Timestamps
+
+The lease used to be safe because it ended before the session could. A deposal is sooner, so the successor now waits by itself:
+for one lease after it first saw the last heartbeat, on its monotonic clock. That holds however the term ended. The lease fell
+from 2.4 s to 2 s. A shorter one would stop transactions whenever ZooKeeper's leader pauses, which a client notices after 2 s.
+
+A leader that stops cleanly could lower the bound to its last timestamp, but the coordinators and each placement server's copy rely
+on a bound that only rises. It writes a separate record instead, which holds only while the bound's zxid is unchanged. A leader
+that is still waiting for its own predecessor writes none.
+
+Shorter timeouts for the callers were the first idea. They would cancel every call of a distant or overloaded client. Now a pending
+call asks the other servers every 200 ms, and is cancelled only when one of them issues a timestamp. Heartbeats of nodes use the
+same code, and lost their own retry loop.
+
+## A new owner's object checks
+
+A report relies on up to 120 footers, so 20 upload teams give a new owner 2,400 objects to check. On MinIO, 2,400 requests took
+a cold JVM 2.4 s and 12 CPU-seconds, and a warm one 0.6-0.8 s.
+
+| Option | Verdict |
+|---|---|
+| Skip a segment whose offsets are recorded | Wrong: another run may have supplied those offsets, and an idle run has none |
+| Nodes forget what an owner has confirmed | Wrong for an owner whose mount is an old copy |
+| A full report for each new subscription | One more flush in every failover, and the checks of the unrecorded segments remain |
+| **The checkpoint object lists each run's found sequences** | Built. It is trusted as the recorded offsets are, because it comes through the same handle. |
+
+What remains is the objects since the last publish: about 150 by calculation. The checkpoint grows by about 60 bytes a node.
+
+## A new placement leader's routes
+
+A transaction on a region that has just moved needs a lookup, and holds its locks meanwhile. A new leader took 5.3 and 6.1 s to
+index 300 reports of 2,000 regions, and could not answer for a group until its turn. It now stores the reports first, in 0.7 and
+1.2 s, searches them for each requested key, and indexes them in the background. A listing of routes, which a scan needs, waits
+for that index. Before, it saw gaps.
+
+## The search for lineages
+
+An owner that claims a checkpoint older than 30 s reads the last footer of each run. It listed every object since the checkpoint,
+one page after another. It now bisects the period, and skips each part that has the same runs at both ends. `LastSegmentSearchTest`
+counts 2 listings for a stall of any length, and under 25 with a restart and an outage in 22 hours.
+
+That search misses a run that began and ended inside a skipped part. After a leaderless rejoin, such a run could hold the only
+evidence of lost entries, so nothing is skipped then. That case still costs a request for each 1,000 objects or so, but 32 at a time.
+
+## What was kept
+
+- `StandbyWarmUp`. A rebuild at full size takes 0.89-1.03 s without it and 0.61-0.75 s with it ([coordinator-scale.md](coordinator-scale.md)),
+  and the target is 1 s.
+- The heap estimate. Counted bytes exist only after a task's reports have arrived. `task start` must decide before that, and so
+  must a new owner, which would otherwise load every suspended task at once. A count could only be a second mechanism.
+- Raft's election timeout of 1 s. A dead node costs about 2 s, and a shorter timeout would move leaders under overload.
