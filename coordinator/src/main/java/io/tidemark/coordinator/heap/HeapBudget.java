@@ -40,9 +40,6 @@ public record HeapBudget(
   /** Lower, so that the error of a sample does not suspend and resume a task repeatedly. */
   private static final double RESUMPTION_RATIO = 0.6;
 
-  /** Half of the rate of three coordinators that share one core. */
-  private static final long MIN_REBUILT_BYTES_PER_SECOND = 10 << 20;
-
   public static HeapBudget create(CoordinatorContext context, RegionSample sample) {
     return new HeapBudget(
         Runtime.getRuntime().maxMemory(),
@@ -65,13 +62,6 @@ public record HeapBudget(
                   Math.ceilDiv(requiredBytes, 1 << 20),
                   (maxHeapBytes / 2) >> 20));
     }
-  }
-
-  /**
-   * Returns how long a new owner with little CPU time takes to rebuild the coverage of all tasks.
-   */
-  public Duration estimateMaxRebuildTime(RegistryState registry) {
-    return Duration.ofSeconds(estimateBytes(registry) / MIN_REBUILT_BYTES_PER_SECOND);
   }
 
   long estimateBytes(RegistryState registry) {

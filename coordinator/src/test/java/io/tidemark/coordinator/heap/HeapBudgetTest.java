@@ -93,14 +93,6 @@ class HeapBudgetTest {
         .containsExactly(new IncarnationId("task-1"));
   }
 
-  @Test
-  void rebuildTimeGrowsWithTheCoverage() {
-    RegistryState registry = createRegistry(nCopies(15, KeyRanges.ALL));
-
-    assertThat(createBudget(5, 1000, 10).estimateMaxRebuildTime(registry)).isZero();
-    assertThat(createBudget(5, 200_000, 10).estimateMaxRebuildTime(registry)).hasSeconds(24);
-  }
-
   /** The heap is 4 GiB. The keys of the 1,000 sampled regions start with the numbers from 1000. */
   private static HeapBudget createBudget(int nodeCount, int regionCount, int keyBytes) {
     String suffix = "x".repeat(keyBytes - 4);
