@@ -24,7 +24,17 @@ sent again after 0.2, 0.6 and 1.4 s, so that silence cannot be much under 1.5 s 
 Five nodes, 800 writes/s, a 250 ms interval, on a shared machine at a load average of 30-120. The figure is the maximum lag in
 seconds, from one run each. Each row changed for one reason, so it also shows what that change gains by itself.
 
-RESULTS
+| Fault | Before | After |
+|---|---|---|
+| The owner is killed | 3.76 | 2.19 |
+| The owner is paused | not run | 1.99 |
+| The owner is stopped | 0.48 | not run |
+| The placement leader is killed | 3.45 | 2.33 |
+| The placement leader is paused | 5.37 | 2.27 |
+| The placement leader is stopped | 2.65 | 0.45 |
+| ZooKeeper's leader is killed | 1.31 | 0.89 |
+| ZooKeeper's leader is paused | 2.67 | 2.46 |
+| A node is killed (before) or paused (after); unchanged code | 2.00 | 2.16 |
 
 ## Detection
 

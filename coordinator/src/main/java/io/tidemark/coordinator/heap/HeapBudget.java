@@ -13,7 +13,6 @@ import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskIntent;
 import io.tidemark.metadata.task.TaskRecord;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
