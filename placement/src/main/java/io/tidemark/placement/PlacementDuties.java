@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** Probes whether this placement server could perform the duties of the leader. Thread-safe. */
 final class PlacementDuties {
@@ -22,13 +21,10 @@ final class PlacementDuties {
   /** One reachable node suffices, because it relays the calls of the others. */
   private static final String ROUTING_DUTY = "reach a node";
 
-  /** Outlasts a pause of this process. */
-  private static final int STALLED_PROBE_COUNT = 3;
-
   private final Membership membership;
   private final ChannelPool channels;
   private volatile ClockComparison clocks = new ClockComparison(Map.of());
-  private final AtomicInteger unansweredProbeCount = new AtomicInteger();
+  private volatile boolean isCutOff;
 
   /** Blocks for up to a second, so that the first term already knows the nodes' clocks. */
   PlacementDuties(Membership membership, ChannelPool channels) {
@@ -40,12 +36,12 @@ final class PlacementDuties {
   /** Calls the nodes, and returns the error of each duty that fails. */
   Map<String, String> probeDuties() {
     pingNodes(membership.getCachedMembers(MemberRole.NODE));
-    return listErrors(1);
+    return listErrors();
   }
 
   /** Never blocks. */
   Set<String> listStalledDuties() {
-    return listErrors(STALLED_PROBE_COUNT).keySet();
+    return listErrors().keySet();
   }
 
   /**
@@ -65,17 +61,17 @@ final class PlacementDuties {
 
   private void pingNodes(List<Member> nodes) {
     var comparison = new ClockComparison(NodeSample.pingNodes(nodes, channels));
-    boolean isUnanswered = comparison.readings().isEmpty() && !nodes.isEmpty();
-    unansweredProbeCount.updateAndGet(count -> isUnanswered ? count + 1 : 0);
+    isCutOff = comparison.readings().isEmpty() && !nodes.isEmpty();
+
     if (!comparison.readings().isEmpty()) {
       clocks = comparison;
     }
   }
 
-  private Map<String, String> listErrors(int minUnansweredProbeCount) {
+  private Map<String, String> listErrors() {
     Map<String, String> errors = new HashMap<>();
     findClockError().ifPresent(error -> errors.put(TIMESTAMP_DUTY, error));
-    if (unansweredProbeCount.get() >= minUnansweredProbeCount) {
+    if (isCutOff) {
       errors.put(ROUTING_DUTY, "none answers");
     }
     return errors;

@@ -13,13 +13,12 @@ import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.metadata.watchdog.NodeSample;
 import io.tidemark.runtime.concurrent.ConcurrentCalls;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -77,15 +76,11 @@ public record OwnerDuties(CoordinatorContext context) {
   /** Fails unless more leaders upload to this location than to the owner's. */
   private void findUploads(TaskSpec spec, MissingUploads missing) {
     TaskStorage storage = context.storages().getStorage(spec);
-    Map<String, Boolean> isFoundByName = new ConcurrentHashMap<>();
-    ConcurrentCalls.runAll(
-        Set.copyOf(missing.getObjectNamesList()),
-        CONCURRENT_LOOKUP_COUNT,
-        name -> isFoundByName.put(name, storage.containsObject(name)));
-    long foundCount =
-        missing.getObjectNamesList().stream()
-            .filter(name -> isFoundByName.getOrDefault(name, false))
-            .count();
+    int foundCount =
+        Collections.frequency(
+            ConcurrentCalls.mapAll(
+                missing.getObjectNamesList(), CONCURRENT_LOOKUP_COUNT, storage::containsObject),
+            true);
     if (foundCount <= missing.getFoundLeaderCount()) {
       throw new UnavailableException(
           "this coordinator's storage location lacks the uploads of %d nodes"

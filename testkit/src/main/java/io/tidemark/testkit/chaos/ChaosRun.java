@@ -23,6 +23,7 @@ import io.tidemark.testkit.checker.HistoryChecker;
 import io.tidemark.testkit.fault.Fault;
 import io.tidemark.testkit.fault.FaultCluster;
 import io.tidemark.testkit.fault.FaultInjector;
+import io.tidemark.testkit.fault.FaultKind;
 import io.tidemark.testkit.recording.LifecycleEvent.Bounds;
 import io.tidemark.testkit.recording.LifecycleEvent.Task;
 import io.tidemark.testkit.recording.Recorder;
@@ -39,10 +40,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -61,6 +64,19 @@ public final class ChaosRun {
           Duration.ofSeconds(60),
           /* burst= */ null,
           SharedKeys.NONE);
+
+  /** The checkpoint must advance during each of these, if it is the only fault. */
+  private static final Set<FaultKind> PARTIAL_FAULTS =
+      EnumSet.of(
+          FaultKind.CUT_LINKS,
+          FaultKind.CUT_FROM_NODES,
+          FaultKind.ISOLATE_EXCEPT_METADATA,
+          FaultKind.DROP_LARGE_PACKETS,
+          FaultKind.DROP_LARGE_PACKETS_ON_LINKS,
+          FaultKind.NO_FILE_DESCRIPTORS,
+          FaultKind.CLOCK_OFF_BY_AN_HOUR);
+
+  private static final int MAX_PARTIAL_FAULT_LAG_SECONDS = 10;
 
   private final ChaosOptions options;
   private final Consumer<String> progress;
@@ -171,6 +187,15 @@ public final class ChaosRun {
       var round =
           new Round(faults, monitor.takeMaxLagSeconds(), stopwatch.elapsed().toMillis() / 1e3);
       rounds.add(round);
+      if (faults.size() == 1 && PARTIAL_FAULTS.contains(faults.getFirst().kind())) {
+        findings.checkCondition(
+            BOUNDED_LAG,
+            round.maxLagSeconds() <= MAX_PARTIAL_FAULT_LAG_SECONDS,
+            "a lag of %s s under %s; the limit is %s s",
+            round.maxLagSeconds(),
+            faults,
+            MAX_PARTIAL_FAULT_LAG_SECONDS);
+      }
       progress.accept(
           "  maximum lag %.1f s, recovery %.1f s"
               .formatted(round.maxLagSeconds(), round.recoverySeconds()));
