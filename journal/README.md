@@ -31,6 +31,7 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [Safety audit](audit.md)
 - [Safety audit of 0.3.0](audit-0.3.0.md)
 - [Safety audit of 0.4.0](audit-0.4.0.md)
+- [Safety audit of 0.5.0](audit-0.5.0.md)
 - [Using the product at its limits](limits.md)
 - [Why long and bulk transactions did not commit](lock-expiry.md)
 

@@ -1,0 +1,122 @@
+# Safety audit of 0.5.0
+
+This is a model audit of the fixes for identity, metadata, integrity, storage location, keys and retention since 0.4.0. The
+model that did it wrote none of that code. It also ran, but did not read, the lag work that landed meanwhile. Every run used
+3 to 6 nodes on one shared, overloaded machine, so the times below are indications only.
+
+## Promises
+
+| Promise | Check | Result |
+|---|---|---|
+| A checkpoint is restorable, and a restore is exact | Exports at sampled checkpoints against the clients' history; the `chaos` checker | One violation, fixed (finding 1) |
+| The checkpoint never falls | `checkpoint.json` read every 100 ms; every recorded PUT | Held |
+| Only the current owner publishes, and not after a removal | Every recorded PUT and acknowledgement in `chaos` | Held |
+| No acknowledged commit is lost or misread | Final scans, reads and timestamp order against the history | Held |
+| With one fault, commits and the checkpoint go on unaided | Publishes while the fault lasts | Two stalls (findings 4 and 5) |
+| Status names the cause | `task status` for a wrong mount, keyset or clock | Held for nodes; see "Open" |
+| A cluster of 0.4.0 upgrades under load | Two upgrades | Held |
+| No object is deleted before its replacement is checked | Reading, and a test | One violation, narrowed (finding 2) |
+
+## Findings
+
+1. **An empty mount disabled the key check.** A node that started on an empty mount found no key record, and took the task for
+   one of 0.4.0, which permits every key. Once the mount was repaired, it uploaded under its foreign key until its next
+   refresh, up to 30 s later. The owner found those objects and published. On a cluster, status stayed green and four of five exports
+   failed with "wrong encryption keyset". Absence was taken as permission, which the rest of this release avoids. An absent record
+   now counts only beside `checkpoint.json`. Rereading the record when the handle changes would not have been enough, because a
+   sealed segment is retried until it lands. With the fix, status names the node and every export is exact.
+2. **A same-size overwrite of a compacted file passed the inventory**, so garbage collection deleted the segments behind it. The
+   inventory now reads the footer of each file that is newer than its manifest. Refusing such files would condemn intact copies,
+   and reading every file again would double the compactor's reads. Damage that keeps the footer or the modification time
+   still needs `backup verify`.
+3. **`chaos` could not check its own recording**, first with `--encrypt` (the key record is not encrypted), and then at all (combined
+   objects). Both are fixed, and the two recordings were checked afterward with the same rules.
+4. **An owner without file descriptors stalled the checkpoint** for the whole 27 s of the fault, in the first run. By reading, it had to
+   connect to a standby before it could resign. Two later runs, one with the progress rule, had a lag below 1 s, but they limited the owner alone.
+5. **An owner on an old copy of the storage stalled it for 32 s.** Its healthy successor resigned in turn: the compactor, with a
+   grace period of 5 s, had deleted reported segments that the copy still held. The location probe now uses each leader's
+   newest object, and one repeat had a lag of 0.9 s.
+
+## Fault matrix
+
+`x` means that the fault was injected under recorded load, and that the exports or the store then equaled the history.
+Most rows hit the active process of all five roles at once, for about 8 s. A hung or failing disk and a thread limit came from a
+preloaded library, descriptor and file size limits from `prlimit`, and a lack of memory from a restart with a 12 MB heap.
+
+| Fault | Node | Metadata | Placement | Coordinator | Compactor |
+|---|---|---|---|---|---|
+| Kill, pause, clock 120 s behind | x | x | x | x | x |
+| Clock 1 h ahead | | | x | | x |
+| Empty, old, full, hung or failing disk | x | x | x | x | x |
+| Flipped bit | x | x | | | |
+| No threads, descriptors or memory | x | x | x | x | x |
+| Foreign certificate, wrong `cluster_id` | x | x | x | x | x |
+| Duplicate process | x | | | x | x |
+| Reused address | x | x | x | x | |
+| Wrong keyset, empty mount, old copy as mount | x | no storage | no storage | x | x |
+| Partition | x | x | x | x | x |
+
+The reused addresses of metadata, placement and coordinator come from one scenario, in which a new cluster replaces a lost one
+at the same ports while two old nodes survive. Not tried: the blank cells, the loss of unsynced writes, links that drop only
+large packets, and five metadata servers. A short limit on threads or descriptors harms only a process that needs a new one.
+
+The seven scenarios that lost commits or returned wrong keys on 0.4.0 now pass: a duplicate name, a reused address, survivors
+of another cluster, an old ZooKeeper disk, and a flipped bit in a ZooKeeper log, an SST file and a snapshot's metadata.
+
+`chaos` ran with four shared keys at 5 payments a second each, which is not its usual workload:
+
+| Seed | Faults | Rounds | Violations |
+|---|---|---|---|
+| 90211 | Identity, metadata, disk and location faults; encrypted | 12 | None |
+| 55871 | Drawn from all kinds; TLS, encrypted | 15 | None |
+| 31337007 | Drawn from all kinds; encrypted | 6 | None |
+
+The first two recordings were checked after finding 3, against a bucket rebuilt from the recorded writes and without the final
+scan of the store. Their replicas compared digests every 10 s, and none was falsely outvoted.
+
+## Upgrade
+
+Eleven processes of 0.4.0 with TLS, an encrypted task, a paused task, a compactor, churn and a client of 0.4.0 were restarted one
+at a time, in two different orders. The mixed cluster published after every step, with a lag of at most 2.7 s and no pause in
+commits above 2.2 s. Version 2 activated only after the last process. All 7,657 and 9,734 transactions committed. The store, five
+exports, the resumed task and a restore into a new cluster equaled the history.
+
+## Scenarios through the CLI
+
+| Scenario | Result |
+|---|---|
+| One node has a rotated keyset | Status names it, its group moves and later returns; lag 3.6 s |
+| A name is removed and started again | `backup changes` and `backup verify` list both incarnations and fail |
+| A renamed copy is compacted | It stays exact, also when moved away from the original |
+| Placement and compactor 1 h ahead, retention 10 m | No time is lost, and `backup check` fails |
+| One task paused under churn for 100 s | The other's median segment stays at 1.1 to 1.4 kB; there was no run of 0.4.0 to compare |
+
+## A peer's shutdown record as its answer
+
+A replica accepts a stopped peer's shutdown record in place of that peer's answer, which the model of the rejoin rule did not
+cover. The model was extended so that a surveying member may keep a record and use it at any later time. No committed entry is
+lost with three terms, one entry and three restarts (227,606 states), or with demotion, two terms, three entries and two restarts
+(981,996 states). A control that keeps the record across the reader's own restart loses an entry in six steps. The model's surveys
+are atomic, so it does not check the order of reading records before answers.
+
+## Replaced tests
+
+Every changed or deleted assertion was read. All but two changes are as strict as before, or follow an intended change.
+
+- `BackupMaintainerTest` allows `earliest_ts` to be one compaction interval earlier. The limit that protects data is still exact,
+  and `RetentionTest` asserts exact values.
+- Five planted bugs name a unit test instead of the simulation. Those tests catch all five, but nothing shows any longer that the
+  simulation would.
+
+## Open
+
+- A task that 0.4.0 started permits every key until `keyset add` runs. So does any task whose key record is deleted, for a process
+  that starts afterward.
+- With a sole placement server 1 h ahead, `task status` showed no lag and no blocker. This run preceded the clock check.
+- By reading: a removal is confirmed in the owner's storage location, so an owner on an old copy would confirm it there.
+- A read error that passes counts as damage, so an intact replica is rebuilt. The other voters must be intact first.
+
+## Wrong guesses
+
+Reading suggested that new nodes would register again a task that a coordinator of 0.4.0 had removed, and that an empty segment
+list would bypass the owner's check. The first is guarded by the protocol version, and a current agent never sends the second.
