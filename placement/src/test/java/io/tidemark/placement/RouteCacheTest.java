@@ -83,6 +83,16 @@ class RouteCacheTest {
   }
 
   @Test
+  void keysOfOneRequestShareLookups() {
+    List<Key> keys = IntStream.range(0, 600).mapToObj(index -> createKey(100 * index)).toList();
+
+    assertThat(cache.groupKeys(keys, createDeadline()).keySet())
+        .map(GroupId::value)
+        .containsExactly(0, 100, 200);
+    assertThat(lookupCount).hasValueLessThan(5);
+  }
+
+  @Test
   void oneRefreshDeliversEveryMove() {
     assertRoutesAreCurrent(cache);
     var random = new Random(2);

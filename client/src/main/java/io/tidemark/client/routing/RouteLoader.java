@@ -151,9 +151,11 @@ final class RouteLoader implements AutoCloseable {
     missingKeys.removeIf(key -> !isMissing(key));
     while (!round.keys.isEmpty() || !round.groups.isEmpty()) {
       List<Key> keys = round.keys.stream().limit(Limits.MAX_ROUTE_LOOKUP_KEYS).toList();
-      lookUpRoutes(keys, round.groups);
+      List<Key> pageKeys = keys.stream().filter(missingKeys::contains).toList();
+      lookUpRoutes(keys, pageKeys, round.groups);
       round.groups.clear();
-      keys.forEach(round.keys::remove);
+      keys.stream().filter(key -> !missingKeys.contains(key)).forEach(round.keys::remove);
+      pageKeys.stream().limit(Limits.MAX_ROUTE_PAGE_KEYS).forEach(round.keys::remove);
       round.keys.removeIf(key -> missingKeys.contains(key) && !isMissing(key));
     }
   }
@@ -162,12 +164,12 @@ final class RouteLoader implements AutoCloseable {
     return routes.findGroup(key).isEmpty();
   }
 
-  private void lookUpRoutes(List<Key> keys, Set<Integer> groups) {
-    var cache = RouteCacheRequest.newBuilder().setSince(version).addAllGroups(groups);
-    keys.stream()
-        .filter(this::isMissing)
-        .limit(Limits.MAX_ROUTE_PAGE_KEYS)
-        .forEach(key -> cache.addMissingKeys(key.toByteString()));
+  private void lookUpRoutes(List<Key> keys, List<Key> missingKeys, Set<Integer> groups) {
+    var cache =
+        RouteCacheRequest.newBuilder()
+            .setSince(version)
+            .addAllMissingKeys(Lists.transform(missingKeys, Key::toByteString))
+            .addAllGroups(groups);
     Key firstKey = keys.isEmpty() ? Key.MINIMUM : keys.getFirst();
     var request =
         ListRoutesRequest.newBuilder()

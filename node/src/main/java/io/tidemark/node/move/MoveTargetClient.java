@@ -23,16 +23,17 @@ public final class MoveTargetClient {
 
   /** Throws unless {@code target} exists and this node can reach its leader. */
   void checkReachable(GroupId target) {
-    sendRequest(ImportPageRequest.newBuilder().setGroup(target.value()).build());
+    sendRequest(ImportPageRequest.newBuilder().setGroup(target.value()).build(), attemptTimeout);
   }
 
   /** Returns once {@code target} has applied {@code page}. */
   void importPage(GroupId target, MovePage page) {
-    sendRequest(ImportPageRequest.newBuilder().setGroup(target.value()).setPage(page).build());
+    sendRequest(
+        PageCodec.encodeRequest(target, page),
+        page.getFile().isEmpty() ? attemptTimeout : FILE_TIMEOUT);
   }
 
-  private void sendRequest(ImportPageRequest request) {
-    Duration timeout = request.getPage().getFile().isEmpty() ? attemptTimeout : FILE_TIMEOUT;
+  private void sendRequest(ImportPageRequest request, Duration timeout) {
     caller.callLeader(
         new GroupId(request.getGroup()),
         timeout.multipliedBy(2),

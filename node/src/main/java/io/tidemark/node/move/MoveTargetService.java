@@ -35,10 +35,7 @@ public final class MoveTargetService extends MoveTargetGrpc.MoveTargetImplBase {
         () -> {
           HostedGroup group = groups.getLedGroup(new GroupId(request.getGroup()));
           if (request.hasPage()) {
-            replicatePage(group, request.getPage());
-          }
-          if (request.getPage().hasHandoff()) {
-            installListener.run();
+            replicatePage(group, PageCodec.decodePage(request));
           }
           return GroupAdminResponse.getDefaultInstance();
         });
@@ -52,6 +49,9 @@ public final class MoveTargetService extends MoveTargetGrpc.MoveTargetImplBase {
     } else {
       budget.runWithinBudget(
           fileBytes, () -> fileReplicator.replicateCommand(group, command, fileBytes));
+    }
+    if (page.hasHandoff()) {
+      installListener.run();
     }
   }
 }

@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -143,14 +144,19 @@ public final class RoutingTable {
 
   /** Answers {@code request} at one version, with {@code limit} in place of its own. */
   public synchronized ListRoutesResponse lookUpRoutes(ListRoutesRequest request, int limit) {
-    ListRoutesResponse response =
-        listRoutes(
-            KeyRange.fromMessage(request.getRange()),
-            limit,
-            decodeKeys(request.getKeysList(), Limits.MAX_ROUTE_LOOKUP_KEYS));
-    return request.hasCache()
-        ? response.toBuilder().setCache(createCacheUpdate(request.getCache())).build()
-        : response;
+    KeyRange range = KeyRange.fromMessage(request.getRange());
+    List<Key> keys = decodeKeys(request.getKeysList(), Limits.MAX_ROUTE_LOOKUP_KEYS);
+    if (!request.hasCache()) {
+      return listRoutes(range, limit, keys);
+    }
+    Set<Key> missingKeys =
+        Set.copyOf(
+            decodeKeys(request.getCache().getMissingKeysList(), Limits.MAX_ROUTE_LOOKUP_KEYS));
+    return listRoutes(
+            range, limit, keys.stream().filter(key -> !missingKeys.contains(key)).toList())
+        .toBuilder()
+        .setCache(createCacheUpdate(request.getCache()))
+        .build();
   }
 
   private RouteCacheUpdate createCacheUpdate(RouteCacheRequest request) {

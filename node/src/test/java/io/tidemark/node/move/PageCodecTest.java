@@ -1,0 +1,31 @@
+package io.tidemark.node.move;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.node.proto.ImportPageRequest;
+import io.tidemark.store.proto.MovePage;
+import org.junit.jupiter.api.Test;
+
+class PageCodecTest {
+  private final MovePage page = MovePage.newBuilder().setSequence(4).build();
+  private final ImportPageRequest request = PageCodec.encodeRequest(new GroupId(1), page);
+
+  @Test
+  void refusesPageThatChangedInTransit() {
+    var changed =
+        request.toBuilder().setPage(page.toBuilder().setSequence(5).build().toByteString());
+
+    assertThat(PageCodec.decodePage(request)).isEqualTo(page);
+    assertThatThrownBy(() -> PageCodec.decodePage(changed.build()))
+        .isInstanceOf(UnavailableException.class);
+  }
+
+  @Test
+  void acceptsPageOfEarlierRelease() {
+    assertThat(PageCodec.decodePage(request.toBuilder().clearPageChecksum().build()))
+        .isEqualTo(page);
+  }
+}
