@@ -7,6 +7,7 @@ at that time. The [manual](../README.md#manual) describes it now.
 
 - [Watermarks from a replicated changelog](watermarks.md)
 - [Moving a region between groups](region-move-protocol.md)
+- [Moving large regions as files](moves-as-files.md)
 - [How long a commit record must live](commit-record-lifetime.md)
 - [Ownership, publishing and acknowledging commands](checkpoint-ownership.md)
 - [The owner finds every object, in one state machine](found-objects.md)
@@ -85,6 +86,7 @@ at that time. The [manual](../README.md#manual) describes it now.
 
 - [Placement: timestamps and routes](placement.md)
 - [Route lookups took placement down at 300 nodes](placement-overload.md)
+- [Routes in pages](route-pages.md)
 - [Fleet operations: placement plans, the group's leader executes](fleet-operations.md)
 - [Mutual TLS and roles](mutual-tls.md)
 - [Following the manual as a new user](production-trial.md)

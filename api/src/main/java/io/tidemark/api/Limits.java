@@ -16,8 +16,8 @@ public final class Limits {
   /** Placement ignores further keys in one route lookup. */
   public static final int MAX_ROUTE_LOOKUP_KEYS = 256;
 
-  /** Placement returns the route pages of at most this many keys in one lookup. */
-  public static final int MAX_ROUTE_PAGE_KEYS = 32;
+  /** Placement returns at most this many route pages in one lookup. */
+  public static final int MAX_ROUTE_PAGES = 32;
 
   private Limits() {}
 

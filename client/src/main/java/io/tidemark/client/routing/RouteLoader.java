@@ -155,7 +155,8 @@ final class RouteLoader implements AutoCloseable {
       lookUpRoutes(keys, pageKeys, round.groups);
       round.groups.clear();
       keys.stream().filter(key -> !missingKeys.contains(key)).forEach(round.keys::remove);
-      pageKeys.stream().limit(Limits.MAX_ROUTE_PAGE_KEYS).forEach(round.keys::remove);
+      // These have been answered even if placement has no route for them.
+      pageKeys.stream().limit(Limits.MAX_ROUTE_PAGES).forEach(round.keys::remove);
       round.keys.removeIf(key -> missingKeys.contains(key) && !isMissing(key));
     }
   }

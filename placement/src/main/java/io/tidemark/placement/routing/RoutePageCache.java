@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Limits;
 import io.tidemark.api.Route;
 import io.tidemark.api.RoutePages;
 import java.util.Collection;
@@ -36,7 +37,7 @@ final class RoutePageCache {
     this.routeReader = routeReader;
   }
 
-  /** Returns each page that contains one of {@code keys}. */
+  /** Returns the pages that contain {@code keys}, or at the limit, those of the first keys. */
   Collection<ByteString> getPages(List<Key> keys) {
     Map<Key, ByteString> pages = new TreeMap<>();
     for (Key key : keys) {
@@ -45,6 +46,9 @@ final class RoutePageCache {
       }
       Key startKey = findStartKey(key);
       pages.put(startKey, pagesByStartKey.computeIfAbsent(startKey, this::encodePage));
+      if (pages.size() == Limits.MAX_ROUTE_PAGES) {
+        break;
+      }
     }
     return pages.values();
   }

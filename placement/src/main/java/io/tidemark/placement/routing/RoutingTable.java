@@ -1,6 +1,7 @@
 package io.tidemark.placement.routing;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.function.Predicate.not;
 
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
@@ -145,27 +146,23 @@ public final class RoutingTable {
   /** Answers {@code request} at one version, with {@code limit} in place of its own. */
   public synchronized ListRoutesResponse lookUpRoutes(ListRoutesRequest request, int limit) {
     KeyRange range = KeyRange.fromMessage(request.getRange());
-    List<Key> keys = decodeKeys(request.getKeysList(), Limits.MAX_ROUTE_LOOKUP_KEYS);
+    List<Key> keys = decodeKeys(request.getKeysList());
     if (!request.hasCache()) {
       return listRoutes(range, limit, keys);
     }
-    Set<Key> missingKeys =
-        Set.copyOf(
-            decodeKeys(request.getCache().getMissingKeysList(), Limits.MAX_ROUTE_LOOKUP_KEYS));
-    return listRoutes(
-            range, limit, keys.stream().filter(key -> !missingKeys.contains(key)).toList())
-        .toBuilder()
-        .setCache(createCacheUpdate(request.getCache()))
+    List<Key> missingKeys = decodeKeys(request.getCache().getMissingKeysList());
+    List<Key> cachedKeys = keys.stream().filter(not(Set.copyOf(missingKeys)::contains)).toList();
+    return listRoutes(range, limit, cachedKeys).toBuilder()
+        .setCache(createCacheUpdate(request.getCache(), missingKeys))
         .build();
   }
 
-  private RouteCacheUpdate createCacheUpdate(RouteCacheRequest request) {
+  private RouteCacheUpdate createCacheUpdate(RouteCacheRequest request, List<Key> missingKeys) {
     GetRouteChangesResponse.Builder changes = listChanges(request.getSince()).toBuilder();
     request.getGroupsList().stream()
         .distinct()
         .flatMap(group -> Stream.ofNullable(reports.get(new GroupId(group))))
         .forEach(report -> changes.addGroups(report.route()));
-    List<Key> missingKeys = decodeKeys(request.getMissingKeysList(), Limits.MAX_ROUTE_PAGE_KEYS);
     return RouteCacheUpdate.newBuilder()
         .setChanges(changes)
         .addAllPages(pages.getPages(missingKeys))
@@ -258,8 +255,8 @@ public final class RoutingTable {
         && first.getReplicasList().equals(second.getReplicasList());
   }
 
-  private static List<Key> decodeKeys(List<ByteString> keys, int limit) {
-    return keys.stream().limit(limit).map(Key::of).toList();
+  private static List<Key> decodeKeys(List<ByteString> keys) {
+    return keys.stream().limit(Limits.MAX_ROUTE_LOOKUP_KEYS).map(Key::of).toList();
   }
 
   private static List<KeyRange> decodeRanges(List<KeyRangeMessage> messages) {
