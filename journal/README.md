@@ -42,6 +42,8 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [The agent's flush path](agent-flush-path.md)
 - [The tail of the lag](lag-tail.md)
 - [Taking lock age out of the lag](early-flush.md)
+- [The backup starved commits](later-commit.md)
+- [Floors instead of pushes](lock-floors.md)
 - [An overloaded group stalled the checkpoint](hot-group-overload.md)
 - [Running at full size](full-scale-runs.md)
 - [Moving leaderships off a slow node](slow-nodes.md)
