@@ -33,7 +33,9 @@ Batching by pair of groups gains nothing when there are more pairs than old lock
 
 Now a timer asks between flushes, and no flush waits. The checkpoint is a minimum, so it asks the 6 groups with the lowest floors
 every 100 ms: at most 18,000 requests a second at that size. A limit alone would let a cluster in which everything stalls reach
-5 s of lag, so a lock that is 1 s behind is always asked about. That costs at most one request a second for each pair of groups.
+5 s of lag, so a lock that is 1 s behind is always asked about. That costs about one request a second for each pair of groups.
+A group that is slow to close would still have been everyone's lowest, at 3,000 requests a second. So an answer that is behind delays
+the next request by half of that distance, up to 500 ms.
 
 ## Cost of one round
 One group with 2,000 regions, absent primaries in one other group, medians on a shared machine.

@@ -169,6 +169,18 @@ class FloorTest extends GroupTestBase {
   }
 
   @Test
+  void asksAGroupLessOftenWhileItIsBehind() {
+    first.applyCommands(createClose(20));
+    assertThat(flushSecondGroup(100, first)).isEqualTo(20);
+
+    for (long targetTs : List.of(139L, 140L)) {
+      tracker.beginRound(second.machine().listUnboundedTransactions(targetTs), targetTs);
+      tracker.limitDueGroups(1, /* overdueTs= */ targetTs);
+      assertThat(tracker.listDueGroups()).hasSize(targetTs == 140 ? 1 : 0);
+    }
+  }
+
+  @Test
   void messagesDoNotGrowWithTheStalledTransactions() {
     for (int index = 0; index < 5000; index++) {
       second.applyCommands(createLaterCommitPrewrite(11 + index, "a" + index, "x" + index + "=1"));

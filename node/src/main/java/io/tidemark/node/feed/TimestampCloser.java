@@ -48,7 +48,7 @@ public final class TimestampCloser {
           .register();
   private static final Histogram LOCK_LAG_SECONDS =
       LatencyHistograms.createBuilder("tidemark_node_lock_lag_seconds")
-          .help("How far locks hold a group's lowest watermark below its closed timestamp.")
+          .help("How far locks hold a group's lowest watermark below the time of its flush.")
           .register();
 
   private static final class ReplicaState {

@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.toMap;
 import com.google.common.collect.Maps;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.LockInfo;
 import io.tidemark.api.proto.ResolveLocksRequest;
@@ -18,6 +19,7 @@ import io.tidemark.store.proto.FloorResponse;
 import io.tidemark.store.proto.TransactionFloor;
 import io.tidemark.store.transaction.Lock;
 import io.tidemark.store.transaction.LockedTransaction;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +39,8 @@ import java.util.Set;
 public final class FloorTracker {
   /** Keeps a request under the message size limit. The other keys follow in the next request. */
   private static final int MAX_KEY_BYTES_PER_REQUEST = 1 << 20;
+
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(500);
 
   /** One request, and the transactions that it stands for. */
   public static final class Check {
@@ -92,6 +96,12 @@ public final class FloorTracker {
 
   private final Map<Long, Entry> entriesByStartTs = new HashMap<>();
   private final Map<GroupId, List<Entry>> dueEntriesByGroup = new HashMap<>();
+
+  /**
+   * A group whose answer was behind the target is not asked until the target reaches this value.
+   */
+  private final Map<GroupId, Long> retryTsByGroup = new HashMap<>();
+
   private long round;
   private long targetTs;
 
@@ -119,8 +129,13 @@ public final class FloorTracker {
   /**
    * Leaves only the {@code groupCount} groups with the lowest floors due in this round, and any
    * other with a floor below {@code overdueTs}. Only the lowest floor limits a checkpoint.
+   *
+   * <p>A group that is slow to close timestamps has the lowest floors for every other group. It is
+   * asked less often the further it is behind, so that the requests do not slow it more.
    */
   public void limitDueGroups(int groupCount, long overdueTs) {
+    retryTsByGroup.values().removeIf(retryTs -> retryTs <= targetTs);
+    dueEntriesByGroup.keySet().removeAll(retryTsByGroup.keySet());
     Map<GroupId, Long> lowestFloorTsByGroup =
         Maps.toMap(
             dueEntriesByGroup.keySet(),
@@ -173,6 +188,13 @@ public final class FloorTracker {
   /** Raises the floors, and returns the transactions that need {@link #relocatePrimary}. */
   public List<MovedPrimary> applyResponse(Check check, FloorResponse response) {
     var group = new GroupId(check.request.getGroup());
+    if (response.getClosedTs() < targetTs) {
+      retryTsByGroup.put(
+          group,
+          Math.min(
+              targetTs + (targetTs - response.getClosedTs()) / 2,
+              Timestamps.plus(targetTs, MAX_RETRY_DELAY)));
+    }
     Map<Long, TransactionFloor> exceptions =
         response.getExceptionsList().stream()
             .collect(
