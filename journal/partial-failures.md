@@ -73,7 +73,20 @@ between network namespaces, for 20 s unless stated. On 0.4.0 each fault of the f
 
 *With the first version, which switched after one probe. Commits are the rate during the fault against the rate before it.
 
-No leader differed after 30 s of 10% packet loss on all links (3.1 s of lag), nor after a storage outage of all processes.
+The final version ran while other work oversubscribed the machine about five times:
+
+| Fault | Maximum lag, s | Commits in all 20 s | In the last 10 s |
+|---|---|---|---|
+| Placement leader cut from one node | 5.1 | 95% | 95% |
+| Placement leader cut from all nodes; it resigns | 7.5 | 99% | 97% |
+| The placement leader reaches only ZooKeeper | 8.1 | 81% | 93% |
+| Group leader cut from the clients | 2.4 | 86% | 103% |
+| One node drops large packets | 2.9 | 102% | 102% |
+
+Two of these miss the target of 90%, because the client sends nothing while 64 transactions wait for the switch.
+
+The leaders were the same before and after 30 s of 10% packet loss on all links (two runs; 3.1 and 2.3 s of lag), and
+before and after a storage outage of all processes. A group that left its leader and returned would not show in that comparison.
 
 Four minutes of `chaos` with TLS and the five new network faults gave at most 5.4 s, except for a placement leader that reached only
 ZooKeeper: 9.8 s. It waited for three failed probes before it asked its standby. One suffices, because the rule probes again.
