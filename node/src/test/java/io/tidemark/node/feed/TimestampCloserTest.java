@@ -53,7 +53,7 @@ class TimestampCloserTest {
 
     awaitWatermarks(preparedTs);
 
-    assertThat(transactions.stream().map(Transaction::commit))
+    assertThat(transactions.stream().gather(Gatherers.mapConcurrent(64, Transaction::commit)))
         .allMatch(
             result ->
                 result instanceof CommitResult.Committed(long commitTs) && commitTs > preparedTs);
