@@ -36,6 +36,18 @@ seconds, from one run each. Each row changed for one reason, so it also shows wh
 | ZooKeeper's leader is paused | 2.67 | 2.46 |
 | A node is killed (before) or paused (after); unchanged code | 2.00 | 2.16 |
 
+These later runs have no counterpart from before. They include combined uploads.
+
+| Fault | Load average | Maximum lag |
+|---|---|---|
+| A rolling restart of placement servers, metadata servers, coordinators and nodes | 50-100 | 0.48, 0.91, 0.98 and 1.42 |
+| ZooKeeper's leader, the placement leader, the owner and a node pause together | 100 | **4.44**; both deposals had happened after 2.6 s |
+| The uploading node is paused | 240 | **4.27** |
+| The owner of 15 tasks over 200,000 regions is killed | 230 | **20.5 and 5.2** |
+
+Sixteen pauses of 1 s of the owner or the placement leader caused no election. At a load average of 230 on 32 cores, only the
+three leaders that had been killed were deposed. Packet loss was not tested, and nothing was run at full size.
+
 ## Detection
 
 | Option | Verdict |
@@ -82,6 +94,10 @@ a cold JVM 2.4 s and 12 CPU-seconds, and a warm one 0.6-0.8 s.
 | **The checkpoint object lists each run's found sequences** | Built. It is trusted as the recorded offsets are, because it comes through the same handle. |
 
 What remains is the objects since the last publish: about 150 by calculation. The checkpoint grows by about 60 bytes a node.
+
+The simulation then failed on one seed, and this change was the suspect. It had only shifted the random choices. A group had
+dropped a stream that began at offset 4, a node had opened it again at 8, and the owner merged `[4, 4)` and `[8, 8)` into offsets
+that it had never found. `FoundOffsets` now merges only ranges that touch.
 
 ## A new placement leader's routes
 

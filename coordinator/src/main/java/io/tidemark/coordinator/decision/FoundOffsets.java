@@ -19,9 +19,19 @@ final class FoundOffsets {
   /** The last offset of each interval that does not adjoin its prefix yet, by first offset. */
   private final Map<GroupId, NavigableMap<Long, Long>> detachedIntervals = new HashMap<>();
 
-  /** Records the first offset of a stream, and that it has no hole within {@code offsets}. */
+  /**
+   * Records the first offset of a stream, and that it has no hole within {@code offsets}. Ignores
+   * offsets that a gap separates from the known prefix: a group drops the stream of an ended task,
+   * and a node that does not know of the end yet can open it again at a later offset.
+   */
   void addPrefix(GroupId group, OffsetRange offsets) {
-    prefixes.merge(group, offsets, OffsetRange::span);
+    prefixes.merge(
+        group,
+        offsets,
+        (known, added) ->
+            added.first() <= known.last() && known.first() <= added.last()
+                ? known.span(added)
+                : known);
     extendPrefix(group);
   }
 
@@ -36,7 +46,9 @@ final class FoundOffsets {
   /** Returns whether {@code stream} has no hole up to the offset of its watermark. */
   boolean containsStream(StreamFlush stream) {
     OffsetRange prefix = prefixes.get(stream.getGroup());
-    return prefix != null && prefix.last() >= stream.watermark().offset();
+    return prefix != null
+        && prefix.first() <= stream.firstOffset()
+        && prefix.last() >= stream.watermark().offset();
   }
 
   /** Returns a live view of the prefixes. */

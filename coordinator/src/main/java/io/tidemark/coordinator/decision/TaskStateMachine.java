@@ -219,12 +219,12 @@ public final class TaskStateMachine {
           .publication()
           .map(Publication::foundSegments)
           .ifPresent(verifier::inheritFoundSegments);
-      uploadsBeforeClaim.values().forEach(verifier::addUploads);
-      uploadsBeforeClaim.clear();
     }
     stored = checkpoint;
     verifier.addRecordedStreams(checkpoint.streams());
     coverage.raiseFloor(checkpoint.getFloorTs());
+    uploadsBeforeClaim.values().forEach(verifier::addUploads);
+    uploadsBeforeClaim.clear();
   }
 
   /** Returns whether the registry and storage agree that the task runs, and it is not suspended. */
