@@ -35,6 +35,11 @@ commands after three unmeasured ones. The figures are the nodes' totals less the
 | Files | 5.1 | 2.1 | 2.7 | 3.1 to 5.2 s |
 | Files, second run | 3.7 | 1.3 | 1.9 | 3.4 to 7.4 s |
 
+One run had the reference churn for each node: `--nodes 3 --regions 9 --region-bytes 67000000 --rate 2000 --churn-per-minute 60 --duration 45s`,
+at a load average of 144. All 24,926 payments committed, with a p99 of 0.65 s. Lag p99 was 1.08 s, and the restore was exact.
+**The run was invalid**: 6 of 18 merges timed out after 30 s, so only 89% of the churn completed. Whether they waited for the budget, for
+the overloaded machine or for each other's regions was not determined.
+
 ## Why files are still rewritten
 
 A group's regions are scattered, so at each level some file spans the gap that a new region fills. RocksDB then cannot put the region's files
@@ -67,4 +72,4 @@ compaction for the rest. That is the way to the goal.
 
 ## Not measured
 
-Commit latency under the reference churn with such regions, on separate machines, and the gain of the budget by itself.
+Such regions on separate machines or with a node being replaced, the cost of small moves before and after, and the gain of the budget by itself.
