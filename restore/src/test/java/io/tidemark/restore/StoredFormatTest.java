@@ -37,29 +37,37 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Reads, intact and damaged, two backups that a real cluster wrote in format version 1. Each has
- * every kind of object, and a region move; one is encrypted, with a key rotation. {@code
- * checksums.txt} has the checksum after each commit. Never regenerate a fixture: add another.
+ * Reads, intact and damaged, backups that a real cluster wrote. Each fixture has one in clear and
+ * one encrypted. Those of {@code v1} have a region move and a key rotation, and those of {@code v2}
+ * have combined objects. {@code checksums.txt} has the checksum after each commit. Never regenerate
+ * a fixture: add another.
  */
+@ParameterizedClass
+@ValueSource(strings = {"v1", "v2"})
 class StoredFormatTest {
-  private static final Path FIXTURE = Path.of("src/test/resources/fixtures/v1").toAbsolutePath();
+  private final Path fixtureDirectory;
 
   @TempDir private Path directory;
   private ObjectStore store;
   private final NavigableMap<Long, StateChecksum> sourceChecksums = new TreeMap<>();
 
+  StoredFormatTest(String version) {
+    fixtureDirectory = Path.of("src/test/resources/fixtures", version).toAbsolutePath();
+  }
+
   @BeforeEach
   void copyFixture() throws IOException {
     store = ObjectStores.open("file://" + directory);
-    ObjectStore fixture = ObjectStores.open("file://" + FIXTURE.resolve("storage"));
+    ObjectStore fixture = ObjectStores.open("file://" + fixtureDirectory.resolve("storage"));
     for (ObjectSummary object : fixture.listObjects("").toList()) {
       replaceContent(object.name(), fixture.getObject(object.name()).map(StoredObject::content));
     }
-    for (String line : Files.readAllLines(FIXTURE.resolve("checksums.txt"))) {
+    for (String line : Files.readAllLines(fixtureDirectory.resolve("checksums.txt"))) {
       String[] fields = line.split(" ");
       sourceChecksums.put(Long.parseLong(fields[0]), StateChecksum.parse(fields[1]));
     }
@@ -80,7 +88,9 @@ class StoredFormatTest {
     BackupLocation location = locateBackup(task);
     List<RecoveryTarget> targets = listTargets(location);
     List<String> names =
-        listNames(location, "").stream().filter(name -> !name.contains("/audit/")).toList();
+        listNames(location, "").stream()
+            .filter(name -> !name.contains("/audit/") && !name.endsWith("/keys"))
+            .toList();
 
     for (String name : names) {
       byte[] original = readContent(name);
@@ -190,7 +200,7 @@ class StoredFormatTest {
     return new BackupLocation(
         "file://" + directory,
         layout,
-        task.equals("encrypted") ? FIXTURE.resolve("test-only-keyset.json") : null);
+        task.equals("encrypted") ? fixtureDirectory.resolve("test-only-keyset.json") : null);
   }
 
   private Backup openBackup(BackupLocation location) {
