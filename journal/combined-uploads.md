@@ -52,7 +52,12 @@ listing. The early flush of [early-flush](early-flush.md) is deleted, because it
 **"Waiting for the team is free."** The checkpoint needs every node, so the wait seemed to add no lag. But flushes did
 not overlap. At full size on saturated machines a close took 139 ms, the wait 100 ms and the PUT 34 ms, which is more
 than a tick. Only 850 of 1,200 segments a second were made, 62% of the batches timed out, and the lag was 2.5 s at p99
-with 136 PUTs a second. A flush may now begin while one earlier upload is pending. Its gain at full size is not measured here.
+with 136 PUTs a second. A flush may now begin while one earlier upload is pending. The next full-size run had a p99 of 1.58 s with 97
+PUTs a second, but it also had cheaper closes, so the gain of the overlap alone is unknown. What remains there is mostly
+lock age: 4% of the watermarks were over 0.5 s behind, so among 300 nodes nearly every tick has one.
+
+**The owner costs more.** With eight times as many reports, `bench advancer` took 0.42 cores for 300 nodes (shared
+machine), and the owner of the full-size run 0.74. At ten times that size its CPU was not measured, and a rebuild took 5.3 s.
 
 **A duplicate hid an earlier chain.** Readers keep the end of a chain that a full report has overtaken. A second copy of
 the newest full report took that slot. A test of all 720 orders of six reports found it.
