@@ -63,7 +63,7 @@ public final class ChaosRun {
           Duration.ofSeconds(3),
           Duration.ofSeconds(60),
           /* burst= */ null,
-          SharedKeys.NONE);
+          new SharedKeys(/* keyCount= */ 4, /* paymentsPerKeyPerSecond= */ 5));
 
   /** The checkpoint must advance during each of these, if it is the only fault. */
   private static final Set<FaultKind> PARTIAL_FAULTS =
