@@ -145,6 +145,17 @@ class RouteCacheTest {
     assertRoutesAreCurrent(cache);
   }
 
+  @Test
+  void keysOfOneRequestShareLookupsBeforeTheRegionsAreIndexed() {
+    table = createTable(2);
+    IntStream.range(0, GROUP_COUNT).forEach(this::reportGroup);
+    List<Key> keys =
+        IntStream.range(0, 200).mapToObj(index -> createKey(GROUP_COUNT * index + 299)).toList();
+
+    assertThat(cache.groupKeys(keys, createDeadline())).containsOnlyKeys(new GroupId(299));
+    assertThat(lookupCount).hasValueLessThan(5);
+  }
+
   private void assertRoutesAreCurrent(RouteCache routes) {
     IntStream.range(0, REGION_COUNT).forEach(region -> assertRouteIsCurrent(routes, region));
   }

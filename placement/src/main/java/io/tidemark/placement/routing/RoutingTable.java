@@ -151,6 +151,7 @@ public final class RoutingTable {
       return listRoutes(range, limit, keys);
     }
     List<Key> missingKeys = decodeKeys(request.getCache().getMissingKeysList());
+    missingKeys.forEach(key -> recordChanges(routes.indexKey(key)));
     List<Key> cachedKeys = keys.stream().filter(not(Set.copyOf(missingKeys)::contains)).toList();
     return listRoutes(range, limit, cachedKeys).toBuilder()
         .setCache(createCacheUpdate(request.getCache(), missingKeys))
