@@ -24,6 +24,7 @@ import io.tidemark.testkit.history.ExpectedState;
 import io.tidemark.testkit.workload.ChurnOptions;
 import io.tidemark.testkit.workload.LedgerOptions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -191,8 +192,9 @@ class FleetOperationsIT {
 
   @Test
   @Order(6)
-  void movesToNewStorageByOverlappingTwoTasks(@TempDir Path newDirectory)
-      throws InterruptedException {
+  void movesToNewStorageByOverlappingTwoTasks() throws IOException, InterruptedException {
+    // The task writes until the cluster stops, so its directory must outlive this test.
+    Path newDirectory = Files.createDirectory(directory.resolve("new-storage"));
     String newStorage = "--storage=" + newDirectory.toUri();
     measureLag(
         "second task",
