@@ -27,8 +27,14 @@ when the leader cannot read a file, and it resumes only from one source.
 ## When a replica may give up its files
 
 Rebuilding at once is wrong: two replicas with damage in different blocks would leave one copy and a group that waits
-for an override. So a replica asks the other voters, stops, and asks again. A stopped replica does not answer, so two
-cannot both pass. The first survey keeps a group with a dead member from losing a voter to a needless restart.
+for an override. So a replica asks the other voters, announces a claim in its own answers, and asks again. Of two
+claimants, at least one sees the other. The greater name withdraws, so the smaller one succeeds in its next round.
+
+The first version stopped the replica instead of announcing a claim. That was safe, but it assumed that the loser could
+start again. In one test run, two replicas with damaged snapshots stopped in the same millisecond, so both failed the
+second survey. Neither could load its snapshot, each waited for the other's answer, and the group never had a leader
+again. The first suspect was the demotion of silent members, but the log showed three voters throughout. A random delay
+would only have made this rarer, and a lock in ZooKeeper would have needed the survey too, since a session can expire.
 
 The first version needed only one other voter. With a demoted member, that would have traded one unreadable block for
 an outage as long as the rebuild, so a replica that still runs now needs two.

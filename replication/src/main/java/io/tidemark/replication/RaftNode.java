@@ -65,6 +65,8 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
   /** The term in which the node stopped. Empty while it runs, and if it had failed. */
   private volatile OptionalLong finalTerm = OptionalLong.empty();
 
+  private volatile boolean hasRebuildClaim;
+
   RaftNode(
       HostContext host,
       GroupId group,
@@ -244,6 +246,11 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
     }
   }
 
+  /** Sets the claim that later calls of {@link #getMemberState} report. */
+  void setRebuildClaim(boolean hasRebuildClaim) {
+    this.hasRebuildClaim = hasRebuildClaim;
+  }
+
   boolean isVoter() {
     return getCurrentConf().contains(getServerId());
   }
@@ -288,6 +295,7 @@ final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
           .setHasRejoined(gate.hasRejoined())
           .setHasLostEntries(gate.hasLostEntries(lastLogId.getIndex()))
           .setRecordedIndex(gate.getRecordedIndex())
+          .setHasRebuildClaim(hasRebuildClaim)
           .build();
     } finally {
       readLock.unlock();

@@ -104,6 +104,10 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
         node, gate, trialElection, driver::getAppliedIndex, host.executor());
   }
 
+  void setRebuildClaim(boolean hasRebuildClaim) {
+    node.setRebuildClaim(hasRebuildClaim);
+  }
+
   @Override
   public GroupId getGroup() {
     return group;

@@ -44,7 +44,7 @@ public final class RaftReplicaHost implements ReplicaHost {
   private final HostContext context;
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("raft-", 0).daemon().factory());
-  private final Map<GroupId, Replica<?>> replicas = new ConcurrentHashMap<>();
+  private final Map<GroupId, RaftReplica<?>> replicas = new ConcurrentHashMap<>();
   private final Map<GroupId, RequestHandler> handlers = new ConcurrentHashMap<>();
 
   /**
@@ -120,10 +120,15 @@ public final class RaftReplicaHost implements ReplicaHost {
   }
 
   @Override
-  public boolean canRebuildReplica(
+  public boolean tryClaimRebuild(
       GroupId group, List<String> members, long recordedIndex, int minVoterCount) {
-    return RebuildSurvey.askMembers(context, group, members)
-        .canRebuild(recordedIndex, minVoterCount);
+    // A stopped replica needs no claim, because it does not answer.
+    Optional<RaftReplica<?>> replica = Optional.ofNullable(replicas.get(group));
+    return RebuildSurvey.tryClaimRebuild(
+        () -> RebuildSurvey.askMembers(context, group, members),
+        hasClaim -> replica.ifPresent(running -> running.setRebuildClaim(hasClaim)),
+        recordedIndex,
+        minVoterCount);
   }
 
   @Override

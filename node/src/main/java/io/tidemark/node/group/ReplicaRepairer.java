@@ -69,18 +69,16 @@ final class ReplicaRepairer {
     GroupId id = assignment.group();
     // With one other voter, the group cannot commit until the rebuild ends.
     int minVoterCount = groups.findGroup(id).isPresent() ? 2 : 1;
-    if (!replicaHost.canRebuildReplica(id, assignment.replicas(), recordedIndex, minVoterCount)) {
+    if (!replicaHost.tryClaimRebuild(id, assignment.replicas(), recordedIndex, minVoterCount)) {
       groups.findGroup(id).ifPresent(group -> yieldLeadership(group.getReplica()));
       return;
     }
+    // The replica stops only after the decision, because damaged files may not start again.
     replicaStopper.accept(id);
-    // A stopped replica does not answer, so two damaged ones cannot both pass this second survey.
-    if (replicaHost.canRebuildReplica(id, assignment.replicas(), recordedIndex, minVoterCount)) {
-      replicaHost.setAsideReplica(id);
-      damagedGroups.remove(id);
-      REBUILDS.inc();
-      logger.warn("Set aside the damaged replica of group {}, and will rebuild it", id);
-    }
+    replicaHost.setAsideReplica(id);
+    damagedGroups.remove(id);
+    REBUILDS.inc();
+    logger.warn("Set aside the damaged replica of group {}, and will rebuild it", id);
   }
 
   private void yieldLeadership(Replica<?> replica) {
