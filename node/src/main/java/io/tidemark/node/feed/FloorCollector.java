@@ -30,7 +30,7 @@ final class FloorCollector {
    * When commits slow down, most locks become old, and a request for each would slow them further.
    * See journal/lock-floors.md.
    */
-  private static final int MAX_GROUPS_PER_ROUND = 6;
+  private static final int MAX_GROUPS_PER_ROUND = 16;
 
   private static final Duration ROUTE_TIMEOUT = Duration.ofSeconds(1);
 
