@@ -39,5 +39,17 @@ The first version passed on 4 nodes, with 10 shared keys and a burst. At 300 nod
   request, and runs the attempt if it is granted.
 - **A grant timeout of 500 ms was below the time of an attempt** on saturated machines. It is now 1 s, and the holder's prewrite restarts it.
 
+## Results
+`system-tests/scripts/apply_load.py --warm-up-seconds 28 --seconds 12` runs 6 nodes and 6 `kv apply` processes, which are fed as fast as they read. Each transaction writes one of 20 shared keys and five random
+ones. These are three alternating runs on a quiet 32-core EPYC VM. The later commit also has floors and the 250 ms flush interval, which account for its lag.
+
+| Commit | Commits/s of the slowest key | Failed | Node CPU for each commit, ms | Lag p99, s |
+|---|---|---|---|---|
+| 98b4181 | 22.8, 21.9, 23.6 | 10, 11, 7 | 7.1, 7.0, 5.9 | 5.2, 5.1, 5.1 |
+| da636ba | 88.7, 98.2, 94.3 | 0, 0, 0 | 6.7, 6.3, 6.5 | 0.3, 0.3, 0.3 |
+
+At 300 nodes, the entry rate fell to 17,000-19,000 a second, and 97-98% of the offered writes committed. But a shared key reached only 4.6 and 6.6 of its 15 commits a second in two runs, so its other payments
+timed out. On those busy machines a timestamp took 20 ms and an entry 15 ms, and one cycle needs two of each and four more round trips.
+
 ## What remains
 A transaction reserves one key. One that writes several hot keys relies on its age for the others. A commit on a busy group without a hot key still waits for two paced entries.
