@@ -8,6 +8,9 @@ import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import io.tidemark.runtime.ServerSettings;
 import io.tidemark.runtime.config.ClusterConfig;
 import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -15,15 +18,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.apache.commons.io.file.PathUtils;
-import org.apache.curator.test.InstanceSpec;
 
 /** Metadata servers in this JVM, with IDs from 1. */
 final class TestEnsemble implements AutoCloseable {
   private record Run(MetadataServer server, Thread thread, FutureTask<Boolean> task) {}
 
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  /** Below the ephemeral ports, which any outgoing connection can take while a server is down. */
+  private static final AtomicInteger nextPort =
+      new AtomicInteger(12_000 + (int) (ProcessHandle.current().pid() % 40) * 100);
 
   private final Properties systemProperties = (Properties) System.getProperties().clone();
   private final Path directory;
@@ -35,10 +42,8 @@ final class TestEnsemble implements AutoCloseable {
   TestEnsemble(Path directory, int serverCount) throws IOException {
     this.directory = directory;
     for (int id = 1; id <= serverCount; id++) {
-      clientAddresses.put(id, "127.0.0.1:" + InstanceSpec.getRandomPort());
-      peersById.put(
-          id,
-          "127.0.0.1:%d:%d".formatted(InstanceSpec.getRandomPort(), InstanceSpec.getRandomPort()));
+      clientAddresses.put(id, "127.0.0.1:" + findFreePort());
+      peersById.put(id, "127.0.0.1:%d:%d".formatted(findFreePort(), findFreePort()));
       MetadataServer.bootstrapDirectory(getDataDirectory(id));
     }
     config =
@@ -68,7 +73,13 @@ final class TestEnsemble implements AutoCloseable {
                 return true;
               });
       runs.put(id, new Run(server, Thread.ofPlatform().start(task), task));
-      await().atMost(TIMEOUT).ignoreExceptions().until(() -> fetchStatus(id) != null);
+      await()
+          .atMost(TIMEOUT)
+          .ignoreExceptions()
+          .until(() -> task.isDone() || fetchStatus(id) != null);
+      if (task.isDone()) {
+        throw new IOException("server %d did not start".formatted(id), task.exceptionNow());
+      }
     }
   }
 
@@ -141,6 +152,17 @@ final class TestEnsemble implements AutoCloseable {
   public void close() throws Exception {
     crashServers(runs.keySet().stream().mapToInt(id -> id).toArray());
     System.setProperties(systemProperties);
+  }
+
+  private static int findFreePort() throws IOException {
+    while (true) {
+      try (var socket =
+          new ServerSocket(nextPort.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
+        return socket.getLocalPort();
+      } catch (BindException _) {
+        // Another process has this port.
+      }
+    }
   }
 
   private static Document<String> openDocument(ZooKeeperSession session) {
