@@ -120,3 +120,53 @@ Every changed or deleted assertion was read. All but two changes are as strict a
 
 Reading suggested that new nodes would register again a task that a coordinator of 0.4.0 had removed, and that an empty segment
 list would bypass the owner's check. The first is guarded by the protocol version, and a current agent never sends the second.
+
+## Second audit: the lag work
+
+Another model, which wrote none of the code, read the changes for lag: later commits and floors, combined uploads, overlapping
+flushes, found segments, moves as files, the timestamp handoff, deposed leaders, relayed calls and wait queues. The reading found
+no way to a checkpoint that is too high, a wrong restore, a lost or doubled commit, a stale read, a repeated timestamp, diverging
+replicas or wider rights through a relay. It extended no model, and it missed the joined offsets of a reopened stream, which the
+simulation found.
+
+### Findings
+
+1. **After a placement failover, a client learned one route per lookup.** Two changes were each right alone: a new leader indexes
+   only the keys that a lookup names, and missing keys were later left out of that list, because pages answer them. In a test,
+   200 keys took 200 lookups until the whole index was built. They now take fewer than five.
+2. **`chaos` never contended for a key**, so wait queues ran under no fault. It now pays into four shared keys.
+3. **`chaos` never moves a region as files**, because its regions are smaller than 8 MiB. That remains so; a separate run covered it once.
+
+### Runs
+
+| Run | Faults | Result |
+|---|---|---|
+| 42 move commands for one large region under load; 815 MB of files; TLS, encrypted | Six kills and two pauses, of nodes and placement servers | The store and four exports equaled the history; all 8,636 digests matched |
+| `chaos`, seed 40417, TLS | Seven rounds of link, clock, location and process faults | No violation; lag at most 2.8 s |
+
+### Replaced tests
+
+- `ParserFuzzTest` is as strict: its store returns the same damaged bytes, and any other request fails the test.
+- `RestoreFaultsIT` makes the same assertion, on a file of its own restore, and fails if there is none.
+- `TermWatchdogTest` keeps the exact 30 s limit of `OwnerWatchdogTest`. The test for a rebuild went with its mechanism.
+- `NodeCutOffIT` is stricter: it needs two advances, and an owner that reaches only ZooKeeper must still resign.
+- `OwnerChangeIT` and `StallDiagnosisIT` switch relays off, and six classes switch combining off, to keep their faults effective.
+  They assert the same, but no longer for the defaults. Those rest on `CombinedUploadIT`, `NodeCutOffIT` and `chaos`.
+- The checker accepts an unknown outcome at or above its requested timestamp, as the new contract does. It must still be whole.
+- Weaker: no test covers a node that lacks CPU time since its detector was removed. `PlacementServerTest` now covers only the
+  clean handoff; the wait for an unreleased bound is left to `TimestampOracleTest` and the system tests.
+
+### Open, by reading
+
+- `found_segments` is written before version 2 is active. Release 0.4.0 ignores the field, and its checksum covers it.
+- A final watermark ignores a lock whose primary is in the same group and allows a later commit. That is true, because the primary
+  commits above the closed timestamp wherever it moves, but it goes beyond the design, whose final watermark counts every lock.
+- Compaction saves only the newest report of a run. A delta that a full report has overtaken, and whose watermark is higher, cannot
+  be decoded afterward. A restore to that instant would fail with status 3 until a later report proves it. It was not reproduced.
+- Any client can mark an operation as urgent, which exempts it from the concurrency limit.
+
+### Wrong guesses
+
+Reading suggested that a successor could issue timestamps without voiding its predecessor's release, that queued files could make
+digests differ, and that acknowledgements could race with the flush loop. Every renewal writes the bound, a digest ingests the queue
+first, and the two threads share only the fields that the lock guards.
