@@ -143,6 +143,11 @@ simulation found.
 |---|---|---|
 | 42 move commands for one large region under load; 815 MB of files; TLS, encrypted | Six kills and two pauses, of nodes and placement servers | The store and four exports equaled the history; all 8,636 digests matched |
 | `chaos`, seed 40417, TLS | Seven rounds of link, clock, location and process faults | No violation; lag at most 2.8 s |
+| `chaos`, seed 77023, encrypted, at ee23811 | Two rounds, drawn from all kinds | No violation; lag at most 2.8 s under the faults |
+| Upgrade from 0.4.0 under load, at ee23811 | Eleven restarts, then a kill | All 7,971 transactions committed; store, exports and restore exact; lag at most 2.7 s |
+
+The first two runs preceded the last changes. With seed 77023 the machine's load average reached 150. The first checkpoint had a lag of
+24.9 s and commits a p99 of 25.7 s, and their cause was not examined. A second seed with all kinds of faults was not run.
 
 ### Replaced tests
 
