@@ -43,6 +43,11 @@ final class FoundOffsets {
     extendPrefix(group);
   }
 
+  boolean containsInterval(StreamOffsetsMessage interval) {
+    OffsetRange prefix = prefixes.get(new GroupId(interval.getGroup()));
+    return prefix != null && prefix.last() >= interval.getLastOffset();
+  }
+
   /** Returns whether {@code stream} has no hole up to the offset of its watermark. */
   boolean containsStream(StreamFlush stream) {
     OffsetRange prefix = prefixes.get(stream.getGroup());

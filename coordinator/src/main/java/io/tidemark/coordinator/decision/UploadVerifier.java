@@ -192,8 +192,10 @@ final class UploadVerifier {
         .getIntervalsList()
         .forEach(interval -> run.groups.add(new GroupId(interval.getGroup())));
     SequenceRange inherited = inheritedSegments.get(run.name);
-    if (inherited != null && inherited.contains(segment.getSequence())) {
-      segment.getIntervalsList().forEach(foundOffsets::addInterval);
+    // Only this owner's own checks may add offsets: its location may be a copy without the log.
+    if (inherited != null
+        && inherited.contains(segment.getSequence())
+        && segment.getIntervalsList().stream().allMatch(foundOffsets::containsInterval)) {
       return;
     }
     run.uncheckedSequences.add(segment.getSequence());
