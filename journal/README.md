@@ -11,6 +11,7 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [How long a commit record must live](commit-record-lifetime.md)
 - [Ownership, publishing and acknowledging commands](checkpoint-ownership.md)
 - [The owner finds every object, in one state machine](found-objects.md)
+- [One version handshake](version-handshake.md)
 - [One znode for the task registry](metadata-registry.md)
 - [Rejoining with an empty or old disk](replica-rejoin.md)
 - [One dead node and one restart](dead-node-restart.md)
@@ -47,6 +48,8 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [Combined uploads, and a flush every 250 ms](combined-uploads.md)
 - [An overloaded group stalled the checkpoint](hot-group-overload.md)
 - [Running at full size](full-scale-runs.md)
+- [Toward a lag of one second at full size](one-second-lag.md)
+- [Measurements up to release 0.4.0](performance-0.4.0.md)
 - [Moving leaderships off a slow node](slow-nodes.md)
 - [Partial failures: relays, and one rule for all leaders](partial-failures.md)
 

@@ -74,3 +74,10 @@ nodes could not read the hole, so they stopped reporting, and status said `no_re
 
 The state machine never attempts an illegal write, unlike the simulation's former owner. Several planted bugs in
 `CheckpointTransitions` and the agent are now masked by that second guard, and name a unit test as their check.
+
+## Inherited segments on a copy
+
+A new owner skips the check of segments that `checkpoint.json` lists as found. At first it also added their offsets. Simulation seed 1532 then
+failed: a cursor moved to 34 while the original object recorded `[10, 10)`, in a run with owners on a copy that has no log. By reading, such an
+owner had extended its offsets from the inherited list alone. A segment now skips its check only if its offsets are known already, and all 2,000
+seeds pass. The defect had passed those seeds earlier, with other random draws.

@@ -40,7 +40,7 @@ the next request by half of that distance, up to 500 ms.
 One run at full size with the limit, before that delay, and together with other changes to the commit path, had 15,000 requests a
 second, no push, and a lock lag of 359 ms on average. It exceeded 512 ms in 4% of the flushes and 1,024 ms in under 0.01%. Among 300
 groups one is nearly always in that tail, so locks still add over 0.5 s to the lag, whose p99 was 1.58 s. The requests averaged 5.9
-a round, so they were at the limit. Shorter commits or the hub would remove that tail; a higher limit would trade CPU for it, and was not measured.
+a round, so they were at the limit. Shorter commits or the hub would remove that tail; a higher limit trades CPU for it. [A later run](one-second-lag.md#the-limit-on-floor-requests) raised it to 16.
 
 ## Cost of one round
 One group with 2,000 regions, absent primaries in one other group, medians on a shared machine.
