@@ -82,7 +82,7 @@ combination, C with H and I, was not timed separately. The rebuild and CPU targe
 ## Third round
 Runs are `bench advancer` on one 8-core cloud VM, one run for each value. Runs marked * were under async-profiler, which,
 unlike Flight Recorder, shows system calls, the collector and the compiler. The same build varied by up to 1.7x at 1x, so only
-large steps are evidence. The alternating comparison of the result is in [performance](../docs/performance.md#coordinator).
+large steps are evidence. The alternating comparison of the result is in [performance](performance-0.4.0.md#coordinator).
 
 ### Roofline
 These are estimates. At 10x the owner receives 4,500 messages a second. A socket read and HTTP/2 framing at 20 µs are 0.09

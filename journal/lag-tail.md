@@ -66,7 +66,7 @@ The outage left 1.6 million records, so the catch-up ran at over 100 times the w
 node's old generation exceeded 84 MB, and commit p99 stayed at 121 ms.
 
 ## After the early flush and staggered ticks
-The sections above predate the [early flush](early-flush.md). [Performance](../docs/performance.md#lag-on-one-machine) has
+The sections above predate the [early flush](early-flush.md). [Performance](performance-0.4.0.md#lag-on-one-machine) has
 the repeated runs. Old and new did not alternate, and most ran on different machines, so small differences mean nothing.
 
 | Figure | Before | At 754526b, on 8-core cloud VMs |

@@ -17,7 +17,7 @@ that both sizes see the same mix of processors. They shared one control VM, whic
 and about 2 points to the efficiency.
 
 **The unchanged release 0.2.0 scales at 71% there, and the new code at 74%.** Most of the step from 49% is therefore the
-hardware and the larger input, not the code. [Performance](../docs/performance.md#restore) has the runs.
+hardware and the larger input, not the code. [Performance](performance-0.4.0.md#restore) has the runs.
 
 ## What each change gained
 

@@ -13,7 +13,7 @@ halves its page cache, so temporary files reach the disk sooner.
 
 ## Result
 
-[Performance](../docs/performance.md#restore) has the final runs. **Scaling is 49% by the medians, and 37% for release
+[Performance](performance-0.4.0.md#restore) has the final runs. **Scaling is 49% by the medians, and 37% for release
 0.1.0 in the same series.** With similar shares, 9.1M records for each of 4 nodes and 7.6M for each of 16, it is 64%.
 
 | Per node, medians | 0.1.0, 4 VMs | Now | 0.1.0, 16 VMs | Now |

@@ -55,7 +55,7 @@ rest is compacted, so it would save a few seconds of 15 minutes.
 
 The three kept changes together shorten a restore of 30M to 37M records on one machine by 9%, and leave its CPU time the
 same. With 100M records, the difference in time was within the noise.
-[Performance](../docs/performance.md#restore) has those runs.
+[Performance](performance-0.4.0.md#restore) has those runs.
 
 ## A third series on separate machines
 

@@ -70,7 +70,7 @@ raised one contiguous range of 3 GB from 165, 182, 183 MB/s to 280, 313, 342 MB/
 
 The default limit of 50 MB/s stays: it adds 1 to 2 ms to the median commit and 11 to 41 ms to p99, against 5 to 7 ms and
 49 to 122 ms without a limit. Both include the cost of the task's log. The runs are in the
-[performance page](../docs/performance.md#compaction-and-snapshots).
+[performance page](performance-0.4.0.md#compaction-and-snapshots).
 
 ## Known limits
 

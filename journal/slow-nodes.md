@@ -64,7 +64,7 @@ upload must still be pending afterward, or random errors would move groups. The 
 because 5 s would put a hanging upload at 10 s of lag.
 
 ## Result
-[Performance](../docs/performance.md#one-slow-node) has the three alternating runs. Each rule fires for other faults, so
+[Performance](performance-0.4.0.md#one-slow-node) has the three alternating runs. Each rule fires for other faults, so
 the apply rows there are the gain of the stall rule, and the upload rows that of the upload rule.
 
 Those runs required an age of 1 s at two consecutive checks. On a slow replica the age of the oldest entry rises and
