@@ -104,14 +104,12 @@ class RestoreFaultsIT {
     assertExact(result, ranges);
     assertThat(client.getAdmin().listRegions(ranges).stream().map(RegionLocation::group).distinct())
         .hasSize(4);
-    Path attachment =
-        listAttachments().stream()
-            .filter(file -> !earlierAttachments.contains(file))
-            .findFirst()
-            .orElseThrow();
-    assertThat((int) Files.getAttribute(attachment, "unix:nlink"))
-        .as("links to an ingested file from the Raft log and RocksDB")
-        .isGreaterThan(1);
+    // RocksDB may already have compacted any one file. If it copied them, none would have a link.
+    assertThat(listAttachments())
+        .filteredOn(file -> !earlierAttachments.contains(file))
+        .as("files with a link from both the Raft log and RocksDB")
+        .anySatisfy(
+            file -> assertThat((int) Files.getAttribute(file, "unix:nlink")).isGreaterThan(1));
   }
 
   private static List<Path> listAttachments() throws IOException {
