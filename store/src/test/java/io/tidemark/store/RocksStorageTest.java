@@ -18,6 +18,7 @@ import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,23 @@ class RocksStorageTest {
     ingestFile("m");
 
     assertThatThrownBy(storage::completeIngestion).isInstanceOf(UncheckedIOException.class);
+  }
+
+  /** Disjoint files in an empty database are never compacted, so each must keep its link. */
+  @Test
+  void linksEveryExistingFileInsteadOfCopyingIt() throws IOException {
+    List<Path> attachments = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      ByteString contents = createIngestFile("key-%04d".formatted(index));
+      attachments.add(
+          Files.write(directory.resolve("attachment-" + index), contents.toByteArray()));
+      storage.ingestFile(Table.LATEST, KeyRanges.ALL, contents, Optional.of(attachments.getLast()));
+    }
+    storage.completeIngestion();
+
+    assertThat(countFiles(directory.resolve("database"), "*.tmp")).isZero();
+    assertThat(attachments)
+        .allSatisfy(file -> assertThat(Files.getAttribute(file, "unix:nlink")).isEqualTo(2));
   }
 
   @Test
