@@ -217,12 +217,7 @@ public final class Node implements Closeable {
 
   private HeartbeatSender startHeartbeats() {
     var heartbeats =
-        new HeartbeatSender(
-            context.getName(),
-            context.getAdvertisedAddress(),
-            config,
-            context.getChannelPool(),
-            this::describeLedGroups);
+        new HeartbeatSender(context, metadata.getMembership(), this::describeLedGroups);
     parts.register(heartbeats::close);
     groups.addLeadershipListener(heartbeats::requestHeartbeat);
     return heartbeats;

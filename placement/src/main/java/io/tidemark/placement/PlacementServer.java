@@ -13,10 +13,12 @@ import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
 import io.tidemark.metadata.watchdog.TermWatchdog;
+import io.tidemark.placement.routing.RoutingTable;
 import io.tidemark.placement.timestamp.BoundCopy;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.rpc.Role;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
@@ -25,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 /** The placement role of a process: a candidate in the election that serves while it leads. */
 public final class PlacementServer implements AutoCloseable {
   private static final Duration PROGRESS_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration INDEX_CHECK_INTERVAL = Duration.ofMillis(200);
+
+  /** Leaves about half of the time of the routing table's lock to lookups and heartbeats. */
+  private static final Duration INDEX_PAUSE = Duration.ofMillis(10);
 
   private final ServerContext context;
   private final MetadataClient metadata;
@@ -34,6 +40,8 @@ public final class PlacementServer implements AutoCloseable {
   private final PlacementDuties duties;
   private final TermWatchdog watchdog;
   private final PeriodicTask progressCheck;
+  private final RoutingTable routingTable;
+  private final PeriodicTask indexer;
   private final BoundCopy boundCopy;
   private final Candidate candidate;
 
@@ -55,11 +63,18 @@ public final class PlacementServer implements AutoCloseable {
     context.getRpcServer().addService(watchdog, Role.NODE);
     progressCheck =
         PeriodicTask.start("check-progress", PROGRESS_CHECK_INTERVAL, this::checkProgress);
+    routingTable =
+        new RoutingTable(
+            new SecureRandom().nextLong(1, Long.MAX_VALUE),
+            node -> metadata.getMembership().findCachedMember(node).map(Member::address),
+            context.getConfig().store().electionTimeout(),
+            Ticker.systemTicker());
+    indexer = PeriodicTask.start("index-routes", INDEX_CHECK_INTERVAL, this::indexRoutes);
     PlacementMetrics.IS_LEADER.set(0);
     context
         .getRpcServer()
         .addDirectService(
-            new PlacementService(this::getCurrentTerm),
+            new PlacementService(this::getCurrentTerm, routingTable),
             Role.READER,
             Map.of(
                 PlacementGrpc.getReportGroupsMethod(),
@@ -76,6 +91,7 @@ public final class PlacementServer implements AutoCloseable {
   public void close() {
     candidate.close();
     progressCheck.close();
+    indexer.close();
     boundCopy.close();
     registration.close();
     client.close();
@@ -90,6 +106,13 @@ public final class PlacementServer implements AutoCloseable {
       watchdog.checkProgress(
           current.getTerm(), duties::listStalledDuties, ProbeDutiesRequest.getDefaultInstance());
     }
+  }
+
+  private void indexRoutes() throws InterruptedException {
+    while (routingTable.indexNextGroup()) {
+      Thread.sleep(INDEX_PAUSE);
+    }
+    routingTable.prepareNextPage();
   }
 
   private PlacementTerm getCurrentTerm() {
@@ -109,7 +132,13 @@ public final class PlacementServer implements AutoCloseable {
     public void startTerm(Term term) {
       currentTerm.set(
           new PlacementTerm(
-              term, metadata, client.getAdmin(), context, boundCopy.readBound(), duties));
+              term,
+              metadata,
+              client.getAdmin(),
+              context,
+              routingTable,
+              boundCopy.readBound(),
+              duties));
       PlacementMetrics.IS_LEADER.set(1);
     }
 

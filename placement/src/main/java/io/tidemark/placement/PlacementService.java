@@ -2,6 +2,8 @@ package io.tidemark.placement;
 
 import static io.tidemark.runtime.rpc.RpcErrors.respond;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.proto.DescribeFleetRequest;
 import io.tidemark.api.proto.DrainNodeRequest;
@@ -40,9 +42,11 @@ final class PlacementService extends PlacementGrpc.PlacementImplBase {
   private final CallQueue heartbeats = new CallQueue("heartbeat", 1, 1024);
   private final CallQueue fleetCalls = new CallQueue("fleet", 2, 32);
   private final Supplier<PlacementTerm> termSupplier;
+  private final RoutingTable routingTable;
 
   /** {@code termSupplier} throws if this server is not the leader. */
-  PlacementService(Supplier<PlacementTerm> termSupplier) {
+  PlacementService(Supplier<PlacementTerm> termSupplier, RoutingTable routingTable) {
+    this.routingTable = routingTable;
     this.termSupplier = termSupplier;
   }
 
@@ -69,7 +73,7 @@ final class PlacementService extends PlacementGrpc.PlacementImplBase {
   @Override
   public void getRouteChanges(
       GetRouteChangesRequest request, StreamObserver<GetRouteChangesResponse> observer) {
-    lookups.submitCall(observer, () -> getRoutingTable().listChanges(request.getSince()));
+    lookups.submitCall(observer, () -> getLeaderTable().listChanges(request.getSince()));
   }
 
   @Override
@@ -79,7 +83,7 @@ final class PlacementService extends PlacementGrpc.PlacementImplBase {
         observer,
         () ->
             ListGroupRoutesResponse.newBuilder()
-                .addAllGroups(getRoutingTable().listGroupRoutes())
+                .addAllGroups(getLeaderTable().listGroupRoutes())
                 .build());
   }
 
@@ -88,8 +92,7 @@ final class PlacementService extends PlacementGrpc.PlacementImplBase {
     downloads.submitCall(
         observer,
         () ->
-            RegionSampler.sampleRegions(
-                getRoutingTable().listRegionSets(), new SplittableRandom()));
+            RegionSampler.sampleRegions(getLeaderTable().listRegionSets(), new SplittableRandom()));
   }
 
   @Override
@@ -137,27 +140,31 @@ final class PlacementService extends PlacementGrpc.PlacementImplBase {
   }
 
   private ListRoutesResponse lookUpRoutes(ListRoutesRequest request, int limit) {
-    ListRoutesResponse response = getRoutingTable().lookUpRoutes(request, limit);
+    ListRoutesResponse response = getLeaderTable().lookUpRoutes(request, limit);
     PlacementMetrics.ROUTE_LOOKUPS.inc();
     PlacementMetrics.ROUTE_PAGES.inc(response.getCache().getPagesCount());
     PlacementMetrics.ROUTE_BYTES.inc(response.getSerializedSize());
     return response;
   }
 
-  private ReportGroupsResponse applyHeartbeats(ReportGroupsRequest request) {
-    RoutingTable routingTable = getRoutingTable();
+  private ReportGroupsResponse applyHeartbeats(ReportGroupsRequest request)
+      throws InvalidProtocolBufferException {
+    RoutingTable table = request.getIsSentToAllServers() ? routingTable : getLeaderTable();
     var response = ReportGroupsResponse.newBuilder();
-    for (GroupHeartbeat heartbeat : request.getGroupsList()) {
+    for (ByteString encoded : request.getGroupsList()) {
+      GroupHeartbeat heartbeat = GroupHeartbeat.parseFrom(encoded);
       PlacementMetrics.REPORTED_REGIONS.inc(
           heartbeat.getAddedRegionsCount() + heartbeat.getRemovedRegionsCount());
-      if (!routingTable.applyHeartbeat(request.getNode(), heartbeat)) {
+      if (!table.applyHeartbeat(request.getNode(), heartbeat)) {
         response.addRejectedGroups(heartbeat.getGroup());
       }
     }
     return response.build();
   }
 
-  private RoutingTable getRoutingTable() {
-    return termSupplier.get().getRoutingTable();
+  /** Throws on a standby, which nodes of releases before 0.5.0 do not report to. */
+  private RoutingTable getLeaderTable() {
+    var _ = termSupplier.get();
+    return routingTable;
   }
 }

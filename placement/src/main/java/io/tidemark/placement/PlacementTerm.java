@@ -6,7 +6,6 @@ import io.tidemark.client.admin.ClusterAdmin;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.election.Term;
 import io.tidemark.metadata.election.TimestampBound;
-import io.tidemark.metadata.topology.Member;
 import io.tidemark.placement.fleet.FleetController;
 import io.tidemark.placement.routing.RoutingTable;
 import io.tidemark.placement.timestamp.TimestampOracle;
@@ -22,10 +21,6 @@ import org.slf4j.LoggerFactory;
 final class PlacementTerm implements AutoCloseable {
   private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(300);
   private static final Duration UPGRADE_CHECK_INTERVAL = Duration.ofSeconds(2);
-  private static final Duration INDEX_CHECK_INTERVAL = Duration.ofSeconds(1);
-
-  /** Leaves about half of the time of the routing table's lock to lookups and heartbeats. */
-  private static final Duration INDEX_PAUSE = Duration.ofMillis(10);
 
   /**
    * The time without timestamps after a leader has failed, and the longest outage of ZooKeeper that
@@ -38,17 +33,16 @@ final class PlacementTerm implements AutoCloseable {
   private final Term term;
   private final TimestampBound bound;
   private final TimestampOracle oracle;
-  private final RoutingTable routingTable;
   private final FleetController fleet;
   private final PeriodicTask leaseRenewal;
   private final PeriodicTask upgradeCheck;
-  private final PeriodicTask indexer;
 
   PlacementTerm(
       Term term,
       MetadataClient metadata,
       ClusterAdmin admin,
       ServerContext context,
+      RoutingTable routingTable,
       long predecessorBoundTs,
       PlacementDuties duties) {
     this.term = term;
@@ -64,12 +58,6 @@ final class PlacementTerm implements AutoCloseable {
             releasedTs.isEmpty() && renewalNanos.isPresent()
                 ? renewalNanos.getAsLong() + LEASE_DURATION.toNanos()
                 : System.nanoTime());
-    routingTable =
-        new RoutingTable(
-            term.getEpoch(),
-            node -> metadata.getMembership().findCachedMember(node).map(Member::address),
-            context.getConfig().store().electionTimeout(),
-            Ticker.systemTicker());
     fleet = new FleetController(metadata, routingTable, admin, context);
     leaseRenewal =
         PeriodicTask.start(
@@ -81,7 +69,6 @@ final class PlacementTerm implements AutoCloseable {
                       duties.checkClock();
                       return bound.raiseBound(term, boundTs);
                     }));
-    indexer = PeriodicTask.start("index-routes", INDEX_CHECK_INTERVAL, this::indexRoutes);
     upgradeCheck =
         PeriodicTask.start(
             "activate-protocol-version",
@@ -97,10 +84,6 @@ final class PlacementTerm implements AutoCloseable {
     return oracle;
   }
 
-  RoutingTable getRoutingTable() {
-    return routingTable;
-  }
-
   FleetController getFleet() {
     return fleet;
   }
@@ -109,18 +92,11 @@ final class PlacementTerm implements AutoCloseable {
   public void close() {
     leaseRenewal.close();
     upgradeCheck.close();
-    indexer.close();
     fleet.close();
     try {
       oracle.stopAllocation().ifPresent(lastTs -> bound.releaseBound(term, lastTs));
     } catch (UnavailableException e) {
       logger.info("The next leader must wait for the timestamp lease: {}", e.getMessage());
-    }
-  }
-
-  private void indexRoutes() throws InterruptedException {
-    while (routingTable.indexNextGroup()) {
-      Thread.sleep(INDEX_PAUSE);
     }
   }
 }

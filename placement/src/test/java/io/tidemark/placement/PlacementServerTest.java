@@ -1,6 +1,7 @@
 package io.tidemark.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.grpc.Deadline;
@@ -10,6 +11,9 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.RegionSet;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.proto.GetTimestampsRequest;
+import io.tidemark.api.proto.GroupHeartbeat;
+import io.tidemark.api.proto.PlacementGrpc;
+import io.tidemark.api.proto.ReportGroupsRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.routing.PlacementClient;
 import io.tidemark.metadata.MetadataClient;
@@ -48,9 +52,8 @@ class PlacementServerTest {
       try (var channels = new ChannelPool(config);
           var client = TidemarkClient.connect(config, channels);
           var metadata = MetadataClient.connect(config);
-          var _ =
-              new HeartbeatSender(
-                  "node-1", addresses.getFirst(), config, channels, () -> List.of(GROUP))) {
+          ServerContext node = openContext("node-1", zooKeeper);
+          var _ = new HeartbeatSender(node, metadata.getMembership(), () -> List.of(GROUP))) {
         long firstTs;
         try (var _ = new PlacementServer(first)) {
           firstTs = client.fetchTimestamp();
@@ -73,6 +76,39 @@ class PlacementServerTest {
   }
 
   @Test
+  void standbyServesTheRoutesWithoutAHeartbeatInItsTerm() throws Exception {
+    try (TestingServer zooKeeper = startZooKeeper();
+        ServerContext leader = openContext("placement-1", zooKeeper);
+        ServerContext standby = openContext("placement-2", zooKeeper);
+        ServerContext node = openContext("node-1", zooKeeper);
+        var metadata = MetadataClient.connect(leader.getConfig());
+        var client =
+            TidemarkClient.connect(
+                createConfig(zooKeeper, List.of(standby.getAdvertisedAddress())))) {
+      var leaderServer = new PlacementServer(leader);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> metadata.getElection(MemberRole.PLACEMENT).readLeader().isPresent());
+      try (var _ = new PlacementServer(standby)) {
+        var standbyStub =
+            PlacementGrpc.newBlockingStub(
+                node.getChannelPool().getChannel(standby.getAdvertisedAddress()));
+        try (leaderServer;
+            var _ = new HeartbeatSender(node, metadata.getMembership(), () -> List.of(GROUP))) {
+          await().atMost(Duration.ofMinutes(1)).until(() -> hasAppliedGroup(standbyStub));
+
+          // A node of 0.4.0 finds the leader by this error.
+          assertThatThrownBy(
+                  () -> standbyStub.reportGroups(ReportGroupsRequest.getDefaultInstance()))
+              .hasMessageContaining("placement-2 is not the placement leader");
+        }
+
+        assertThat(fetchGroup(client)).isEqualTo(GROUP.group());
+      }
+    }
+  }
+
+  @Test
   void standbyRevealsLeaderWhoseAddressIsNotConfigured() throws Exception {
     try (TestingServer zooKeeper = startZooKeeper();
         ServerContext leader = openContext("placement-1", zooKeeper);
@@ -87,9 +123,8 @@ class PlacementServerTest {
       try (var _ = new PlacementServer(standby);
           var channels = new ChannelPool(config);
           var client = TidemarkClient.connect(config, channels);
-          var _ =
-              new HeartbeatSender(
-                  "node-1", addresses.getFirst(), config, channels, () -> List.of(GROUP))) {
+          ServerContext node = openContext("node-1", zooKeeper);
+          var _ = new HeartbeatSender(node, metadata.getMembership(), () -> List.of(GROUP))) {
         assertThat(fetchGroup(client)).isEqualTo(GROUP.group());
         assertThat(client.fetchTimestamp()).isPositive();
       }
@@ -117,6 +152,22 @@ class PlacementServerTest {
       assertThat(placement.callLeader(deadline, stub -> stub.getTimestamps(request)).getFirstTs())
           .isPositive();
     }
+  }
+
+  /** Sends an empty delta, which a server applies only if it has the first heartbeats. */
+  private static boolean hasAppliedGroup(PlacementGrpc.PlacementBlockingStub server) {
+    var request = ReportGroupsRequest.newBuilder().setIsSentToAllServers(true);
+    for (long sequence = 1; sequence < 100; sequence++) {
+      request.addGroups(
+          GroupHeartbeat.newBuilder()
+              .setGroup(GROUP.group().value())
+              .setTerm(GROUP.term())
+              .setParentSequence(sequence)
+              .setSequence(sequence)
+              .build()
+              .toByteString());
+    }
+    return server.reportGroups(request.build()).getRejectedGroupsCount() < request.getGroupsCount();
   }
 
   private TestingServer startZooKeeper() throws Exception {

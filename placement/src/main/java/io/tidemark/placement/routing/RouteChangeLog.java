@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** The recent changes of one placement term, numbered consecutively. Not thread-safe. */
+/** The recent changes of one routing table, numbered consecutively. Not thread-safe. */
 final class RouteChangeLog<C> {
   private final long epoch;
   private final int minRetainedCount;

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * exact once every group's last report is current, without region epochs.
  *
  * <p>Indexing 600,000 regions takes seconds, and a transaction that waits for a route holds the
- * checkpoint. So a new leader can store the claims first, and index single keys ahead of the rest.
+ * checkpoint. So a new server can store the claims first, and index single keys ahead of the rest.
  */
 final class RouteMap {
   private final Map<GroupId, RegionSet> claims = new HashMap<>();

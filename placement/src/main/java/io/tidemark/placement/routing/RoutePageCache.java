@@ -31,6 +31,7 @@ final class RoutePageCache {
   private final Function<KeyRange, Stream<Route>> routeReader;
   private final NavigableSet<Key> startKeys = new TreeSet<>(List.of(Key.MINIMUM));
   private final NavigableMap<Key, ByteString> pagesByStartKey = new TreeMap<>();
+  private Key preparedKey = Key.MINIMUM;
 
   /** {@code routeReader} returns the routes that overlap a range, in key order. */
   RoutePageCache(Function<KeyRange, Stream<Route>> routeReader) {
@@ -51,6 +52,11 @@ final class RoutePageCache {
       }
     }
     return pages.values();
+  }
+
+  void prepareNextPage() {
+    preparedKey = requireNonNullElse(startKeys.higher(preparedKey), Key.MINIMUM);
+    var _ = getPages(List.of(preparedKey));
   }
 
   void invalidatePages(KeyRange changedRange) {

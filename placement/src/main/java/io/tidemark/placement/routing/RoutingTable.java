@@ -32,7 +32,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** The routes and group leaders known to one placement term. Thread-safe. */
+/** The routes and group leaders known to one placement process. Thread-safe. */
 public final class RoutingTable {
   private static final int RETAINED_CHANGE_COUNT = 5_000;
 
@@ -63,7 +63,12 @@ public final class RoutingTable {
   private final RoutePageCache pages = new RoutePageCache(routes::streamRoutes);
   private final Map<GroupId, GroupReport> reports = new TreeMap<>();
 
-  /** {@code addressResolver} maps a node name to its address, without blocking. */
+  /**
+   * Creates an empty table.
+   *
+   * @param epoch differs from that of every other table, so that their versions never match
+   * @param addressResolver maps a node name to its address, without blocking
+   */
   public RoutingTable(
       long epoch,
       Function<String, Optional<String>> addressResolver,
@@ -105,6 +110,14 @@ public final class RoutingTable {
     }
     recordChanges(routes.indexNextGroup());
     return true;
+  }
+
+  /**
+   * Splits and encodes one page, in rotation. Otherwise the first lookup after an election would
+   * find one page with all routes.
+   */
+  public synchronized void prepareNextPage() {
+    pages.prepareNextPage();
   }
 
   private void recordChanges(List<Route> changedRoutes) {
