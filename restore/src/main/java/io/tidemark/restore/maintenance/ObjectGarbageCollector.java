@@ -8,7 +8,9 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.format.LogObjects;
+import io.tidemark.archive.proto.BlockSummary;
 import io.tidemark.archive.proto.CompactedLogEntry;
+import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.archive.proto.Retirement;
 import io.tidemark.archive.proto.SnapshotEntry;
@@ -19,18 +21,18 @@ import io.tidemark.restore.catalog.Inventory;
 import io.tidemark.restore.catalog.StoredDirectory;
 import io.tidemark.restore.catalog.Usage;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * Deletes the objects that one stored window retires. No successor of that window can need them, so
- * a delete is safe however late it lands. It first finds whatever replaces them through the same
+ * a delete is safe however late it lands. It first reads whatever replaces them through the same
  * store, and otherwise throws {@link DamagedObjectException}.
  */
 final class ObjectGarbageCollector {
@@ -38,14 +40,29 @@ final class ObjectGarbageCollector {
   private static final int PARALLEL_DELETES = 4;
   private static final int PARALLEL_FOOTER_READS = 128;
 
+  /** A log object that compaction has made redundant, and the bounds of its records' times. */
+  private record CoveredObject(ObjectSummary object, LongSummaryStatistics commitTimes) {
+    static CoveredObject of(ObjectSummary object, List<FileFooter> footers) {
+      return new CoveredObject(
+          object,
+          footers.stream()
+              .flatMap(footer -> footer.getBlocksList().stream())
+              .map(BlockSummary::getRecords)
+              .flatMapToLong(
+                  records -> LongStream.of(records.getMinCommitTs(), records.getMaxCommitTs()))
+              .summaryStatistics());
+    }
+  }
+
   private final Backup backup;
   private final Window window;
-  private final Set<String> checkedManifests = new HashSet<>();
+  private final ReplacementCheck replacements;
 
   /** The window of {@code backup} must have been read from its store. */
   ObjectGarbageCollector(Backup backup) {
     this.backup = backup;
     this.window = backup.window();
+    this.replacements = new ReplacementCheck(backup);
   }
 
   /**
@@ -54,7 +71,7 @@ final class ObjectGarbageCollector {
   Usage deleteRetiredObjects(List<Retirement> expired) {
     List<StoredDirectory> directories =
         expired.stream().filter(Retirement::hasDirectory).map(this::getRetiredDirectory).toList();
-    directories.forEach(this::checkReplacements);
+    directories.forEach(replacements::checkReplacements);
     // Snapshots and manifests go first, so that a repair of the window finds no partial directory.
     Usage manifests =
         Usage.sumAll(
@@ -90,26 +107,6 @@ final class ObjectGarbageCollector {
                     "retires %s, which is not an unused snapshot or log".formatted(name)));
   }
 
-  /** Finds the snapshot and the logs that serve the times of {@code retired}, or the next ones. */
-  private void checkReplacements(StoredDirectory retired) {
-    if (retired.kind() == StoredDirectory.Kind.SNAPSHOT
-        || retired.afterTs() < window.getSnapshots(0).getSnapshotTs()) {
-      window.getSnapshotsList().stream()
-          .filter(snapshot -> snapshot.getSnapshotTs() > retired.afterTs())
-          .findFirst()
-          .filter(snapshot -> checkedManifests.add(snapshot.getManifestName()))
-          .ifPresent(snapshot -> Inventory.checkSnapshot(backup, snapshot));
-    }
-    checkLogs(log -> log.getAfterTs() < retired.untilTs() && retired.afterTs() < log.getUntilTs());
-  }
-
-  private void checkLogs(Predicate<CompactedLogEntry> isReplacement) {
-    window.getCompactedLogsList().stream()
-        .filter(isReplacement)
-        .filter(log -> checkedManifests.add(log.getManifestName()))
-        .forEach(log -> Inventory.checkLog(backup, log));
-  }
-
   /** Lists the covered segments that are older than every log whose grace period continues. */
   private Stream<ObjectSummary> listRetiredSegments(List<Retirement> expired) {
     Set<Long> expiredTimes = listSegmentTimes(expired);
@@ -131,7 +128,9 @@ final class ObjectGarbageCollector {
             .filter(entry -> entry.getUntilTs() >= retiredTs)
             .findFirst()
             .orElseThrow();
-    checkLogs(entry -> entry.equals(log) || expiredTimes.contains(entry.getUntilTs()));
+    // Each log, before any delete: one without records still replaces the reports of its segments.
+    Stream.concat(expiredTimes.stream(), Stream.of(log.getUntilTs()))
+        .forEach(untilTs -> replacements.checkLogs(untilTs - 1, untilTs));
     ReplayState state = backup.readReplayState(log);
     var coverage = new SegmentCoverage(backup.layout(), log.getUntilTs(), state);
     String lastName =
@@ -146,10 +145,15 @@ final class ObjectGarbageCollector {
         .takeWhile(object -> object.name().compareTo(lastName) <= 0)
         .filter(object -> BackupLayout.isSegmentName(object.name()))
         .gather(
-            Gatherers.mapConcurrent(
-                PARALLEL_FOOTER_READS,
-                object -> Optional.of(object).filter(_ -> isCovered(coverage, object))))
-        .flatMap(Optional::stream);
+            Gatherers.mapConcurrent(PARALLEL_FOOTER_READS, object -> findCovered(coverage, object)))
+        .flatMap(Optional::stream)
+        .map(this::checkRecordCopies);
+  }
+
+  /** The records of a late segment, or of one that spans a log's end, are also in earlier logs. */
+  private ObjectSummary checkRecordCopies(CoveredObject covered) {
+    replacements.checkLogs(covered.commitTimes().getMin() - 1, covered.commitTimes().getMax());
+    return covered.object();
   }
 
   private static Set<Long> listSegmentTimes(List<Retirement> retirements) {
@@ -159,20 +163,24 @@ final class ObjectGarbageCollector {
         .collect(Collectors.toSet());
   }
 
-  private boolean isCovered(SegmentCoverage coverage, ObjectSummary object) {
+  private Optional<CoveredObject> findCovered(SegmentCoverage coverage, ObjectSummary object) {
     try {
-      return LogObjects.openSegments(
-              backup.store(), object.name(), object.sizeBytes(), backup.encryption())
-          .stream()
-          .map(BlockFileReader::getFooter)
-          .allMatch(
-              footer ->
-                  footer.getIncarnation().equals(backup.layout().incarnation().value())
-                      && footer.hasSegment()
-                      && coverage.coversSegment(object.name(), footer.getSegment()));
+      List<FileFooter> footers =
+          Lists.transform(
+              LogObjects.openSegments(
+                  backup.store(), object.name(), object.sizeBytes(), backup.encryption()),
+              BlockFileReader::getFooter);
+      boolean isCovered =
+          footers.stream()
+              .allMatch(
+                  footer ->
+                      footer.getIncarnation().equals(backup.layout().incarnation().value())
+                          && footer.hasSegment()
+                          && coverage.coversSegment(object.name(), footer.getSegment()));
+      return isCovered ? Optional.of(CoveredObject.of(object, footers)) : Optional.empty();
     } catch (DamagedObjectException _) {
       // Either a concurrent run has deleted it, or it is unreadable and an operator should see it.
-      return false;
+      return Optional.empty();
     }
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.restore.maintenance;
 
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.RangeSet;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.OffsetRange;
@@ -7,6 +9,7 @@ import io.tidemark.api.proto.FlushReportMessage;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.archive.proto.SegmentFooter;
+import io.tidemark.restore.proof.DecodedRun;
 import io.tidemark.restore.proof.StoredOffsets;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,7 +23,7 @@ final class SegmentCoverage {
   private final long untilTs;
   private final StoredOffsets storedOffsets = new StoredOffsets();
   private final StoredOffsets reportedOffsets = new StoredOffsets();
-  private final Map<Long, Long> parentSequenceByRun = new HashMap<>();
+  private final Map<Long, RangeSet<Long>> decodedSequencesByRun = new HashMap<>();
 
   /** No report after {@code untilTs} is a delta from a segment whose name sorts before this. */
   private final String oldestParentPosition;
@@ -31,7 +34,10 @@ final class SegmentCoverage {
     state.getReportedIntervalsList().forEach(reportedOffsets::addInterval);
     state
         .getParentReportsList()
-        .forEach(report -> parentSequenceByRun.put(report.getRunId(), report.getSequence()));
+        .forEach(
+            report ->
+                decodedSequencesByRun.put(
+                    report.getRunId(), DecodedRun.getDecodedSequences(state, report)));
     oldestParentPosition =
         layout.getLogPosition(
             Timestamps.toInstant(untilTs).minus(BackupLayout.MAX_REPORT_CHAIN_SPAN));
@@ -51,8 +57,10 @@ final class SegmentCoverage {
   }
 
   private boolean coversReport(String name, FlushReportMessage report) {
-    Long parentSequence = parentSequenceByRun.get(report.getRunId());
-    boolean isReplayed = parentSequence != null && parentSequence >= report.getSequence();
+    boolean isReplayed =
+        decodedSequencesByRun
+            .getOrDefault(report.getRunId(), ImmutableRangeSet.of())
+            .contains(report.getSequence());
     return (isReplayed || name.compareTo(oldestParentPosition) < 0)
         && report.getStreamsList().stream()
             .allMatch(

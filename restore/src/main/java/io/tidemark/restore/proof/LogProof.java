@@ -23,7 +23,6 @@ import io.tidemark.archive.proto.StreamInterval;
 import io.tidemark.coverage.Advancer;
 import io.tidemark.coverage.Blocker;
 import io.tidemark.coverage.ForkDetector;
-import io.tidemark.coverage.ReportCodec;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -171,7 +170,7 @@ public final class LogProof {
 
   private void decodeAndMergeReport(String segment, FlushReportMessage message) {
     List<FlushReport> reports = chains.decodeReports(message);
-    if (reports.isEmpty() && !chains.hasReached(message)) {
+    if (reports.isEmpty() && !chains.hasDecoded(message)) {
       hasFoundGap = true;
       orphanedSegments.putIfAbsent(message.getNode(), segment);
     }
@@ -290,13 +289,10 @@ public final class LogProof {
                     .map(stream -> StoredOffsets.toInterval(stream.getKey(), stream.getValue()))
                     .toList())
             .build();
-    List<ReportChains.Parent> parents = chains.listParents();
+    List<DecodedRun> runs = chains.listRuns();
     return () -> {
       ReplayState.Builder state = offsets.toBuilder();
-      for (ReportChains.Parent parent : parents) {
-        state.addParentReports(ReportCodec.encodeReport(parent.report(), null));
-        state.putSealTsByRun(parent.report().runId(), parent.sealTs());
-      }
+      runs.forEach(run -> run.encodeRun(state));
       return state.build();
     };
   }

@@ -2,15 +2,12 @@ package io.tidemark.restore.proof;
 
 import io.tidemark.api.GroupId;
 import io.tidemark.api.RegionSet;
-import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.feed.StreamFlush;
 import io.tidemark.api.feed.Watermark;
 import io.tidemark.api.proto.FlushReportMessage;
-import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.coverage.ReportCodec;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,7 +16,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes the reports of each run by their sequences, in whatever order they arrive: the name of a
@@ -27,51 +23,28 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Segments are listed by seal time, so a live run's first segment can precede the last segments
  * of any number of ended runs. Runs therefore expire by age and never by count. Memory depends on
- * how often nodes restart within {@code RUN_RETENTION}, not on the length of the log.
+ * how often nodes restart within {@code DecodedRun.PARENT_RETENTION}, not on the length of the log.
  */
 final class ReportChains {
   /** This many runs of a node are kept whatever their age. */
   private static final int MIN_RUNS_PER_NODE = 3;
 
-  private static final Duration RUN_RETENTION = BackupLayout.MAX_REPORT_CHAIN_SPAN.multipliedBy(2);
-
   /** Past this count the oldest waiting delta is dropped: its parent is lost, not late. */
   private static final int MAX_WAITING_DELTA_COUNT = 4096;
 
-  /**
-   * The state of a run.
-   *
-   * @param report its newest report
-   * @param sealTs its largest closed timestamp so far
-   * @param chainStart the sequence of its newest full report
-   * @param overtaken the end of an earlier chain, whose remaining deltas a full report has
-   *     overtaken
-   */
-  record Parent(FlushReport report, long sealTs, long chainStart, @Nullable FlushReport overtaken) {
-    Parent addReport(FlushReport added, boolean isDelta, long newSealTs) {
-      long sequence = added.sequence();
-      if (sequence <= report.sequence()) {
-        boolean extendsEarlierChain =
-            sequence < chainStart && (overtaken == null || sequence > overtaken.sequence());
-        return new Parent(report, newSealTs, chainStart, extendsEarlierChain ? added : overtaken);
-      }
-      return isDelta
-          ? new Parent(added, newSealTs, chainStart, overtaken)
-          : new Parent(
-              added, newSealTs, sequence, sequence == report.sequence() + 1 ? null : report);
-    }
-  }
-
   private record ReportId(long runId, long sequence) {}
 
-  private final Map<String, SequencedMap<Long, Parent>> runsByNode = new TreeMap<>();
+  private final Map<String, SequencedMap<Long, DecodedRun>> runsByNode = new TreeMap<>();
   private final Map<GroupId, RegionSet> regionsByGroup = new HashMap<>();
   private final SequencedMap<ReportId, FlushReportMessage> waitingDeltasByParent =
       new LinkedHashMap<>();
 
   ReportChains(ReplayState state) {
     for (FlushReportMessage message : state.getParentReportsList()) {
-      var _ = decodeReport(message, state.getSealTsByRunOrDefault(message.getRunId(), 0));
+      FlushReport newest = shareRegions(ReportCodec.decodeReport(message, null));
+      getRuns(newest.node())
+          .put(newest.runId(), DecodedRun.decodeRun(state, newest, this::shareRegions));
+      recordRegions(newest);
     }
   }
 
@@ -82,7 +55,7 @@ final class ReportChains {
   List<FlushReport> decodeReports(FlushReportMessage message) {
     List<FlushReport> reports = new ArrayList<>();
     for (FlushReportMessage next = message; next != null; ) {
-      Optional<FlushReport> report = decodeReport(next, /* minSealTs= */ 0);
+      Optional<FlushReport> report = decodeReport(next);
       if (report.isEmpty()) {
         addWaitingDelta(next);
         break;
@@ -93,10 +66,10 @@ final class ReportChains {
     return reports;
   }
 
-  /** Returns whether the run of {@code message} has been decoded at least up to its sequence. */
-  boolean hasReached(FlushReportMessage message) {
-    Parent parent = getRuns(message.getNode()).get(message.getRunId());
-    return parent != null && parent.report().sequence() >= message.getSequence();
+  /** Returns whether {@code message}, or another upload of it, has been decoded. */
+  boolean hasDecoded(FlushReportMessage message) {
+    DecodedRun run = getRuns(message.getNode()).get(message.getRunId());
+    return run != null && run.containsSequence(message.getSequence());
   }
 
   private void addWaitingDelta(FlushReportMessage delta) {
@@ -106,38 +79,37 @@ final class ReportChains {
     }
   }
 
-  private SequencedMap<Long, Parent> getRuns(String node) {
+  private SequencedMap<Long, DecodedRun> getRuns(String node) {
     return runsByNode.computeIfAbsent(node, _ -> new LinkedHashMap<>());
   }
 
-  private Optional<FlushReport> decodeReport(FlushReportMessage message, long minSealTs) {
-    SequencedMap<Long, Parent> runs = getRuns(message.getNode());
-    Parent parent = runs.get(message.getRunId());
-    FlushReport parentReport =
-        parent == null ? null : hasReached(message) ? parent.overtaken() : parent.report();
-    if (!ReportCodec.canDecode(message, parentReport)) {
+  private Optional<FlushReport> decodeReport(FlushReportMessage message) {
+    SequencedMap<Long, DecodedRun> runs = getRuns(message.getNode());
+    DecodedRun run = runs.getOrDefault(message.getRunId(), DecodedRun.EMPTY);
+    FlushReport parent = run.findReport(message.getParentSequence());
+    if (!ReportCodec.canDecode(message, parent)) {
       return Optional.empty();
     }
-    FlushReport report = ReportCodec.decodeReport(message, parentReport);
-    if (parent == null
-        || (!message.hasParentSequence() && report.sequence() != parent.report().sequence() + 1)) {
+    FlushReport report = ReportCodec.decodeReport(message, parent);
+    if (!message.hasParentSequence() && run.findReport(report.sequence() - 1) == null) {
       report = shareRegions(report);
     }
-    long sealTs = parent == null ? minSealTs : parent.sealTs();
-    for (StreamFlush stream : report.streams()) {
-      regionsByGroup.put(stream.getGroup(), stream.watermark().regions());
-      sealTs = Math.max(sealTs, stream.watermark().closedTs());
-    }
-    runs.putLast(
-        report.runId(),
-        parent == null
-            ? new Parent(report, sealTs, report.sequence(), null)
-            : parent.addReport(report, message.hasParentSequence(), sealTs));
+    recordRegions(report);
+    DecodedRun extended =
+        run.addReport(
+            report, message.hasParentSequence() ? message.getParentSequence() : report.sequence());
+    runs.putLast(report.runId(), extended);
     while (runs.size() > MIN_RUNS_PER_NODE
-        && Timestamps.plus(runs.firstEntry().getValue().sealTs(), RUN_RETENTION) < sealTs) {
+        && DecodedRun.isExpired(runs.firstEntry().getValue().getSealTs(), extended.getSealTs())) {
       runs.pollFirstEntry();
     }
     return Optional.of(report);
+  }
+
+  private void recordRegions(FlushReport report) {
+    report
+        .streams()
+        .forEach(stream -> regionsByGroup.put(stream.getGroup(), stream.watermark().regions()));
   }
 
   /** Returns an equal report whose unchanged regions are the objects that earlier runs hold. */
@@ -158,7 +130,7 @@ final class ReportChains {
         watermark.withRegions(known.apply(watermark.regions().diffFrom(known))));
   }
 
-  List<Parent> listParents() {
+  List<DecodedRun> listRuns() {
     return runsByNode.values().stream().flatMap(runs -> runs.values().stream()).toList();
   }
 }

@@ -97,6 +97,40 @@ class DeletionGuardsTest extends MaintenanceFixture {
   }
 
   @Test
+  void segmentsStayIfABlockOfTheirCompactedLogIsCorrupt() {
+    source.runWorkload(8, 2);
+    Backup compacted = createMaintainer().compactLog(source.openBackup());
+
+    assertCollectionDeletesNothing(
+        compacted, corruptFirstBlock(source.layout.getCompactedRootDirectory()));
+  }
+
+  @Test
+  void segmentStaysIfAnEarlierLogWithSomeOfItsRecordsIsCorrupt() {
+    source.runWorkload(1, 2);
+    source.lowGroup.commitWrite("before-the-compacted-time");
+    source.flushGroups(source.highGroup);
+    AgentWrittenBackup.Upload straddling = source.lowGroup.sealSegment();
+    source.lowGroup.commitWrite("after-the-compacted-time");
+    var _ = source.storeCombined(List.of(straddling, source.lowGroup.sealSegment()));
+    compactLog();
+    String file = corruptFirstBlock(source.layout.getCompactedRootDirectory());
+    source.runWorkload(1, 2);
+
+    assertCollectionDeletesNothing(createMaintainer().compactLog(source.openBackup()), file);
+  }
+
+  @Test
+  void retiredSnapshotStaysIfABlockOfItsSuccessorIsCorrupt() {
+    source.runWorkload(8, 2);
+    compactLog();
+    Backup truncated = createMaintainer().truncateWindow(source.openBackup(), getTimestamp(7));
+
+    assertCollectionDeletesNothing(
+        truncated, corruptFirstBlock(source.layout.getSnapshotDataDirectory(getTimestamp(7))));
+  }
+
+  @Test
   void retiredSnapshotStaysIfItsSuccessorHasLostAFile() {
     source.runWorkload(8, 2);
     compactLog();
@@ -226,6 +260,13 @@ class DeletionGuardsTest extends MaintenanceFixture {
     assertThatThrownBy(() -> createMaintainer().compactLog(backup))
         .hasMessageContaining("window has been deleted");
     assertThat(store.getObject(source.layout.getWindowName())).isEmpty();
+  }
+
+  /** Keeps the size, the footer and the modification time. Returns the name of the file. */
+  private String corruptFirstBlock(String directory) {
+    String file = source.listNames(directory).getFirst();
+    readObject(file)[10] ^= 1;
+    return file;
   }
 
   private void storeWindow(Window.Builder window) {

@@ -14,6 +14,7 @@ import io.tidemark.api.proto.FlushReportMessage;
 import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.coverage.ReportCodec;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,15 +55,49 @@ class ReportChainsTest {
     }
   }
 
+  /** A message that the state has not decoded is not deleted, so a later scan reads it again. */
+  @Test
+  void decodesEveryReportInAnyOrderAcrossAReplayState() {
+    List<Long> sequences = List.of(0L, 1L, 3L, 4L, 5L, 8L);
+    List<FlushReportMessage> messages =
+        IntStream.range(0, sequences.size())
+            .mapToObj(
+                index ->
+                    ReportCodec.encodeReport(
+                        createReport(7, sequences.get(index), 1),
+                        index == 0 || index == 3 || index == 4
+                            ? null
+                            : createReport(7, sequences.get(index - 1), 1)))
+            .toList();
+    for (List<FlushReportMessage> order : Collections2.permutations(messages)) {
+      for (int prefixLength = 0; prefixLength <= order.size(); prefixLength++) {
+        var before = new ReportChains(ReplayState.getDefaultInstance());
+        List<FlushReport> reports = new ArrayList<>();
+        order.subList(0, prefixLength).forEach(next -> reports.addAll(before.decodeReports(next)));
+        var state = ReplayState.newBuilder();
+        before.listRuns().forEach(run -> run.encodeRun(state));
+        var after = new ReportChains(state.build());
+        order.stream()
+            .filter(message -> !after.hasDecoded(message))
+            .toList()
+            .forEach(next -> reports.addAll(after.decodeReports(next)));
+
+        assertThat(reports)
+            .map(FlushReport::sequence)
+            .containsExactlyInAnyOrderElementsOf(sequences);
+      }
+    }
+  }
+
   @Test
   void expiresTheRunsOfANodeByAge() {
     addRuns(100);
-    assertThat(chains.listParents()).hasSize(100);
+    assertThat(chains.listRuns()).hasSize(100);
 
     chains.decodeReports(ReportCodec.encodeReport(createReport(100, 0, 3600), null));
 
-    assertThat(chains.listParents())
-        .map(parent -> parent.report().runId())
+    assertThat(chains.listRuns())
+        .map(run -> run.getNewestReport().runId())
         .containsExactly(98L, 99L, 100L);
   }
 
