@@ -3,6 +3,7 @@ package io.tidemark.archive;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.TaskName;
 import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.proto.FileReference;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -33,7 +34,7 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
 
   private static final Pattern SNAPSHOT_OBJECT_NAME =
       Pattern.compile(
-          "data/[\\p{XDigit}-]{36}\\.snapshot|parts/[\\p{XDigit}-]{36}|manifest(-[\\p{XDigit}-]{36})?");
+          "data/[\\p{XDigit}-]{36}\\.snapshot|(parts|pages)/[\\p{XDigit}-]{36}|manifest(-[\\p{XDigit}-]{36})?");
 
   /** Returns the directory that holds every object of the incarnation. */
   public String getRootDirectory() {
@@ -58,6 +59,11 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
       throw new DamagedObjectException(storedName, "is not part of incarnation " + incarnation);
     }
     return task + storedName.substring(taskEnd);
+  }
+
+  /** Returns {@code file} with its {@linkplain #relocateName relocated name}. */
+  public FileReference relocateFile(FileReference file) {
+    return file.toBuilder().setName(relocateName(file.getName())).build();
   }
 
   public String getCheckpointName() {
@@ -166,7 +172,7 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
     return getSnapshotDirectory(snapshotTs) + "data/";
   }
 
-  /** Returns the directory in which the builders of a rolling snapshot record their progress. */
+  /** Returns the directory in which the builders of a snapshot record their progress. */
   public String getSnapshotPartDirectory(long snapshotTs) {
     return getSnapshotDirectory(snapshotTs) + "parts/";
   }
@@ -176,7 +182,14 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
     return getSnapshotDataDirectory(snapshotTs) + UUID.randomUUID() + ".snapshot";
   }
 
-  /** Returns whether {@code name} is that of a data file, part or manifest of the snapshot. */
+  /** Returns a new, unique name for a page of the snapshot's manifest. */
+  public String generateManifestPageName(long snapshotTs) {
+    return getSnapshotDirectory(snapshotTs) + "pages/" + UUID.randomUUID();
+  }
+
+  /**
+   * Returns whether {@code name} is that of a data file, part, page or manifest of the snapshot.
+   */
   public boolean isSnapshotObjectName(long snapshotTs, String name) {
     String directory = getSnapshotDirectory(snapshotTs);
     return name.startsWith(directory)

@@ -122,7 +122,9 @@ class SnapshotRestoreIT {
   }
 
   private static String findLastSnapshotFile(Backup backup) {
-    return backup.readSnapshotManifest(backup.window().getSnapshots(0)).getFilesList().stream()
+    return backup
+        .readSnapshotManifest(backup.window().getSnapshots(0))
+        .streamFiles()
         .filter(file -> file.getSizeBytes() > 1 << 20)
         .max(Comparator.comparing(file -> Key.of(file.getRecords().getLastKey())))
         .orElseThrow()

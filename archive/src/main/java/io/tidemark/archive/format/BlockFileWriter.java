@@ -27,6 +27,9 @@ public final class BlockFileWriter {
   /** A block ends with the first record that takes it to this size before compression. */
   static final int TARGET_BLOCK_BYTES = 128 << 10;
 
+  /** The format version of a block file whose footer release 0.4.0 would misread. */
+  public static final short EXTENDED_VERSION = 3;
+
   private static final SecureRandom FILE_IDS = new SecureRandom();
 
   private final IncarnationId incarnation;
@@ -127,6 +130,11 @@ public final class BlockFileWriter {
    * Seals a file of any kind. Adds the incarnation and the block index to {@code footerBuilder}.
    */
   public SealedFile sealFile(FileFooter.Builder footerBuilder) {
+    return sealFile(footerBuilder, Trailer.BLOCK_FILE_VERSION);
+  }
+
+  /** As {@link #sealFile(FileFooter.Builder)}, with {@code formatVersion} in the trailer. */
+  public SealedFile sealFile(FileFooter.Builder footerBuilder, short formatVersion) {
     if (!block.isEmpty()) {
       finishBlock();
     }
@@ -139,7 +147,9 @@ public final class BlockFileWriter {
         encodedFooter.length,
         BlockFileReader.MAX_FOOTER_BYTES);
     int footerBytes = appendFrame(encodedFooter, encodedFooter.length);
-    frames.add(new Trailer(codec.fileId(), footerBytes, codec.encryption().isEnabled()).encode());
+    frames.add(
+        new Trailer(codec.fileId(), footerBytes, codec.encryption().isEnabled(), formatVersion)
+            .encode());
     byte[] content = Bytes.concat(frames.toArray(byte[][]::new));
     return new SealedFile(content, new FileMetadata(codec.fileId(), content.length, footer));
   }

@@ -12,6 +12,7 @@ public record FileMetadata(long fileId, long sizeBytes, FileFooter footer) {
         .setSizeBytes(sizeBytes)
         .setFileId(fileId)
         .setRecords(RecordSummaries.summarizeFile(footer))
+        .addAllCoveredRanges(footer.getSnapshot().getCoveredRangesList())
         .build();
   }
 }

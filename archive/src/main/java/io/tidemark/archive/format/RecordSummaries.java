@@ -1,6 +1,8 @@
 package io.tidemark.archive.format;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
 import io.tidemark.archive.proto.BlockSummary;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.RecordSummary;
@@ -37,6 +39,11 @@ public final class RecordSummaries {
         .map(BlockSummary::getRecords)
         .reduce(RecordSummaries::concatenateSummaries)
         .orElse(RecordSummary.getDefaultInstance());
+  }
+
+  /** Returns the smallest range that has every key of {@code records}, which is not empty. */
+  public static KeyRange getKeyRange(RecordSummary records) {
+    return new KeyRange(Key.of(records.getFirstKey()), Key.of(records.getLastKey()).getSuccessor());
   }
 
   private static RecordSummary concatenateSummaries(RecordSummary first, RecordSummary second) {

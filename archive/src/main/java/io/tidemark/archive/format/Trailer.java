@@ -14,10 +14,6 @@ record Trailer(long fileId, int footerBytes, boolean isEncrypted, short formatVe
   private static final int MAGIC = 0x46424d54; // "TMBF"
   private static final int CHECKED_BYTES = SIZE_BYTES - Integer.BYTES;
 
-  Trailer(long fileId, int footerBytes, boolean isEncrypted) {
-    this(fileId, footerBytes, isEncrypted, BLOCK_FILE_VERSION);
-  }
-
   byte[] encode() {
     byte[] bytes = new byte[SIZE_BYTES];
     ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
@@ -39,10 +35,15 @@ record Trailer(long fileId, int footerBytes, boolean isEncrypted, short formatVe
     if (buffer.getInt() != MAGIC || buffer.getInt() != computeChecksum(tail, start)) {
       throw new DamagedObjectException(name, "is truncated or has a corrupt trailer");
     }
-    if (trailer.formatVersion != BLOCK_FILE_VERSION && !trailer.isCombined()) {
+    if (trailer.formatVersion < BLOCK_FILE_VERSION
+        || trailer.formatVersion > BlockFileWriter.EXTENDED_VERSION) {
       throw new TidemarkException(
-          "object %s has format version %d; this release reads versions %d and %d"
-              .formatted(name, trailer.formatVersion, BLOCK_FILE_VERSION, COMBINED_OBJECT_VERSION));
+          "object %s has format version %d; this release reads versions %d to %d"
+              .formatted(
+                  name,
+                  trailer.formatVersion,
+                  BLOCK_FILE_VERSION,
+                  BlockFileWriter.EXTENDED_VERSION));
     }
     return trailer;
   }

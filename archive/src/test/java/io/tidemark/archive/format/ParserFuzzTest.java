@@ -76,7 +76,8 @@ class ParserFuzzTest {
         Bytes.concat(
             blockFrame,
             footerFrame,
-            new Trailer(codec.fileId(), footerFrame.length, false).encode());
+            new Trailer(codec.fileId(), footerFrame.length, false, Trailer.BLOCK_FILE_VERSION)
+                .encode());
 
     for (byte[] content : List.of(block, framed)) {
       parseOrReject(

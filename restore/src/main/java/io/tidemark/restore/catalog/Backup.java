@@ -14,6 +14,7 @@ import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.format.FileMetadata;
+import io.tidemark.archive.manifest.StoredManifest;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.CompactedManifest;
 import io.tidemark.archive.proto.FileFooter;
@@ -136,8 +137,7 @@ public record Backup(
   public KeyRanges readTaskRanges() {
     for (int index = window.getSnapshotsCount() - 1; ; index--) {
       try {
-        return KeyRanges.fromMessages(
-            readSnapshotManifest(window.getSnapshots(index)).getTaskRangesList());
+        return readSnapshotManifest(window.getSnapshots(index)).getTaskRanges();
       } catch (DamagedObjectException e) {
         if (index == 0) {
           throw e;
@@ -165,7 +165,7 @@ public record Backup(
     return requested;
   }
 
-  public SnapshotManifest readSnapshotManifest(SnapshotEntry entry) {
+  public StoredManifest readSnapshotManifest(SnapshotEntry entry) {
     SnapshotManifest manifest =
         readManifest(
                 entry.getManifestName(),
@@ -175,29 +175,25 @@ public record Backup(
                         && (!entry.hasManifestFileId()
                             || file.fileId() == entry.getManifestFileId()))
             .getManifest();
-    SnapshotManifest relocated = relocateFiles(manifest);
+    var stored = new StoredManifest(store, layout, encryption, manifest);
     if (!entry.hasManifestFileId() && entry.getSnapshotTs() != checkpoint.task().startTs()) {
-      UnidentifiedManifests.checkRanges(this, entry, relocated);
+      UnidentifiedManifests.checkRanges(this, entry, stored);
     }
-    return relocated;
+    return stored;
   }
 
   /** Reads the manifest of some finished ranges of the rolling snapshot at {@code snapshotTs}. */
-  public SnapshotManifest readSnapshotPart(String name, long snapshotTs) {
-    return relocateFiles(
+  public StoredManifest readSnapshotPart(String name, long snapshotTs) {
+    return new StoredManifest(
+        store,
+        layout,
+        encryption,
         readManifest(
                 name,
                 file ->
                     file.footer().hasSnapshotPart()
                         && file.footer().getSnapshotPart().getSnapshotTs() == snapshotTs)
             .getSnapshotPart());
-  }
-
-  private SnapshotManifest relocateFiles(SnapshotManifest manifest) {
-    return manifest.toBuilder()
-        .clearFiles()
-        .addAllFiles(Lists.transform(manifest.getFilesList(), this::relocateFile))
-        .build();
   }
 
   public CompactedManifest readCompactedManifest(CompactedLogEntry entry) {
@@ -213,12 +209,8 @@ public record Backup(
             .getCompactedManifest();
     return manifest.toBuilder()
         .clearFiles()
-        .addAllFiles(Lists.transform(manifest.getFilesList(), this::relocateFile))
+        .addAllFiles(Lists.transform(manifest.getFilesList(), layout::relocateFile))
         .build();
-  }
-
-  private FileReference relocateFile(FileReference file) {
-    return file.toBuilder().setName(layout.relocateName(file.getName())).build();
   }
 
   /** Reads the state from which the proof of a time after {@code entry} resumes. */

@@ -2,6 +2,7 @@ package io.tidemark.restore.catalog;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.manifest.StoredManifest;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.SnapshotEntry;
@@ -9,6 +10,7 @@ import io.tidemark.archive.storage.ObjectSummary;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Finds the objects of a snapshot or compacted log in storage. It reads the manifest, compares it
@@ -21,8 +23,11 @@ public final class Inventory {
   /** Returns the other objects in the snapshot's directory, in name order. */
   @CanIgnoreReturnValue
   public static List<ObjectSummary> checkSnapshot(Backup backup, SnapshotEntry snapshot) {
+    StoredManifest manifest = backup.readSnapshotManifest(snapshot);
     return checkFiles(
-        backup, snapshot.getManifestName(), backup.readSnapshotManifest(snapshot).getFilesList());
+        backup,
+        snapshot.getManifestName(),
+        Stream.concat(manifest.listPages().stream(), manifest.streamFiles()).toList());
   }
 
   public static void checkLog(Backup backup, CompactedLogEntry log) {

@@ -1,15 +1,15 @@
 package io.tidemark.restore.catalog;
 
-import com.google.common.collect.Lists;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.manifest.StoredManifest;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.SnapshotEntry;
-import io.tidemark.archive.proto.SnapshotManifest;
 import io.tidemark.archive.storage.ObjectSummary;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -20,8 +20,8 @@ import java.util.stream.Stream;
 final class UnidentifiedManifests {
   private UnidentifiedManifests() {}
 
-  static void checkRanges(Backup backup, SnapshotEntry entry, SnapshotManifest manifest) {
-    KeyRanges claimed = KeyRanges.fromMessages(manifest.getTaskRangesList());
+  static void checkRanges(Backup backup, SnapshotEntry entry, StoredManifest manifest) {
+    KeyRanges claimed = manifest.getTaskRanges();
     if (claimed.equals(KeyRanges.ALL)) {
       return;
     }
@@ -31,10 +31,10 @@ final class UnidentifiedManifests {
           entry,
           claimed,
           oldest.getManifestName(),
-          () -> KeyRanges.fromMessages(backup.readSnapshotManifest(oldest).getTaskRangesList()));
+          () -> backup.readSnapshotManifest(oldest).getTaskRanges());
     }
     Set<String> listedNames =
-        Set.copyOf(Lists.transform(manifest.getFilesList(), FileReference::getName));
+        manifest.streamFiles().map(FileReference::getName).collect(Collectors.toSet());
     try (Stream<ObjectSummary> files =
         backup
             .store()

@@ -3,6 +3,9 @@ package io.tidemark.restore.maintenance;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.manifest.FileRanges;
+import io.tidemark.archive.manifest.ManifestWriter;
+import io.tidemark.archive.manifest.StoredManifest;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.SnapshotEntry;
@@ -44,10 +47,11 @@ final class SnapshotParts {
   }
 
   /** Throws unless the footers of the files of {@code manifest} cover the ranges that it claims. */
-  static void checkCoverage(Backup backup, String manifestName, SnapshotManifest manifest) {
+  static void checkCoverage(Backup backup, String manifestName, StoredManifest manifest) {
     KeyRanges covered =
         KeyRanges.fromMessages(
-            manifest.getFilesList().stream()
+            manifest
+                .streamFiles()
                 .gather(
                     Gatherers.mapConcurrent(
                         PARALLEL_FOOTER_READS,
@@ -55,7 +59,7 @@ final class SnapshotParts {
                 .filter(footer -> footer.getSnapshotTs() == manifest.getSnapshotTs())
                 .flatMap(footer -> footer.getCoveredRangesList().stream())
                 .toList());
-    KeyRanges uncovered = KeyRanges.fromMessages(manifest.getTaskRangesList()).subtract(covered);
+    KeyRanges uncovered = manifest.getTaskRanges().subtract(covered);
     if (!uncovered.isEmpty()) {
       throw new DamagedObjectException(
           manifestName,
@@ -101,11 +105,15 @@ final class SnapshotParts {
                   missingRanges.ranges().getFirst()));
     }
     String name = backup.layout().getManifestName(snapshotTs) + "-" + UUID.randomUUID();
-    FileReference manifest =
-        BackupWrites.uploadFile(
-            backup,
-            name,
-            BackupWrites.createWriter(backup).sealManifest(snapshotTs, taskRanges, files));
+    var writer =
+        new ManifestWriter(
+            backup.layout(),
+            snapshotTs,
+            () -> BackupWrites.createWriter(backup),
+            (pageName, page) -> BackupWrites.uploadFile(backup, pageName, page),
+            ManifestWriter.UNPAGED);
+    files.stream().sorted(FileRanges.FILE_ORDER).forEach(writer::addFile);
+    FileReference manifest = BackupWrites.uploadFile(backup, name, writer.sealManifest(taskRanges));
     return SnapshotEntry.newBuilder()
         .setSnapshotTs(snapshotTs)
         .setManifestName(name)
@@ -114,9 +122,9 @@ final class SnapshotParts {
   }
 
   /** Returns empty for a damaged part, whose ranges are then built again. */
-  private Optional<SnapshotManifest> readPart(String name) {
+  private Optional<StoredManifest> readPart(String name) {
     try {
-      SnapshotManifest part = backup.readSnapshotPart(name, snapshotTs);
+      StoredManifest part = backup.readSnapshotPart(name, snapshotTs);
       checkCoverage(backup, name, part);
       return Optional.of(part);
     } catch (DamagedObjectException e) {
@@ -127,11 +135,11 @@ final class SnapshotParts {
   }
 
   /** Of two parts for the same ranges, the second is left to garbage collection. */
-  private void addPart(SnapshotManifest part) {
-    KeyRanges ranges = KeyRanges.fromMessages(part.getTaskRangesList());
+  private void addPart(StoredManifest part) {
+    KeyRanges ranges = part.getTaskRanges();
     if (missingRanges.overlaps(ranges)) {
       missingRanges = missingRanges.subtract(ranges);
-      files.addAll(part.getFilesList());
+      part.streamFiles().forEach(files::add);
     }
   }
 }

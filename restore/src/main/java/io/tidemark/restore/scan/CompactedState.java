@@ -48,7 +48,7 @@ public final class CompactedState {
     this.timestamp = timestamp;
     SnapshotEntry snapshot = backup.findSnapshot(timestamp);
     snapshotTs = snapshot.getSnapshotTs();
-    snapshotFiles = backup.readSnapshotManifest(snapshot).getFilesList();
+    snapshotFiles = backup.readSnapshotManifest(snapshot).streamFiles().toList();
     logFiles =
         new CompactedLogScan(backup, new RecordFilter(KeyRanges.ALL, snapshotTs, timestamp))
             .listFiles();

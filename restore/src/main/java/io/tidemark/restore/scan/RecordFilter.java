@@ -4,6 +4,7 @@ import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.format.RecordBuffer;
+import io.tidemark.archive.format.RecordSummaries;
 import io.tidemark.archive.format.Records;
 import io.tidemark.archive.proto.RecordSummary;
 import io.tidemark.restore.proto.ScanRequest;
@@ -57,6 +58,6 @@ record RecordFilter(KeyRanges ranges, long afterTs, long untilTs) {
   }
 
   static KeyRange getKeyRange(RecordSummary records) {
-    return new KeyRange(Key.of(records.getFirstKey()), Key.of(records.getLastKey()).getSuccessor());
+    return RecordSummaries.getKeyRange(records);
   }
 }

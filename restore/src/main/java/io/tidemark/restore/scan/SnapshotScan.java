@@ -26,7 +26,9 @@ record SnapshotScan(Backup backup, SnapshotEntry snapshot, KeyRanges ranges) {
   BackupScan.Deferral scanFiles(
       ScanPipeline pipeline, ScanObserver observer, Predicate<DeferredFiles> shouldDefer) {
     Map<Boolean, List<FileReference>> filesByOverlap =
-        backup.readSnapshotManifest(snapshot).getFilesList().stream()
+        backup
+            .readSnapshotManifest(snapshot)
+            .streamFiles()
             .collect(Collectors.partitioningBy(file -> ranges.overlaps(getKeyRange(file))));
     List<FileReference> files = requireNonNull(filesByOverlap.get(true));
     var candidates = DeferredFiles.selectFiles(files, ranges);

@@ -197,7 +197,7 @@ class MaintenanceFaultTest {
       names.add(snapshot.getManifestName());
       backup
           .readSnapshotManifest(snapshot)
-          .getFilesList()
+          .streamFiles()
           .forEach(file -> names.add(file.getName()));
     }
     for (CompactedLogEntry log : backup.window().getCompactedLogsList()) {

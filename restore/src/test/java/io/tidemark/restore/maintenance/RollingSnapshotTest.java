@@ -11,6 +11,7 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.Keysets;
+import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.Records;
 import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.proto.FileFooter;
@@ -127,7 +128,10 @@ class RollingSnapshotTest {
     interruptBuildAfter(1);
     String partName =
         source.listNames(source.layout.getSnapshotPartDirectory(SNAPSHOT_TS)).getFirst();
-    SnapshotManifest part = source.openBackup().readSnapshotPart(partName, SNAPSHOT_TS);
+    SnapshotManifest part =
+        BlockFileReader.download(source.store, partName, source.openBackup().encryption())
+            .getFooter()
+            .getSnapshotPart();
     var footer = FileFooter.newBuilder();
     byte[] content =
         BackupWrites.createWriter(source.openBackup())

@@ -339,7 +339,13 @@ class BackupReaderTest {
         KeyRanges.ALL, List.of(LOW, HIGH), lowPut, createPut("n", START_TS, "high"));
     flushAndPublish();
     Backup stored = backup.openBackup();
-    deleteObject(stored.readSnapshotManifest(stored.findSnapshot(START_TS)).getFiles(1).getName());
+    deleteObject(
+        stored
+            .readSnapshotManifest(stored.findSnapshot(START_TS))
+            .streamFiles()
+            .toList()
+            .get(1)
+            .getName());
 
     assertThat(exportState(START_TS, KeyRanges.of(LOW))).containsExactly(lowPut);
     assertThat(exportState(START_TS, KeyRanges.of(KeyRange.ofUtf8("c", "d")))).isEmpty();

@@ -118,10 +118,7 @@ public record CompactionBenchmark(
   private static long sumSnapshotBytes(Backup backup) {
     return backup
         .readSnapshotManifest(backup.findSnapshot(backup.getCheckpointTs()))
-        .getFilesList()
-        .stream()
-        .mapToLong(file -> file.getRecords().getLogicalBytes())
-        .sum();
+        .sumLogicalBytes(KeyRanges.ALL);
   }
 
   private static long countObjects(Backup backup) {
