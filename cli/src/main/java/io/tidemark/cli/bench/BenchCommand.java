@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
       LagCommand.class,
       RestoreBenchmarkCommand.class,
       GenerateBackupCommand.class,
+      GenerateSnapshotCommand.class,
       AdvancerCommand.class,
       CompactCommand.class,
       StorageProxyCommand.class,

@@ -11,6 +11,8 @@ import io.tidemark.runtime.text.JsonTimestamp;
 import io.tidemark.testkit.restore.LedgerBackupGenerator;
 import io.tidemark.testkit.workload.LoadProfile;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -62,6 +64,9 @@ final class GenerateBackupCommand extends BaseCommand {
       description = "The simulated time.")
   private Duration duration;
 
+  @ArgGroup(exclusive = false)
+  private @Nullable SnapshotPartsOptions snapshot;
+
   @Mixin private SeedOption seed;
 
   @Override
@@ -70,11 +75,14 @@ final class GenerateBackupCommand extends BaseCommand {
     var generator = new LedgerBackupGenerator(nodeCount, regionCount, load, seed.getSeed());
     try (ObjectStore store = storage.openStore()) {
       // Otherwise a later restore of that task could select the synthetic incarnation.
-      if (!new BackupCatalog(store).listIncarnations(task).isEmpty()) {
+      if (snapshot == null && !new BackupCatalog(store).listIncarnations(task).isEmpty()) {
         throw new InvalidInputException(
             "storage already has a backup of task '%s'".formatted(task));
       }
-      LedgerBackupGenerator.Result backup = generator.generateBackup(store, task);
+      LedgerBackupGenerator.Result backup =
+          snapshot == null
+              ? generator.generateBackup(store, task)
+              : generator.generateBackup(store, snapshot.toSnapshot(task));
       printResult(
           new Result(
               backup.layout().incarnation().value(),

@@ -2,6 +2,7 @@ package io.tidemark.testkit.restore;
 
 import com.google.common.collect.Lists;
 import io.tidemark.api.Change;
+import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
@@ -54,20 +55,40 @@ public record LedgerBackupGenerator(int groupCount, int regionCount, LoadProfile
 
   /** Writes a new incarnation of {@code task} whose checkpoint is about the current time. */
   public Result generateBackup(ObjectStore store, TaskName task) {
-    long flushCount = Math.ceilDiv(load.duration().toMillis(), FLUSH_INTERVAL.toMillis());
+    long startTs =
+        Timestamps.fromInstant(Instant.now().minus(FLUSH_INTERVAL.multipliedBy(getFlushCount())));
+    return writeBackup(
+        store,
+        new BackupLayout(task, IncarnationId.generate()),
+        startTs,
+        new GeneratedSnapshot.Content(List.of(), StateChecksum.EMPTY));
+  }
+
+  /** Adds a log and a checkpoint to a snapshot whose parts have all been written. */
+  public Result generateBackup(ObjectStore store, GeneratedSnapshot snapshot) {
+    return writeBackup(
+        store, snapshot.getLayout(), snapshot.snapshotTs(), snapshot.readContent(store));
+  }
+
+  private long getFlushCount() {
+    return Math.ceilDiv(load.duration().toMillis(), FLUSH_INTERVAL.toMillis());
+  }
+
+  private Result writeBackup(
+      ObjectStore store, BackupLayout layout, long startTs, GeneratedSnapshot.Content snapshot) {
+    long flushCount = getFlushCount();
     long paymentsPerFlush =
         Math.ceilDiv(
             load.writesPerSecond() * FLUSH_INTERVAL.toMillis(), 1000L * WRITES_PER_PAYMENT);
-    long closedTs =
-        Timestamps.fromInstant(Instant.now().minus(FLUSH_INTERVAL.multipliedBy(flushCount)));
+    long closedTs = startTs;
     var writer =
         new SyntheticBackupWriter(
             store,
-            task,
-            closedTs,
+            layout,
+            startTs,
             IntStream.range(0, groupCount).mapToObj(this::createRegions).toList());
     var ledger = new SyntheticLedger(load.writesPerSecond(), seed);
-    StateChecksum checksum = StateChecksum.EMPTY;
+    StateChecksum checksum = snapshot.checksum();
     for (long flush = 0; flush < flushCount; flush++) {
       List<List<TimedPosting>> postingsByGroup =
           generatePostings(ledger, closedTs, paymentsPerFlush);
@@ -88,9 +109,9 @@ public record LedgerBackupGenerator(int groupCount, int regionCount, LoadProfile
       closedTs = flushTs;
     }
     return new Result(
-        writer.publishCheckpoint(closedTs),
+        writer.publishCheckpoint(closedTs, snapshot.files()),
         closedTs,
-        flushCount * paymentsPerFlush * WRITES_PER_PAYMENT,
+        snapshot.checksum().keyCount() + flushCount * paymentsPerFlush * WRITES_PER_PAYMENT,
         checksum);
   }
 

@@ -23,6 +23,9 @@ import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.format.LogObjects;
 import io.tidemark.archive.format.SealedFile;
+import io.tidemark.archive.manifest.FileRanges;
+import io.tidemark.archive.manifest.ManifestWriter;
+import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.coverage.ReportCodec;
@@ -53,8 +56,13 @@ public final class SyntheticBackupWriter {
   /** Starts a new incarnation of {@code task}. The regions must partition the key space. */
   public SyntheticBackupWriter(
       ObjectStore store, TaskName task, long startTs, List<RegionSet> regionsByGroup) {
+    this(store, new BackupLayout(task, IncarnationId.generate()), startTs, regionsByGroup);
+  }
+
+  SyntheticBackupWriter(
+      ObjectStore store, BackupLayout layout, long startTs, List<RegionSet> regionsByGroup) {
     this.store = store;
-    this.layout = new BackupLayout(task, IncarnationId.generate());
+    this.layout = layout;
     this.startTs = startTs;
     this.regionsByGroup = regionsByGroup;
   }
@@ -120,15 +128,23 @@ public final class SyntheticBackupWriter {
   /** Writes the empty base snapshot and the checkpoint, which every group must have closed. */
   @CanIgnoreReturnValue
   public BackupLayout publishCheckpoint(long checkpointTs) {
-    String fileName = layout.generateSnapshotFileName(startTs);
-    SealedFile file = createWriter().sealSnapshotFile(startTs, KeyRanges.ALL);
-    store.putImmutable(fileName, file.content());
+    return publishCheckpoint(checkpointTs, List.of());
+  }
+
+  /** Writes the manifest of {@code snapshotFiles}, or of an empty snapshot, and the checkpoint. */
+  BackupLayout publishCheckpoint(long checkpointTs, List<FileReference> snapshotFiles) {
+    List<FileReference> files =
+        snapshotFiles.isEmpty() ? List.of(writeEmptySnapshotFile()) : snapshotFiles;
     String manifestName = layout.getManifestName(startTs);
-    store.putImmutable(
-        manifestName,
-        createWriter()
-            .sealManifest(startTs, KeyRanges.ALL, List.of(file.metadata().toReference(fileName)))
-            .content());
+    var manifest =
+        new ManifestWriter(
+            layout,
+            startTs,
+            this::createWriter,
+            (name, page) -> store.putImmutable(name, page.content()),
+            ManifestWriter.DEFAULT_PAGE_BYTES);
+    files.stream().sorted(FileRanges.FILE_ORDER).forEach(manifest::addFile);
+    store.putImmutable(manifestName, manifest.sealManifest(KeyRanges.ALL).content());
     var initial =
         Checkpoint.createInitial(
             new TaskDescriptor(
@@ -154,6 +170,13 @@ public final class SyntheticBackupWriter {
             Optional.of(publication));
     store.putImmutable(layout.getCheckpointName(), CheckpointCodec.encodeCheckpoint(published));
     return layout;
+  }
+
+  private FileReference writeEmptySnapshotFile() {
+    String fileName = layout.generateSnapshotFileName(startTs);
+    SealedFile file = createWriter().sealSnapshotFile(startTs, KeyRanges.ALL);
+    store.putImmutable(fileName, file.content());
+    return file.metadata().toReference(fileName);
   }
 
   private BlockFileWriter createWriter() {
