@@ -66,7 +66,7 @@ final class ReplacementCheck {
   private void checkSnapshot(SnapshotEntry snapshot) {
     if (checkedManifests.add(snapshot.getManifestName())) {
       Inventory.checkSnapshot(backup, snapshot);
-      readFiles(backup.readSnapshotManifest(snapshot).getFilesList().stream());
+      readFiles(backup.readSnapshotManifest(snapshot).streamFiles());
     }
   }
 
