@@ -146,13 +146,13 @@ groups:
           summary: "Task {{ $labels.task }} has over an hour of uncompacted log, which slows a restore."
           runbook: "docs/runbook.md#processes"
 
-      # The threshold is three times the default maintenance.snapshot_interval.
+      # A snapshot is due at 0.39. A small snapshot with a high write rate passes 1 only briefly.
       - alert: TidemarkSnapshotLagging
-        expr: max by (task) (tidemark_compactor_snapshot_age_seconds) > 3 * 86400
-        for: 15m
+        expr: max by (task) (tidemark_compactor_snapshot_log_ratio) > 1
+        for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "Task {{ $labels.task }} has over three days of log after its newest snapshot."
+          summary: "Task {{ $labels.task }} has a log after its newest snapshot that is larger than that snapshot."
           runbook: "docs/runbook.md#processes"
 
       - alert: TidemarkCertificateExpiring

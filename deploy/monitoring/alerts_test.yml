@@ -207,7 +207,7 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'tidemark_compactor_snapshot_age_seconds{task="a"}', values: 253200+60x210}
+      - {series: 'tidemark_compactor_snapshot_log_ratio{task="a"}', values: 0.5+0.005x210}
     alert_rule_test:
       - {alertname: TidemarkSnapshotLagging, eval_time: 99m}
     promql_expr_test:

@@ -1,12 +1,18 @@
 package io.tidemark.restore.catalog;
 
+import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.storage.ObjectSummary;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** The number and the total size of some objects. */
 public record Usage(long objectCount, long storedBytes) {
   public static Usage of(ObjectSummary object) {
     return new Usage(1, object.sizeBytes());
+  }
+
+  public static long sumStoredBytes(List<FileReference> files) {
+    return files.stream().mapToLong(FileReference::getSizeBytes).sum();
   }
 
   public static Usage sumAll(Stream<Usage> usages) {

@@ -176,6 +176,8 @@ public record WindowRepair(Backup backup, List<String> problems) {
             entry ->
                 entry.toBuilder()
                     .setManifestFileId(readFileId(backup, entry.getManifestName()))
+                    .setSizeBytes(
+                        Usage.sumStoredBytes(backup.readCompactedManifest(entry).getFilesList()))
                     .build())
         .map(entry -> new Candidate<>(entry, findDamage(() -> Inventory.checkLog(backup, entry))));
   }

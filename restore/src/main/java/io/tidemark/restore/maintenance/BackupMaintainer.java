@@ -6,6 +6,8 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.Retirement;
+import io.tidemark.archive.proto.SnapshotEntry;
+import io.tidemark.archive.proto.Window;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.StoredDirectory;
 import io.tidemark.restore.catalog.Usage;
@@ -18,6 +20,8 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * The maintenance operations, which an operator or the {@link MaintenanceSchedule} requests. Each
@@ -109,8 +113,9 @@ public final class BackupMaintainer {
   /** Retires abandoned uploads, and deletes surplus objects and those past their grace period. */
   @CanIgnoreReturnValue
   public Usage collectGarbage(Backup backup) {
-    Usage retired = deleteExpiredObjects(startGracePeriods(retireAbandonedDirectories(backup)));
-    return retired.plus(deleteSurplusObjects(BackupWrites.reopenBackup(backup)));
+    Usage retired =
+        deleteExpiredObjects(startGracePeriods(retireAbandonedDirectories(backup)), _ -> true);
+    return retired.plus(deleteSurplusObjects(BackupWrites.reopenBackup(backup), Long.MIN_VALUE));
   }
 
   /** Throws, without changing anything, unless this process may delete objects of the backup. */
@@ -126,6 +131,30 @@ public final class BackupMaintainer {
   static Backup raiseEarliestTs(Backup backup, long earliestTs) {
     return BackupWrites.updateWindow(
         backup, window -> WindowTransitions.raiseEarliestTs(window, earliestTs));
+  }
+
+  /**
+   * Retires the snapshots that {@code policy} finds redundant. Readers stop using them at once, so
+   * it first reads every byte of what then serves their times.
+   */
+  static Backup thinSnapshots(Backup backup, SnapshotPolicy policy) {
+    if (backup.window().getSnapshotsCount() < 3) {
+      return backup;
+    }
+    return WindowSizes.recordSizes(backup, Long.MIN_VALUE)
+        .readWithCurrentWindow(
+            current -> {
+              List<SnapshotEntry> redundant = policy.listRedundantSnapshots(current.window());
+              if (redundant.isEmpty()) {
+                return current;
+              }
+              UnaryOperator<Window> transition =
+                  window -> WindowTransitions.thinSnapshots(window, policy, redundant);
+              var check =
+                  new ReplacementCheck(current.withWindow(transition.apply(current.window())));
+              redundant.forEach(snapshot -> check.checkState(snapshot.getSnapshotTs()));
+              return BackupWrites.updateWindow(current, transition);
+            });
   }
 
   /** Retires the logs and snapshots that a concurrent or interrupted run has left behind. */
@@ -154,13 +183,17 @@ public final class BackupMaintainer {
         backup.window(), clock.instant(), config.gracePeriod());
   }
 
-  /** A retirement stays in the window until its objects are gone, so an interrupted run resumes. */
+  /**
+   * Deletes the objects of the expired retirements that {@code isSelected} accepts. A retirement
+   * stays in the window until its objects are gone, so an interrupted run resumes.
+   */
   @CanIgnoreReturnValue
-  Usage deleteExpiredObjects(Backup backup) {
+  Usage deleteExpiredObjects(Backup backup, Predicate<Retirement> isSelected) {
     // A concurrent run may delete a manifest that this one reads.
     return backup.readWithCurrentWindow(
         current -> {
-          List<Retirement> expired = listExpiredRetirements(current);
+          List<Retirement> expired =
+              listExpiredRetirements(current).stream().filter(isSelected).toList();
           Usage deleted = new ObjectGarbageCollector(current).deleteRetiredObjects(expired);
           var _ =
               BackupWrites.updateWindow(
@@ -170,13 +203,14 @@ public final class BackupMaintainer {
         });
   }
 
-  /** Checks each snapshot in time order, and deletes the objects that it does not use. */
+  /** Checks each snapshot from {@code fromTs} on, and deletes the objects that it does not use. */
   @CanIgnoreReturnValue
-  static Usage deleteSurplusObjects(Backup backup) {
+  static Usage deleteSurplusObjects(Backup backup, long fromTs) {
     return backup.readWithCurrentWindow(
         current ->
             Usage.sumAll(
                 current.window().getSnapshotsList().stream()
+                    .filter(snapshot -> snapshot.getSnapshotTs() >= fromTs)
                     .map(new ObjectGarbageCollector(current)::deleteSurplusObjects)));
   }
 

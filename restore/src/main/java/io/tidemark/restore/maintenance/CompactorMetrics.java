@@ -23,16 +23,23 @@ final class CompactorMetrics {
           "snapshot_age_seconds",
           "Length of the log between the newest snapshot and the checkpoint");
 
+  private static final Gauge SNAPSHOT_LOG_RATIO =
+      registerGauge(
+          "snapshot_log_ratio",
+          "Size of the compacted log after the newest snapshot, as a multiple of that snapshot");
+
   private CompactorMetrics() {}
 
   static void recordBacklog(Backup backup) {
     recordLogLength(UNCOMPACTED_SECONDS, backup, backup.getCompactedTs());
     recordLogLength(
         SNAPSHOT_AGE_SECONDS, backup, WindowTransitions.getNewestSnapshotTs(backup.window()));
+    SnapshotPolicy.findNewestLogRatio(backup.window())
+        .ifPresent(SNAPSHOT_LOG_RATIO.labelValues(backup.layout().task().value())::set);
   }
 
   static void removeTasks(Predicate<TaskName> isRemoved) {
-    for (Gauge gauge : List.of(UNCOMPACTED_SECONDS, SNAPSHOT_AGE_SECONDS)) {
+    for (Gauge gauge : List.of(UNCOMPACTED_SECONDS, SNAPSHOT_AGE_SECONDS, SNAPSHOT_LOG_RATIO)) {
       gauge.removeIf(labels -> isRemoved.test(new TaskName(labels.getFirst())));
     }
   }

@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
  * the elected one compacts logs and deletes objects. The election only avoids duplicate work:
  * maintenance is safe with any number of concurrent writers.
  *
- * <p>Logs, snapshots, deletions and removed tasks have a thread each, so compaction goes on during
- * a snapshot that takes hours.
+ * <p>Logs, snapshots, the deletion of segments, that of snapshots, and removed tasks have a thread
+ * each, so compaction goes on during a snapshot that takes hours.
  */
 public final class CompactorServer implements ElectionListener {
   private static final Logger logger = LoggerFactory.getLogger(CompactorServer.class);
@@ -93,9 +93,15 @@ public final class CompactorServer implements ElectionListener {
     termTasks.add(PeriodicTask.start("compact-logs", pollInterval, this::compactLogs));
     termTasks.add(
         PeriodicTask.start(
-            "delete-retired-objects",
+            "delete-segments", pollInterval, () -> maintainBackups(MaintenanceStep.DELETION)));
+    termTasks.add(
+        PeriodicTask.start(
+            "delete-snapshots",
             pollInterval,
-            () -> maintainBackups(MaintenanceStep.DELETION)));
+            () -> {
+              maintainBackups(MaintenanceStep.DIRECTORY_DELETION);
+              maintainBackups(MaintenanceStep.THINNING);
+            }));
     var cleaner = new RemovedTaskCleaner(schedule);
     termTasks.add(
         PeriodicTask.start(

@@ -10,6 +10,7 @@ import io.tidemark.archive.proto.CompactedManifest;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.Usage;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.sort.ExternalSorter;
 import io.tidemark.restore.sort.KeySample;
@@ -101,7 +102,8 @@ final class LogCompactor {
         Timestamps.format(untilTs),
         files.stream().mapToLong(file -> file.getRecords().getRecordCount()).sum(),
         files.size());
-    return BackupWrites.addCompactedLog(backup, entry.build());
+    return BackupWrites.addCompactedLog(
+        backup, entry.setSizeBytes(Usage.sumStoredBytes(files)).build());
   }
 
   /** Stores the log, records the ID of its manifest in {@code entry}, and returns its files. */

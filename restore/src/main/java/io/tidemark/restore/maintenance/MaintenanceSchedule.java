@@ -4,15 +4,19 @@ import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.proto.CompactedLogEntry;
+import io.tidemark.archive.proto.Retirement;
+import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.runtime.config.MaintenanceConfig;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Decides which operations of a {@link BackupMaintainer} are due, from the state in storage. Each
@@ -32,52 +36,83 @@ record MaintenanceSchedule(
     return applyRetention(isCompactionDue(backup) ? maintainer.compactNextSpan(backup) : backup);
   }
 
-  /** Deletes what has expired, and retires abandoned uploads. */
+  /** Deletes the segments whose grace period has ended, and retires abandoned uploads. */
+  Backup runSegmentDeletionStep(Backup backup) {
+    return BackupMaintainer.retireAbandonedDirectories(
+        deleteExpiredObjects(backup, Retirement::hasSegmentsUntilTs));
+  }
+
+  /**
+   * Deletes the snapshots and logs whose grace period has ended. It can take hours, because it
+   * reads the snapshot that replaces them.
+   */
+  Backup runDirectoryDeletionStep(Backup backup) {
+    return deleteExpiredObjects(backup, Retirement::hasDirectory);
+  }
+
+  /** Runs both kinds of deletion. */
   Backup runDeletionStep(Backup backup) {
+    return runSegmentDeletionStep(runDirectoryDeletionStep(backup));
+  }
+
+  /** Retires the snapshots that are redundant. */
+  Backup runThinningStep(Backup backup) {
+    return BackupMaintainer.thinSnapshots(backup, createPolicy(backup));
+  }
+
+  private Backup deleteExpiredObjects(Backup backup, Predicate<Retirement> isSelected) {
     Backup current = maintainer.startGracePeriods(backup);
-    if (!maintainer.listExpiredRetirements(current).isEmpty()) {
-      maintainer.deleteExpiredObjects(current);
+    if (maintainer.listExpiredRetirements(current).stream().noneMatch(isSelected)) {
+      return current;
     }
-    return BackupMaintainer.retireAbandonedDirectories(current);
+    maintainer.deleteExpiredObjects(current, isSelected);
+    return BackupWrites.reopenBackup(current);
   }
 
   /** Adds a snapshot if one is due, and deletes the objects that it does not use. */
   Backup runSnapshotStep(Backup backup) {
+    if (backup.window().getCompactedLogsCount() == 0) {
+      return backup;
+    }
+    Backup sized =
+        WindowSizes.recordSizes(backup, WindowTransitions.getNewestSnapshotTs(backup.window()));
     Backup current =
-        findDueSnapshotTs(backup)
-            .map(snapshotTs -> maintainer.addSnapshot(backup, snapshotTs))
-            .orElse(backup);
+        findDueSnapshotTs(sized)
+            .map(snapshotTs -> maintainer.addSnapshot(sized, snapshotTs))
+            .orElse(sized);
     // The parts of the newest snapshot are deleted last, so a failed cleanup is repeated.
     long newestTs = WindowTransitions.getNewestSnapshotTs(current.window());
     if (backup
         .store()
         .listObjects(backup.layout().getSnapshotPartDirectory(newestTs))
         .anyMatch(object -> backup.layout().isSnapshotObjectName(newestTs, object.name()))) {
-      BackupMaintainer.deleteSurplusObjects(current);
+      List<SnapshotEntry> snapshots = current.window().getSnapshotsList();
+      // A slow builder can have added objects to the previous snapshot after its cleanup.
+      BackupMaintainer.deleteSurplusObjects(
+          current, snapshots.get(Math.max(0, snapshots.size() - 2)).getSnapshotTs());
     }
     return current;
   }
 
   private Optional<Long> findDueSnapshotTs(Backup backup) {
-    // Retention can free storage only up to a snapshot.
-    Duration interval =
-        Comparators.min(
-            config.snapshotInterval(), findRetention(backup).orElse(config.snapshotInterval()));
-    long newestTs = WindowTransitions.getNewestSnapshotTs(backup.window());
-    // A whole number of intervals, so that all compactors choose the same time.
-    long intervalCount = measureCompactedLog(backup, newestTs).dividedBy(interval);
-    if (intervalCount <= 0) {
+    NavigableSet<Long> dueTimes = createPolicy(backup).listDueTimes(backup.window());
+    if (dueTimes.isEmpty()) {
       return Optional.empty();
     }
-    long firstDueTs = Timestamps.plus(newestTs, interval);
-    long lastDueTs = Timestamps.plus(newestTs, interval.multipliedBy(intervalCount));
     // An interrupted build resumes even if a later time has become due, or it might never finish.
     return backup.store().listDirectories(backup.layout().getSnapshotRootDirectory()).stream()
         .map(Longs::tryParse)
         .filter(Objects::nonNull)
-        .filter(startedTs -> firstDueTs <= startedTs && startedTs <= lastDueTs)
+        .filter(startedTs -> dueTimes.first() <= startedTs && startedTs <= dueTimes.last())
         .max(Long::compare)
-        .or(() -> Optional.of(lastDueTs));
+        .or(() -> Optional.of(dueTimes.last()));
+  }
+
+  private SnapshotPolicy createPolicy(Backup backup) {
+    // Retention can free storage only up to a snapshot.
+    return new SnapshotPolicy(
+        Comparators.min(
+            config.snapshotInterval(), findRetention(backup).orElse(config.snapshotInterval())));
   }
 
   /**

@@ -14,7 +14,10 @@ import java.util.function.Supplier;
 enum MaintenanceStep {
   LOG,
   SNAPSHOT,
-  DELETION;
+  /** Of segments. */
+  DELETION,
+  DIRECTORY_DELETION,
+  THINNING;
 
   private static final String ENCRYPTED_MESSAGE =
       "the compactor's log and 'tidemark backup verify' name the object";
@@ -35,7 +38,9 @@ enum MaintenanceStep {
           switch (this) {
             case LOG -> runLogStep(schedule, backup);
             case SNAPSHOT -> schedule.runSnapshotStep(backup);
-            case DELETION -> schedule.runDeletionStep(backup);
+            case DELETION -> schedule.runSegmentDeletionStep(backup);
+            case DIRECTORY_DELETION -> schedule.runDirectoryDeletionStep(backup);
+            case THINNING -> schedule.runThinningStep(backup);
           };
     } catch (DamagedBackupException e) {
       try {

@@ -41,13 +41,18 @@ final class ReplacementCheck {
     if (retired.afterTs() < oldest.getSnapshotTs()) {
       checkSnapshot(oldest);
     } else if (retired.kind() == StoredDirectory.Kind.SNAPSHOT) {
-      SnapshotEntry base = backup.findSnapshot(retired.afterTs());
-      checkSnapshot(base);
-      checkLogs(base.getSnapshotTs(), retired.afterTs());
+      checkState(retired.afterTs());
     }
     if (retired.kind() == StoredDirectory.Kind.COMPACTED_LOG) {
       checkLogs(retired.afterTs(), retired.untilTs());
     }
+  }
+
+  /** Checks the snapshot and the logs that a restore to {@code timestamp} reads. */
+  void checkState(long timestamp) {
+    SnapshotEntry base = backup.findSnapshot(timestamp);
+    checkSnapshot(base);
+    checkLogs(base.getSnapshotTs(), timestamp);
   }
 
   /** Checks the logs that can hold a version with {@code afterTs < commitTs <= untilTs}. */

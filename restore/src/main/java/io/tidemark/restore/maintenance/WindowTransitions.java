@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -59,6 +61,35 @@ final class WindowTransitions {
         && next.getCompactedLogs(0).getUntilTs() <= next.getSnapshots(0).getSnapshotTs()) {
       next.addRetirements(retireDirectory(next.getCompactedLogs(0).getManifestName()))
           .removeCompactedLogs(0);
+    }
+    return next.build();
+  }
+
+  /**
+   * Retires those of {@code candidates} that {@code policy} finds redundant. Every time stays
+   * restorable.
+   */
+  static Window thinSnapshots(
+      Window window, SnapshotPolicy policy, List<SnapshotEntry> candidates) {
+    Window.Builder next = window.toBuilder();
+    for (SnapshotEntry snapshot : policy.listRedundantSnapshots(window)) {
+      if (candidates.contains(snapshot)) {
+        next.addRetirements(retireDirectory(snapshot.getManifestName()))
+            .removeSnapshots(next.getSnapshotsList().indexOf(snapshot));
+      }
+    }
+    return next.build();
+  }
+
+  /** Sets the size of each snapshot and log whose manifest is a key of {@code sizesByManifest}. */
+  static Window recordSizes(Window window, Map<String, Long> sizesByManifest) {
+    Window.Builder next = window.toBuilder();
+    for (SnapshotEntry.Builder snapshot : next.getSnapshotsBuilderList()) {
+      Optional.ofNullable(sizesByManifest.get(snapshot.getManifestName()))
+          .ifPresent(snapshot::setSizeBytes);
+    }
+    for (CompactedLogEntry.Builder log : next.getCompactedLogsBuilderList()) {
+      Optional.ofNullable(sizesByManifest.get(log.getManifestName())).ifPresent(log::setSizeBytes);
     }
     return next.build();
   }

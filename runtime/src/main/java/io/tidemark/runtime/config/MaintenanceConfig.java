@@ -9,7 +9,8 @@ import java.util.List;
  *
  * @param compactionInterval how often segments are compacted, and the most time that one compacted
  *     log covers
- * @param snapshotInterval the time between rolling snapshots; a shorter task retention overrides it
+ * @param snapshotInterval the most time between two snapshots; a shorter task retention overrides
+ *     it
  * @param gracePeriod how long an object stays after the window has stopped naming it. It should
  *     exceed the duration of a restore, which otherwise has to start over.
  */
