@@ -80,10 +80,11 @@ public final class InProcessCluster implements BeforeAllCallback, AfterAllCallba
     resources.register(() -> FileUtils.deleteDirectory(directory.toFile()));
     List<String> metadataAddresses = List.of(startZooKeeper());
     String placementAddress =
-        startPlacement(ClusterConfig.create("test", metadataAddresses, List.of(), List.of()));
+        Addresses.formatAddress(Addresses.LOOPBACK_HOST, InstanceSpec.getRandomPort());
     config =
         ClusterConfig.create("test", metadataAddresses, List.of(placementAddress), List.of())
             .withOverrides(configOverrides);
+    startPlacement(ClusterConfig.create("test", metadataAddresses, List.of(placementAddress), List.of()));
     metadata = MetadataClient.connect(config);
     resources.register(metadata::close);
     channels = new ChannelPool(config);
@@ -239,11 +240,21 @@ public final class InProcessCluster implements BeforeAllCallback, AfterAllCallba
     return resources.register(new TestingServer(spec, /* start= */ true)).getConnectString();
   }
 
-  private String startPlacement(ClusterConfig placementConfig) {
-    ServerContext context = openContext("placement-1", placementConfig);
+  /** Placement moves regions as a client of itself, so its configuration has its own address. */
+  private void startPlacement(ClusterConfig placementConfig) {
+    String name = "placement-1";
+    var context =
+        ServerContext.open(
+            new ServerSettings(
+                name,
+                placementConfig,
+                getDataDirectory(name),
+                placementConfig.placementAddresses().getFirst(),
+                /* advertisedAddress= */ null,
+                Addresses.formatAddress(Addresses.LOOPBACK_HOST, 0),
+                /* insecure= */ false));
     resources.register(context::close);
     resources.register(new PlacementServer(context)::close);
-    return context.getAdvertisedAddress();
   }
 
   private ServerContext openContext(String name, ClusterConfig serverConfig) {

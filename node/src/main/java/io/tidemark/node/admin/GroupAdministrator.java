@@ -1,5 +1,7 @@
 package io.tidemark.node.admin;
 
+import io.tidemark.api.proto.NodeLoad;
+import io.tidemark.api.proto.GroupLoad;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRange;
@@ -68,6 +70,9 @@ public final class GroupAdministrator {
           replica.transferLeadership(target),
           TRANSFER_TIMEOUT,
           "the leader transfer of group " + replica.getGroup());
+      if (request.getIsOverloaded()) {
+        slowness.recordOverload();
+      }
     }
     return GroupAdminResponse.newBuilder().setChanged(isChange).setLeader(target).build();
   }
@@ -87,7 +92,7 @@ public final class GroupAdministrator {
             .setChangelogNextOffset(status.changelogOffsets().last())
             .setLockCount(status.lockCount())
             .setFirstActiveMoveSequence(store.getFirstActiveMoveSequence())
-            .addAllRecentlyWrittenKeys(group.listRecentKeys());
+            .addAllRecentlyWrittenKeys(group.getLoadMeter().listSampledKeys());
     store
         .listStreams()
         .forEach(stream -> response.putStreamCursors(stream.getIncarnation(), stream.getCursor()));
@@ -118,6 +123,12 @@ public final class GroupAdministrator {
                 .build());
       }
     }
+    if (request.getCollectsLoad()) {
+      response.setLoad(collectLoad());
+    }
+    if (request.getIsReturn() && slowness.isOverloaded()) {
+      response.setSlowness("placement has lately found it overloaded");
+    }
     if (request.hasOfferedGroup() && response.getSlowness().isEmpty()) {
       var group = new GroupId(request.getOfferedGroup());
       if (!groups.getGroup(group).getReplica().runTrialElection().join()) {
@@ -125,6 +136,17 @@ public final class GroupAdministrator {
       }
     }
     return response.build();
+  }
+
+  private NodeLoad collectLoad() {
+    NodeLoad.Builder load = NodeLoad.newBuilder().setIsOverloaded(slowness.isOverloaded());
+    for (HostedGroup group : groups.listGroups()) {
+      GroupLoad groupLoad = group.getLoadMeter().closeWindow();
+      if (group.isLeader()) {
+        load.putGroups(group.getId().value(), groupLoad);
+      }
+    }
+    return load.build();
   }
 
   private String chooseSuccessor(Replica<?> replica) {

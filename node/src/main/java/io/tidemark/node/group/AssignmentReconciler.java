@@ -125,7 +125,7 @@ public final class AssignmentReconciler implements AutoCloseable {
     Stopwatch caughtUpTime = caughtUpTimes.computeIfAbsent(group, _ -> Stopwatch.createStarted());
     if (caughtUpTime.elapsed().compareTo(leaderReturnDelay) >= 0) {
       caughtUpTimes.remove(group);
-      if (probe.canTakeOver(preferredLeader, group) && !probe.wouldStallBackup(preferredLeader)) {
+      if (probe.canTakeBack(preferredLeader, group) && !probe.wouldStallBackup(preferredLeader)) {
         replica.transferLeadership(preferredLeader).join();
       }
     }

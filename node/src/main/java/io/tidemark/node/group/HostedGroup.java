@@ -45,6 +45,7 @@ public final class HostedGroup {
   private final long epochIdBase = new SecureRandom().nextLong();
 
   private final Supplier<ProtocolVersion> activeVersion;
+  private final LoadMeter loadMeter = new LoadMeter();
   private final GroupStateMachine store;
   private final StateMachineAdapter adapter;
   private final Replica<List<CommandResult>> replica;
@@ -99,9 +100,8 @@ public final class HostedGroup {
     return adapter.getLockUsage();
   }
 
-  /** Returns a sample of the keys that were written last, which shows where the group is busy. */
-  public List<ByteString> listRecentKeys() {
-    return adapter.listRecentKeys();
+  public LoadMeter getLoadMeter() {
+    return loadMeter;
   }
 
   public boolean isLeader() {
@@ -167,14 +167,18 @@ public final class HostedGroup {
   }
 
   private CompletableFuture<List<CommandResult>> replicateBatch(CommandBatch batch) {
-    return batch.getCommandsCount() == 0
-        ? replica.awaitReadBarrier().thenApply(_ -> List.of())
-        : replica.proposeEntry(
-            batch.toBuilder()
-                .setProtocolVersion(activeVersion.get().getNumber())
-                .setEpochId(epochIdBase + replica.findLeaderTerm().orElse(0))
-                .build()
-                .toByteString());
+    if (batch.getCommandsCount() == 0) {
+      return replica.awaitReadBarrier().thenApply(_ -> List.of());
+    }
+    CommandBatch entry =
+        batch.toBuilder()
+            .setProtocolVersion(activeVersion.get().getNumber())
+            .setEpochId(epochIdBase + replica.findLeaderTerm().orElse(0))
+            .build();
+    long startNanos = System.nanoTime();
+    CompletableFuture<List<CommandResult>> results = replica.proposeEntry(entry.toByteString());
+    var _ = results.thenRun(() -> loadMeter.recordEntry(entry, System.nanoTime() - startNanos));
+    return results;
   }
 
   private static TidemarkException toException(Rejection rejection) {

@@ -32,10 +32,19 @@ public record PeerProbe(String nodeName, Function<String, Optional<Channel>> cha
    * in {@code group}.
    */
   public boolean canTakeOver(String peer, GroupId group) {
+    return offerGroup(peer, group, /* isReturn= */ false);
+  }
+
+  /** As {@link #canTakeOver}, and placement has not lately found {@code peer} overloaded. */
+  boolean canTakeBack(String peer, GroupId group) {
+    return offerGroup(peer, group, /* isReturn= */ true);
+  }
+
+  private boolean offerGroup(String peer, GroupId group, boolean isReturn) {
     if (peer.equals(nodeName)) {
       return false;
     }
-    var request = PingNodeRequest.newBuilder().setOfferedGroup(group.value()).build();
+    var request = PingNodeRequest.newBuilder().setOfferedGroup(group.value()).setIsReturn(isReturn).build();
     String slowness =
         callNode(
                 peer,

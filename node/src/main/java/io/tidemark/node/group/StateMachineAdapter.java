@@ -29,7 +29,6 @@ final class StateMachineAdapter implements ReplicatedStateMachine<List<CommandRe
           .register();
 
   private final GroupStateMachine store;
-  private final RecentKeys recentKeys = new RecentKeys();
   private final RecentDigests digests = new RecentDigests();
   private volatile RegionSet appliedRegions = RegionSet.EMPTY;
   private volatile LockUsage lockUsage = LockUsage.EMPTY;
@@ -50,9 +49,6 @@ final class StateMachineAdapter implements ReplicatedStateMachine<List<CommandRe
     return digests;
   }
 
-  List<ByteString> listRecentKeys() {
-    return recentKeys.listKeys();
-  }
 
   @Override
   public List<CommandResult> applyEntry(CommittedEntry entry) {
@@ -60,7 +56,6 @@ final class StateMachineAdapter implements ReplicatedStateMachine<List<CommandRe
       CodedInputStream input = entry.data().newCodedInput();
       input.enableAliasing(entry.attachmentFile().isPresent()); // Other data outlives the entry.
       CommandBatch batch = CommandBatch.parseFrom(input);
-      recentKeys.sampleBatch(batch);
       List<CommandResult> results = store.applyBatch(entry.index(), batch, entry.attachmentFile());
       cacheAppliedState();
       for (Command command : batch.getCommandsList()) {

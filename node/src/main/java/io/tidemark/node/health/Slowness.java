@@ -20,6 +20,9 @@ public final class Slowness {
   /** Covers the checks that happen to find no old entry on an overloaded node. */
   private static final Duration SYMPTOM_LIFETIME = Duration.ofSeconds(5);
 
+  /** A node that leads nothing has no latency to measure, so only a return can test it again. */
+  private static final int RETURN_DELAYS_PER_OVERLOAD = 10;
+
   private static final Counter HANDOFFS =
       Counter.builder()
           .name("tidemark_node_slow_handoffs_total")
@@ -30,6 +33,7 @@ public final class Slowness {
 
   private final Duration leaderReturnDelay;
   private @Nullable Reason reason;
+  private @Nullable Deadline overloadExpiry;
 
   public Slowness(Duration leaderReturnDelay) {
     this.leaderReturnDelay = leaderReturnDelay;
@@ -39,6 +43,16 @@ public final class Slowness {
     return Optional.ofNullable(reason)
         .filter(current -> !current.expiry().isExpired())
         .map(Reason::description);
+  }
+
+  /** An overloaded node takes no group back, but still takes over from a stalled leader. */
+  public synchronized boolean isOverloaded() {
+    return overloadExpiry != null && !overloadExpiry.isExpired();
+  }
+
+  public synchronized void recordOverload() {
+    overloadExpiry =
+        Deadlines.createDeadline(leaderReturnDelay.multipliedBy(RETURN_DELAYS_PER_OVERLOAD));
   }
 
   void recordSymptom(String description) {

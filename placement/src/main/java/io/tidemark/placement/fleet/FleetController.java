@@ -44,6 +44,7 @@ public final class FleetController implements AutoCloseable {
   private final PeriodicTask planningTask;
   private final PeriodicTask distributionTask;
   private final PeriodicTask diskProbeTask;
+  private final PeriodicTask balancingTask;
 
   public FleetController(
       MetadataClient metadata,
@@ -63,6 +64,12 @@ public final class FleetController implements AutoCloseable {
     planningTask = startTask("fleet-planning", this::applyNextStep);
     distributionTask =
         startTask("region-distribution", () -> !isRestoring() && distributor.distributeRegions());
+    var balancer = new LoadBalancer(probe, routingTable, admin);
+    balancingTask =
+        PeriodicTask.start(
+            "load-balancing",
+            LoadBalancer.WINDOW_DURATION,
+            () -> balancer.balanceLoad(observer.readView(), config.loadBalancing() && !isRestoring()));
   }
 
   public FleetStatus describeFleet() {
@@ -135,6 +142,7 @@ public final class FleetController implements AutoCloseable {
     diskProbeTask.close();
     planningTask.close();
     distributionTask.close();
+    balancingTask.close();
   }
 
   /** Starts a task that repeats {@code step} until it returns false, once per interval. */

@@ -3,6 +3,8 @@ package io.tidemark.placement.fleet;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
+import io.tidemark.api.GroupId;
+import io.tidemark.api.proto.TransferLeaderRequest;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.UncheckedExecutionException;
@@ -19,24 +21,54 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
 
-/** Detects failed replicas, and a killed or frozen node before its session expires. Thread-safe. */
+/** Calls the nodes. A ping detects a killed or frozen one before its session expires. Thread-safe. */
 record NodeProbe(ChannelPool channels) {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(10);
 
   /**
    * Calls all {@code nodes} in parallel. Returns each one's answer by name, or empty without one.
    */
   Map<String, Optional<PingNodeResponse>> pingNodes(List<Member> nodes) {
-    return Maps.toMap(nodes, this::sendPing).entrySet().stream()
+    return pingNodes(nodes, PingNodeRequest.getDefaultInstance());
+  }
+
+  Map<String, Optional<PingNodeResponse>> pingNodes(List<Member> nodes, PingNodeRequest request) {
+    return Maps.toMap(nodes, node -> createStub(node, TIMEOUT).pingNode(request)).entrySet().stream()
         .collect(
             toUnmodifiableMap(
                 entry -> entry.getKey().name(), entry -> awaitAnswer(entry.getValue())));
   }
 
-  private Future<PingNodeResponse> sendPing(Member node) {
+  /** Transfers {@code group} from its overloaded leader, if the successor wins a trial election. */
+  void relieveLeader(GroupId group, Member leader, Member successor) {
+    var offer = PingNodeRequest.newBuilder().setOfferedGroup(group.value()).build();
+    String slowness =
+        awaitAnswer(createStub(successor, TRANSFER_TIMEOUT).pingNode(offer))
+            .map(PingNodeResponse::getSlowness)
+            .orElse("it did not answer");
+    if (!slowness.isEmpty()) {
+      throw new UnavailableException("the successor cannot take over: " + slowness);
+    }
+    var transfer =
+        TransferLeaderRequest.newBuilder()
+            .setGroup(group.value())
+            .setTargetNode(successor.name())
+            .setIsOverloaded(true)
+            .build();
+    try {
+      var response = createStub(leader, TRANSFER_TIMEOUT).transferLeader(transfer);
+      if (requireNonNull(Futures.getUnchecked(response)).hasRedirect()) {
+        throw new UnavailableException("node '%s' no longer leads".formatted(leader.name()));
+      }
+    } catch (UncheckedExecutionException e) {
+      throw RpcErrors.fromThrowable(e);
+    }
+  }
+
+  private NodeAdminGrpc.NodeAdminFutureStub createStub(Member node, Duration timeout) {
     return NodeAdminGrpc.newFutureStub(channels.getChannel(node.name(), node.address()))
-        .withDeadlineAfter(TIMEOUT)
-        .pingNode(PingNodeRequest.getDefaultInstance());
+        .withDeadlineAfter(timeout);
   }
 
   private static Optional<PingNodeResponse> awaitAnswer(Future<PingNodeResponse> response) {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param replacementDelay how long a node is down before its replicas are rebuilt elsewhere
  * @param scrubPeriod the time in which each replica checks all of its data
  * @param leaderReturnDelay how long a preferred leader is caught up before it gets its group back
+ * @param loadBalancing whether placement moves hot ranges, and leaderships off slow nodes
  */
 public record StoreConfig(
     Duration historyWindow,
@@ -41,7 +42,8 @@ public record StoreConfig(
     long snapshotLogBytes,
     Duration replacementDelay,
     Duration scrubPeriod,
-    Duration leaderReturnDelay) {
+    Duration leaderReturnDelay,
+    boolean loadBalancing) {
   public StoreConfig {
     InputChecks.checkPositive("replacement_delay", replacementDelay);
     InputChecks.checkPositive("scrub_period", scrubPeriod);
