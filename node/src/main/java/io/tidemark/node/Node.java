@@ -268,7 +268,10 @@ public final class Node implements Closeable {
     var targetClient = new MoveTargetClient(caller, config.store().electionTimeout());
     var mover =
         new RegionMover(
-            targetClient, client::fetchTimestamp, metadata.getClusterVersion()::getActiveVersion);
+            targetClient,
+            client::fetchTimestamp,
+            metadata.getClusterVersion()::getActiveVersion,
+            config.store().fileMoveBytes());
     parts.register(mover::close);
     PeriodicTask resumeTask =
         PeriodicTask.start(

@@ -84,7 +84,8 @@ public final class InProcessCluster implements BeforeAllCallback, AfterAllCallba
     config =
         ClusterConfig.create("test", metadataAddresses, List.of(placementAddress), List.of())
             .withOverrides(configOverrides);
-    startPlacement(ClusterConfig.create("test", metadataAddresses, List.of(placementAddress), List.of()));
+    startPlacement(
+        ClusterConfig.create("test", metadataAddresses, List.of(placementAddress), List.of()));
     metadata = MetadataClient.connect(config);
     resources.register(metadata::close);
     channels = new ChannelPool(config);

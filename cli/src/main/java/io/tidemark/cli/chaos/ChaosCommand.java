@@ -112,7 +112,7 @@ public final class ChaosCommand extends BaseCommand {
             .setNodeCount(nodeCount)
             .setTls(tls)
             .setRegionCount(regionCount)
-            .addConfigOverrides(ChaosOptions.SHORT_INTERVALS)
+            .addConfigOverrides(ChaosOptions.SCALED_DOWN_CONFIG)
             .addConfigOverrides(overrides.getOverrides());
     var options =
         new ChaosOptions(

@@ -1,7 +1,5 @@
 package io.tidemark.node.admin;
 
-import io.tidemark.api.proto.NodeLoad;
-import io.tidemark.api.proto.GroupLoad;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRange;
@@ -9,6 +7,8 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.DescribeGroupRequest;
 import io.tidemark.api.proto.DescribeGroupResponse;
 import io.tidemark.api.proto.GroupAdminResponse;
+import io.tidemark.api.proto.GroupLoad;
+import io.tidemark.api.proto.NodeLoad;
 import io.tidemark.api.proto.PingNodeRequest;
 import io.tidemark.api.proto.PingNodeResponse;
 import io.tidemark.api.proto.TransferLeaderRequest;

@@ -61,7 +61,9 @@ public final class LoadMeter {
 
   private void recordWrite(Mutation mutation) {
     long index =
-        writeCount < SAMPLE_SIZE ? writeCount : ThreadLocalRandom.current().nextLong(writeCount + 1);
+        writeCount < SAMPLE_SIZE
+            ? writeCount
+            : ThreadLocalRandom.current().nextLong(writeCount + 1);
     writeCount++;
     if (index >= SAMPLE_SIZE) {
       return;

@@ -44,7 +44,8 @@ public record PeerProbe(String nodeName, Function<String, Optional<Channel>> cha
     if (peer.equals(nodeName)) {
       return false;
     }
-    var request = PingNodeRequest.newBuilder().setOfferedGroup(group.value()).setIsReturn(isReturn).build();
+    var request =
+        PingNodeRequest.newBuilder().setOfferedGroup(group.value()).setIsReturn(isReturn).build();
     String slowness =
         callNode(
                 peer,

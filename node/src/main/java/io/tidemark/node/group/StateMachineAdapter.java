@@ -49,7 +49,6 @@ final class StateMachineAdapter implements ReplicatedStateMachine<List<CommandRe
     return digests;
   }
 
-
   @Override
   public List<CommandResult> applyEntry(CommittedEntry entry) {
     try {

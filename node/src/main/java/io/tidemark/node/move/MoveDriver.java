@@ -35,9 +35,6 @@ final class MoveDriver {
   /** Commits wait behind a file in the Raft log. Compressed, it is about half as large. */
   private static final int FILE_BYTES = 4 << 20;
 
-  /** A smaller region travels as rows, which share the syncs and the table files of commits. */
-  private static final int MIN_FILE_REGION_BYTES = 8 << 20;
-
   private static final Counter MOVES =
       Counter.builder()
           .name("tidemark_node_moves_total")
@@ -54,14 +51,20 @@ final class MoveDriver {
   private final LongSupplier timestampSource;
   private final ProtocolVersion version;
   private final Semaphore fileMovePermits;
+  private final long fileMoveBytes;
 
-  /** A move holds one of {@code fileMovePermits} while it sends files. */
+  /**
+   * A move holds one of {@code fileMovePermits} while it sends files. A region below {@code
+   * fileMoveBytes} travels as rows, which share the syncs and the table files of commits.
+   */
   MoveDriver(
       HostedGroup source,
       MoveTargetClient targetClient,
       LongSupplier timestampSource,
       ProtocolVersion version,
-      Semaphore fileMovePermits) {
+      Semaphore fileMovePermits,
+      long fileMoveBytes) {
+    this.fileMoveBytes = fileMoveBytes;
     this.version = version;
     this.fileMovePermits = fileMovePermits;
     this.source = source;
@@ -112,7 +115,7 @@ final class MoveDriver {
     MovePosition start = MoveCommandIterator.getPhaseStart(move);
     KeyRange range = KeyRange.fromMessage(move.getRegion().getRange());
     if (!version.isAtLeast(ProtocolVersion.V2)
-        || source.getStore().estimateBytes(range) < MIN_FILE_REGION_BYTES) {
+        || source.getStore().estimateBytes(range) < fileMoveBytes) {
       return sendPages(move, start, PageLimits.ofRows(PAGE_BYTES));
     }
     try {
@@ -121,7 +124,8 @@ final class MoveDriver {
       throw Deadlines.propagateInterrupt(e);
     }
     try {
-      return sendPages(move, start, new PageLimits(PAGE_BYTES, FILE_BYTES));
+      int fileBytes = (int) Math.min(FILE_BYTES, fileMoveBytes / 2);
+      return sendPages(move, start, new PageLimits(Math.min(PAGE_BYTES, fileBytes / 2), fileBytes));
     } finally {
       fileMovePermits.release();
     }

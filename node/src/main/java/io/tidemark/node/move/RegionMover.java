@@ -47,6 +47,7 @@ public final class RegionMover implements AutoCloseable {
   private final MoveTargetClient targetClient;
   private final LongSupplier timestampSource;
   private final Supplier<ProtocolVersion> versionSource;
+  private final long fileMoveBytes;
   private final Semaphore fileMovePermits = new Semaphore(MAX_FILE_MOVES, /* fair= */ true);
   private final Map<MoveId, CompletableFuture<Void>> runningMoves = new ConcurrentHashMap<>();
   private final ExecutorService executor =
@@ -55,7 +56,9 @@ public final class RegionMover implements AutoCloseable {
   public RegionMover(
       MoveTargetClient targetClient,
       LongSupplier timestampSource,
-      Supplier<ProtocolVersion> versionSource) {
+      Supplier<ProtocolVersion> versionSource,
+      long fileMoveBytes) {
+    this.fileMoveBytes = fileMoveBytes;
     this.versionSource = versionSource;
     this.targetClient = targetClient;
     this.timestampSource = timestampSource;
@@ -84,7 +87,7 @@ public final class RegionMover implements AutoCloseable {
     // A region that is released toward an unavailable group stays unavailable until that recovers.
     targetClient.checkReachable(target);
     var begin = BeginMove.newBuilder().setKey(key.toByteString()).setTargetGroup(target.value());
-    if (source.getStore().estimateBytes(range) < PRECOPY_THRESHOLD_BYTES) {
+    if (source.getStore().estimateBytes(range) < Math.min(PRECOPY_THRESHOLD_BYTES, fileMoveBytes)) {
       begin.setReleaseTs(timestampSource.getAsLong());
     }
     OutgoingMove move =
@@ -127,7 +130,13 @@ public final class RegionMover implements AutoCloseable {
   private void runDriver(
       MoveId id, HostedGroup source, OutgoingMove move, CompletableFuture<Void> installation) {
     try {
-      new MoveDriver(source, targetClient, timestampSource, versionSource.get(), fileMovePermits)
+      new MoveDriver(
+              source,
+              targetClient,
+              timestampSource,
+              versionSource.get(),
+              fileMovePermits,
+              fileMoveBytes)
           .completeMove(move, () -> installation.complete(null));
     } catch (RuntimeException e) {
       if (source.isLeader()) {

@@ -155,7 +155,8 @@ class RegionMoveTest {
             () -> {
               throw new TidemarkException("the client is closed");
             },
-            () -> ProtocolVersion.V2);
+            () -> ProtocolVersion.V2,
+            cluster.getConfig().store().fileMoveBytes());
     HostedGroup source = cluster.awaitLeaderReplica(SOURCE);
 
     mover.close();

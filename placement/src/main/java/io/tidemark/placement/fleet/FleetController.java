@@ -69,7 +69,9 @@ public final class FleetController implements AutoCloseable {
         PeriodicTask.start(
             "load-balancing",
             LoadBalancer.WINDOW_DURATION,
-            () -> balancer.balanceLoad(observer.readView(), config.loadBalancing() && !isRestoring()));
+            () ->
+                balancer.balanceLoad(
+                    observer.readView(), config.loadBalancing() && !isRestoring()));
   }
 
   public FleetStatus describeFleet() {

@@ -47,7 +47,7 @@ final class LoadPlanner {
   private static final double RANGE_FACTOR = 0.4;
 
   /** A slow group's latency is over twice the median, and exceeds it by at least this. */
-  private static final Duration MIN_EXCESS_LATENCY = Duration.ofMillis(10);
+  private static final Duration MIN_EXCESS_LATENCY = Duration.ofMillis(5);
 
   /** If more than one of this many nodes is overloaded, the cluster lacks capacity. */
   private static final int NODES_PER_OVERLOADED_NODE = 4;
@@ -131,11 +131,15 @@ final class LoadPlanner {
         new ArrayList<>(
             planner.listGroups(
                 (baseline, id) ->
-                    planner.findGroup(baseline, id).filter(baseline::isSlow).map(Group::leader)
+                    planner
+                        .findGroup(baseline, id)
+                        .filter(baseline::isSlow)
+                        .map(Group::leader)
                         .equals(Optional.of(planner.getGroup(id).leader()))));
     for (GroupId id :
         planner.listGroups(
-            (baseline, id) -> planner.findGroup(baseline, id).filter(baseline::isHot).isPresent())) {
+            (baseline, id) ->
+                planner.findGroup(baseline, id).filter(baseline::isHot).isPresent())) {
       if (planner.planMoves(id, regionSource.apply(id))) {
         slowGroups.remove(id); // Its writes may be the cause, and would slow any leader down.
       }

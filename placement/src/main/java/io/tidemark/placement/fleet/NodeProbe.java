@@ -3,15 +3,15 @@ package io.tidemark.placement.fleet;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
-import io.tidemark.api.GroupId;
-import io.tidemark.api.proto.TransferLeaderRequest;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.UncheckedExecutionException;
+import io.tidemark.api.GroupId;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.NodeAdminGrpc;
 import io.tidemark.api.proto.PingNodeRequest;
 import io.tidemark.api.proto.PingNodeResponse;
+import io.tidemark.api.proto.TransferLeaderRequest;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.runtime.rpc.ChannelPool;
 import io.tidemark.runtime.rpc.RpcErrors;
@@ -21,7 +21,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
 
-/** Calls the nodes. A ping detects a killed or frozen one before its session expires. Thread-safe. */
+/**
+ * Calls the nodes. A ping detects a killed or frozen one before its session expires. Thread-safe.
+ */
 record NodeProbe(ChannelPool channels) {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(10);
@@ -34,7 +36,9 @@ record NodeProbe(ChannelPool channels) {
   }
 
   Map<String, Optional<PingNodeResponse>> pingNodes(List<Member> nodes, PingNodeRequest request) {
-    return Maps.toMap(nodes, node -> createStub(node, TIMEOUT).pingNode(request)).entrySet().stream()
+    return Maps.toMap(nodes, node -> createStub(node, TIMEOUT).pingNode(request))
+        .entrySet()
+        .stream()
         .collect(
             toUnmodifiableMap(
                 entry -> entry.getKey().name(), entry -> awaitAnswer(entry.getValue())));

@@ -138,7 +138,8 @@ class LoadPlannerTest {
     List<Action> actions = new ArrayList<>();
     for (int round = 0; round < roundCount; round++) {
       List<Action> planned =
-          planActions(Stream.generate(this::measureWindow).limit(LoadPlanner.WINDOW_COUNT).toList());
+          planActions(
+              Stream.generate(this::measureWindow).limit(LoadPlanner.WINDOW_COUNT).toList());
       planned.forEach(this::applyAction);
       actions.addAll(planned);
     }

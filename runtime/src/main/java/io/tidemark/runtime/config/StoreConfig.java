@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     and adds commit latency.
  * @param groupsPerNode the number of groups that each node of a new cluster leads
  * @param maxRegionBytes the size above which a region is split
+ * @param fileMoveBytes the size from which a region moves as SST files instead of rows
  * @param maxBacklogBytes the size of one group's changelog above which the task that holds it fails
  * @param diskReserveBytes the free disk space that backlogs and restores leave to commits; null for
  *     a quarter of the disk, up to 4 GiB
@@ -33,6 +34,7 @@ public record StoreConfig(
     Duration batchInterval,
     int groupsPerNode,
     long maxRegionBytes,
+    long fileMoveBytes,
     long maxBacklogBytes,
     @Nullable Long diskReserveBytes,
     Duration lockPushAge,
@@ -54,6 +56,7 @@ public record StoreConfig(
     InputChecks.checkPositive("batch_interval", batchInterval);
     InputChecks.checkPositive("groups_per_node", groupsPerNode);
     InputChecks.checkPositive("max_region_bytes", maxRegionBytes);
+    InputChecks.checkRange("file_move_bytes", fileMoveBytes, 16 << 10, Long.MAX_VALUE);
     InputChecks.checkPositive("max_backlog_bytes", maxBacklogBytes);
     InputChecks.checkPositive("lock_push_age", lockPushAge);
     InputChecks.checkPositive("lock_push_timeout", lockPushTimeout);

@@ -23,9 +23,11 @@ public record ChaosOptions(
     boolean encrypted,
     Duration duration,
     long seed) {
-  /** Configuration under which a run of minutes discards history many times. */
-  public static final ImmutableMap<String, String> SHORT_INTERVALS =
+  /** Under this, a run of minutes discards history many times, and moves regions as files. */
+  public static final ImmutableMap<String, String> SCALED_DOWN_CONFIG =
       ImmutableMap.of(
+          "store.file_move_bytes",
+          "32768",
           "store.history_window",
           "30s",
           "maintenance.compaction_interval",
