@@ -13,8 +13,10 @@ import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.archive.window.DamageReports;
 import io.tidemark.cli.command.ExitCode;
 import io.tidemark.testkit.restore.SyntheticBackupWriter;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -65,6 +67,50 @@ class BackupCommandsTest {
     assertThat(runCommand("backup", "verify", from, "--incarnation=" + first))
         .isEqualTo(ExitCode.SUCCESS);
     assertThat(out.toString()).contains(first);
+  }
+
+  @Test
+  void verifyNamesTaskIncarnationAndPeriod() {
+    Instant startTime = Instant.parse("2026-01-01T00:00:00Z");
+    BackupLayout layout = writeBackup(startTime);
+
+    assertThat(runCommand("backup", "verify", "--structure", "--shard=2/3", "--json"))
+        .isEqualTo(ExitCode.SUCCESS);
+
+    assertThat(out.toString())
+        .startsWith(
+            """
+            {"task":"payments","incarnation":"%s","from_ts":"%d","to_ts":"%d","depth":"structure","shard":"2/3","""
+                .formatted(
+                    layout.incarnation(),
+                    Timestamps.fromInstant(startTime),
+                    Timestamps.fromInstant(startTime.plusSeconds(1))));
+    for (String shard : List.of("0/3", "4/3", "3", "a/b")) {
+      assertThat(runCommand("backup", "verify", "--shard=" + shard))
+          .isEqualTo(ExitCode.USAGE_ERROR);
+    }
+  }
+
+  @Test
+  void verifyResumesOnlyFromItsOwnProgressFile(@TempDir Path localDirectory) throws IOException {
+    BackupLayout layout = writeBackup(Instant.parse("2026-01-01T00:00:00Z"));
+    Path file = localDirectory.resolve("progress.json");
+    String option = "--progress-file=" + file;
+    Path logDirectory = directory.resolve(layout.getLogDirectory());
+    Path movedLog = Files.move(logDirectory, directory.resolve("moved"));
+    assertThat(runCommand("backup", "verify", option)).isEqualTo(ExitCode.DAMAGED_BACKUP);
+    Files.move(movedLog, logDirectory);
+
+    assertThat(runCommand("backup", "verify", option, "--prefix=a")).isEqualTo(ExitCode.FAILURE);
+    assertThat(runCommand("backup", "verify", option)).isEqualTo(ExitCode.SUCCESS);
+    assertThat(err.toString()).contains("name another file", "Resuming");
+    assertThat(file).doesNotExist();
+
+    for (String content : List.of("notes", "{}", "null")) {
+      Files.writeString(file, content);
+      assertThat(runCommand("backup", "verify", option)).isEqualTo(ExitCode.FAILURE);
+      assertThat(file).hasContent(content);
+    }
   }
 
   /** Writes an incarnation without records, whose window is one second from {@code startTime}. */

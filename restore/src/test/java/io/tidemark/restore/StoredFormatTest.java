@@ -24,6 +24,8 @@ import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.restore.sort.SortResources;
+import io.tidemark.restore.verify.BackupVerifier;
+import io.tidemark.restore.verify.VerificationRequest;
 import io.tidemark.runtime.config.MaintenanceConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -182,7 +184,7 @@ class StoredFormatTest {
 
   private void verifyBackup(BackupLocation location) {
     Backup backup = openBackup(location);
-    createReader(backup).verifyInterval(backup.getEarliestTs(), backup.getCheckpointTs());
+    new BackupVerifier(VerificationRequest.FULL, SortResources.forProcess()).verifyBackup(backup);
   }
 
   private static boolean reportsDamage(Runnable read) {

@@ -16,9 +16,10 @@ import io.tidemark.client.admin.ClusterAdmin;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.restore.catalog.Backup;
-import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.scan.ScanTotals;
 import io.tidemark.restore.sort.SortResources;
+import io.tidemark.restore.verify.BackupVerifier;
+import io.tidemark.restore.verify.VerificationRequest;
 import io.tidemark.systemtests.fixture.TaskFaultFixture;
 import io.tidemark.testkit.storage.StorageFault;
 import io.tidemark.testkit.storage.StorageRequest;
@@ -145,8 +146,8 @@ class ReregistrationIT {
     for (BackupLayout layout : published) {
       Backup backup = Backup.open(fixture.storage, layout, Encryption.NONE);
       ScanTotals totals =
-          new BackupReader(backup, SortResources.forProcess())
-              .verifyInterval(backup.getEarliestTs(), backup.getCheckpointTs())
+          new BackupVerifier(VerificationRequest.FULL, SortResources.forProcess())
+              .verifyBackup(backup)
               .totals();
       assertThat(totals.objectCount()).isPositive();
     }

@@ -1,14 +1,23 @@
 package io.tidemark.cli.backup;
 
+import com.google.common.base.Stopwatch;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.window.VerificationPosition;
 import io.tidemark.cli.command.BaseCommand;
+import io.tidemark.cli.option.RangeOptions;
 import io.tidemark.cli.option.TimestampConverter;
 import io.tidemark.restore.catalog.Backup;
-import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.scan.ScanTotals;
-import io.tidemark.restore.sort.SortResources;
+import io.tidemark.restore.verify.BackupVerifier;
+import io.tidemark.restore.verify.Shard;
+import io.tidemark.restore.verify.VerificationProgress;
+import io.tidemark.restore.verify.VerificationRequest;
+import io.tidemark.restore.verify.VerificationRequest.Depth;
 import io.tidemark.runtime.text.JsonTimestamp;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import picocli.CommandLine.Command;
@@ -21,17 +30,23 @@ import picocli.CommandLine.Option;
     description =
         "Read a backup and check its checksums, continuity and coverage. Exit status 3 means damage.",
     footer = {
-      "  tidemark backup verify --storage s3://backups/prod --task payments",
-      "  tidemark backup verify --storage s3://backups/prod --task payments --from -1d"
+      "  tidemark backup verify --storage s3://backups/prod --task payments --structure",
+      "  tidemark backup verify --storage s3://backups/prod --task payments --from -1d",
+      "  tidemark backup verify --storage s3://backups/prod --task payments --shard 3/16 --progress-file verify.json"
     })
 final class BackupVerifyCommand extends BaseCommand {
   private record Result(
+      String task,
       String incarnation,
       @JsonTimestamp long fromTs,
       @JsonTimestamp long toTs,
+      Depth depth,
+      String shard,
       long objectCount,
       long recordCount,
       long logicalBytes) {}
+
+  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
 
   @Mixin private BackupOptions backupOptions;
 
@@ -50,37 +65,122 @@ final class BackupVerifyCommand extends BaseCommand {
       description = "The last time to verify. Default: the checkpoint.")
   private Optional<Long> requestedToTs = Optional.empty();
 
+  @Option(
+      names = "--structure",
+      description =
+          "Only check that every object exists with its size, and that the log has no gap. It does not find changed bytes.")
+  private boolean isStructural;
+
+  @Option(
+      names = "--shard",
+      paramLabel = "NUMBER/COUNT",
+      description =
+          "Read only this share of the files. Run each NUMBER from 1 to COUNT, on separate machines.")
+  private Shard shard = Shard.ALL;
+
+  @Option(
+      names = "--progress-file",
+      paramLabel = "FILE",
+      description = "Save the progress here, and resume from it. Success deletes the file.")
+  private Optional<Path> progressPath = Optional.empty();
+
+  @Mixin private RangeOptions rangeOptions;
+  @Mixin private TemporaryDirectoryOption temporaryDirectory;
+
   @Override
-  protected void execute() {
+  protected void execute() throws IOException {
+    if (isStructural && rangeOptions.isSpecified()) {
+      throw createUsageError("--structure checks all keys; omit --range and --prefix");
+    }
+    var request =
+        new VerificationRequest(
+            toOptionalLong(requestedFromTs),
+            toOptionalLong(requestedToTs),
+            rangeOptions.getRanges(),
+            isStructural ? Depth.STRUCTURE : Depth.FULL,
+            shard);
     try (ObjectStore store = backupOptions.openStore()) {
-      Backup backup =
-          backupOptions.openBackup(
-              store, toOptionalLong(requestedFromTs), toOptionalLong(requestedToTs));
+      Backup backup = backupOptions.openBackup(store, request.fromTs(), request.toTs());
+      VerificationProgress result = verifyBackup(backup, request);
       String incarnation = backup.layout().incarnation().value();
-      long toTs = requestedToTs.orElse(backup.getCheckpointTs());
-      var reader = new BackupReader(backup, SortResources.forProcess());
-      BackupReader.VerifiedInterval verified =
-          requestedFromTs.isPresent()
-              ? reader.verifyInterval(requestedFromTs.get(), toTs)
-              : reader.verifyWindow(toTs);
-      long fromTs = verified.fromTs();
-      ScanTotals totals = verified.totals();
+      ScanTotals totals = result.totals();
       printResult(
           new Result(
+              backup.layout().task().value(),
               incarnation,
-              fromTs,
-              toTs,
+              result.fromTs(),
+              result.toTs(),
+              request.depth(),
+              shard.toString(),
               totals.objectCount(),
               totals.recordCount(),
               totals.logicalBytes()),
-          "Every time from %s to %s is restorable from incarnation %s: verified %,d records in %,d objects."
-              .formatted(
-                  Timestamps.format(fromTs),
-                  Timestamps.format(toTs),
-                  incarnation,
-                  totals.recordCount(),
-                  totals.objectCount()));
+          describeResult(incarnation, result));
     }
+  }
+
+  private VerificationProgress verifyBackup(Backup backup, VerificationRequest request)
+      throws IOException {
+    Optional<VerificationProgressFile> file =
+        progressPath.map(
+            path ->
+                new VerificationProgressFile(path, backupOptions.getStorageUrl(), backup, request));
+    Optional<VerificationProgress> saved = file.flatMap(VerificationProgressFile::readProgress);
+    saved.ifPresent(progress -> printProgress("Resuming. " + describeProgress(progress)));
+    Stopwatch sinceReport = Stopwatch.createUnstarted();
+    VerificationProgress result =
+        new BackupVerifier(request, temporaryDirectory.getResources())
+            .verifyBackup(
+                backup,
+                saved.map(VerificationProgress::position).orElse(VerificationPosition.START),
+                saved.map(VerificationProgress::totals).orElse(ScanTotals.EMPTY),
+                progress -> {
+                  if (!sinceReport.isRunning()
+                      || sinceReport.elapsed().compareTo(REPORT_INTERVAL) >= 0) {
+                    sinceReport.reset().start();
+                    file.ifPresent(target -> target.saveProgress(progress));
+                    printProgress(describeProgress(progress));
+                  }
+                });
+    if (file.isPresent()) {
+      file.get().deleteFile();
+    }
+    return result;
+  }
+
+  private static String describeProgress(VerificationProgress progress) {
+    VerificationPosition position = progress.position();
+    long verifiedTs = Math.clamp(position.verifiedTs(), progress.fromTs(), progress.toTs());
+    return "Verified %.1f%% of the period, %,d objects, %,d MB of records%s"
+        .formatted(
+            100.0
+                * (verifiedTs - progress.fromTs())
+                / Math.max(1, progress.toTs() - progress.fromTs()),
+            progress.totals().objectCount(),
+            progress.totals().logicalBytes() / 1_000_000,
+            position.currentStep().isEmpty()
+                ? ""
+                : "; at file %,d of the %s"
+                    .formatted(position.fileCount(), position.currentStep()));
+  }
+
+  private String describeResult(String incarnation, VerificationProgress result) {
+    String period =
+        "from %s to %s"
+            .formatted(Timestamps.format(result.fromTs()), Timestamps.format(result.toTs()));
+    String condition = shard.equals(Shard.ALL) ? "" : ", if the other shards also succeed";
+    if (isStructural) {
+      return "Incarnation %s has every object that the times %s need%s. Their data was not read."
+          .formatted(incarnation, period, condition);
+    }
+    return "Every time %s is restorable from incarnation %s%s%s: verified %,d records in %,d objects."
+        .formatted(
+            period,
+            incarnation,
+            rangeOptions.isSpecified() ? " in " + rangeOptions.getRanges() : "",
+            condition,
+            result.totals().recordCount(),
+            result.totals().objectCount());
   }
 
   private static OptionalLong toOptionalLong(Optional<Long> timestamp) {

@@ -4,6 +4,7 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TaskName;
+import io.tidemark.restore.verify.Shard;
 import io.tidemark.runtime.text.Durations;
 import java.time.Duration;
 import java.util.function.Function;
@@ -20,6 +21,7 @@ public final class Converters {
         .registerConverter(Duration.class, text -> convertArgument(text, Durations::parseDuration))
         .registerConverter(TaskName.class, text -> convertArgument(text, TaskName::new))
         .registerConverter(IncarnationId.class, text -> convertArgument(text, IncarnationId::new))
+        .registerConverter(Shard.class, text -> convertArgument(text, Shard::parse))
         .registerConverter(GroupId.class, text -> convertArgument(text, Converters::parseGroupId));
   }
 

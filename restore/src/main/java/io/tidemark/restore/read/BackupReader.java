@@ -11,7 +11,6 @@ import io.tidemark.api.StateChecksum;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.format.Records;
 import io.tidemark.archive.proto.ReplayState;
-import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.scan.BackupScan;
 import io.tidemark.restore.scan.LocalFileScanner;
@@ -42,9 +41,6 @@ public final class BackupReader {
   public record UncompactedLog(ExternalSorter records, ReplayState replayState) {}
 
   private static final int PAGES_PER_THREAD = 4;
-
-  /** Every time from {@code fromTs} to {@code toTs} is restorable. */
-  public record VerifiedInterval(long fromTs, long toTs, ScanTotals totals) {}
 
   private final Backup backup;
   private final SortResources resources;
@@ -148,68 +144,14 @@ public final class BackupReader {
                 scan -> scan.scanLog(afterTs, untilTs, BackupScan.Strictness.NEEDED_OBJECTS)));
   }
 
-  /** Reads every object that a restore to any time from {@code fromTs} to {@code toTs} uses. */
-  @CanIgnoreReturnValue
-  public VerifiedInterval verifyInterval(long fromTs, long toTs) {
-    return backup.readWithCurrentWindow(current -> scanInterval(current, fromTs, toTs));
-  }
-
-  /** As {@link #verifyInterval} from the earliest time, which retention may raise meanwhile. */
-  public VerifiedInterval verifyWindow(long toTs) {
-    return backup.readWithCurrentWindow(
-        current -> scanInterval(current, current.getEarliestTs(), toTs));
-  }
-
-  /** Reads in time order, so that a long verification stays ahead of retention. */
-  private VerifiedInterval scanInterval(Backup current, long fromTs, long toTs) {
-    checkInterval(current, fromTs, toTs);
-    Consumer<BackupScan> steps =
-        scan -> {
-          long scannedTs = current.findSnapshot(fromTs).getSnapshotTs();
-          for (SnapshotEntry snapshot : current.window().getSnapshotsList()) {
-            if (scannedTs <= snapshot.getSnapshotTs() && snapshot.getSnapshotTs() <= toTs) {
-              scan.scanLog(scannedTs, snapshot.getSnapshotTs(), BackupScan.Strictness.ALL_OBJECTS);
-              scan.scanSnapshot(snapshot);
-              scannedTs = snapshot.getSnapshotTs();
-            }
-          }
-          scan.scanLog(scannedTs, toTs, BackupScan.Strictness.ALL_OBJECTS);
-        };
-    try (var sorter = new ExternalSorter(resources, VersionPolicy.ALL)) {
-      long compactedTs = current.getCompactedTs();
-      ScanTotals totals =
-          runScan(
-              current,
-              KeyRanges.ALL,
-              blocks -> {
-                if (hasRecordAfter(blocks, compactedTs)) {
-                  sorter.addSequence(blocks);
-                }
-              },
-              steps);
-      // Only segments can disagree about a version: the other files are the output of a merge.
-      sorter.finishInput();
-      RecordCursor cursor = sorter.openCursor(KeyRange.ALL);
-      while (cursor.advanceRecord()) {
-        // The cursor compares the copies of each version.
-      }
-      return new VerifiedInterval(fromTs, toTs, totals);
-    }
-  }
-
-  /** The records of one sequence come from one file, so the first of each block decides. */
-  private static boolean hasRecordAfter(List<byte[]> blocks, long timestamp) {
-    return blocks.stream()
-        .anyMatch(block -> block.length > 0 && Records.getCommitTs(block, 0) > timestamp);
-  }
-
   /** Reads and proves what a restore to {@code timestamp} needs, with exactly this window. */
   @CanIgnoreReturnValue
   public ScanTotals proveState(long timestamp, KeyRanges ranges) {
     return runScan(backup, ranges, _ -> {}, scan -> scan.scanState(timestamp));
   }
 
-  private static void checkInterval(Backup current, long fromTs, long toTs) {
+  /** Throws {@link InvalidInputException} unless the times are in order and in the window. */
+  public static void checkInterval(Backup current, long fromTs, long toTs) {
     current.checkTimestamp(fromTs);
     current.checkTimestamp(toTs);
     if (fromTs > toTs) {

@@ -1,4 +1,4 @@
-/** Reads a backup within one process: its state at a time, its changes, and its verification. */
+/** Reads a backup within one process: its state at a time, and its changes. */
 @NullMarked
 package io.tidemark.restore.read;
 

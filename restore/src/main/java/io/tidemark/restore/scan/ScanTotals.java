@@ -7,6 +7,13 @@ import java.util.List;
 public record ScanTotals(long objectCount, long recordCount, long logicalBytes) {
   public static final ScanTotals EMPTY = new ScanTotals(0, 0, 0);
 
+  public ScanTotals plus(ScanTotals other) {
+    return new ScanTotals(
+        objectCount + other.objectCount,
+        recordCount + other.recordCount,
+        logicalBytes + other.logicalBytes);
+  }
+
   ScanTotals plus(ScannedFile file) {
     List<ScannedFile> parts = listBlockFiles(file);
     return new ScanTotals(

@@ -36,6 +36,8 @@ import io.tidemark.archive.storage.WriteResult;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.sort.SortResources;
+import io.tidemark.restore.verify.BackupVerifier;
+import io.tidemark.restore.verify.VerificationRequest;
 import io.tidemark.runtime.config.MaintenanceConfig;
 import java.time.Duration;
 import java.time.Instant;
@@ -249,13 +251,11 @@ final class AgentWrittenBackup {
   }
 
   void assertWindowIsExact(Backup backup) {
-    var reader =
-        new BackupReader(
-            backup,
-            new SortResources(SortResources.forProcess().temporaryDirectory(), 16 << 20, 1));
+    var resources = new SortResources(SortResources.forProcess().temporaryDirectory(), 16 << 20, 1);
+    var reader = new BackupReader(backup, resources);
     long earliestTs = backup.getEarliestTs();
     long checkpointTs = backup.getCheckpointTs();
-    reader.verifyInterval(earliestTs, checkpointTs);
+    new BackupVerifier(VerificationRequest.FULL, resources).verifyBackup(backup);
 
     List<Change> versions = new ArrayList<>();
     reader.exportChanges(earliestTs, checkpointTs, KeyRanges.ALL, versions::add);

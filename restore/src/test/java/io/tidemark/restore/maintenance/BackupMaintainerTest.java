@@ -15,7 +15,6 @@ import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.restore.maintenance.AgentWrittenBackup.Upload;
-import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.config.MaintenanceConfig;
 import java.nio.file.Path;
@@ -145,20 +144,6 @@ class BackupMaintainerTest {
     assertThat(source.listNames(source.layout.getSnapshotDirectory(START_TS))).isEmpty();
     assertThat(maintainer.truncateWindow(truncated, START_TS).getEarliestTs()).isEqualTo(beforeTs);
     source.assertWindowIsExact();
-  }
-
-  @Test
-  void verificationOfTheWindowFollowsAConcurrentTruncation() {
-    source.runWorkload(4, 2);
-    long beforeTs = Timestamps.plus(START_TS, Duration.ofSeconds(2));
-    Backup backup = source.openBackup();
-    var reader = new BackupReader(backup, new SortResources(directory, 1 << 20, 1));
-    BackupMaintainer maintainer = createMaintainer(Duration.ofSeconds(5), Duration.ZERO);
-    maintainer.collectGarbage(maintainer.truncateWindow(backup, beforeTs));
-
-    assertThat(reader.verifyWindow(backup.getCheckpointTs()).fromTs()).isEqualTo(beforeTs);
-    assertThatThrownBy(() -> reader.verifyInterval(START_TS, backup.getCheckpointTs()))
-        .hasMessageContaining("outside the restorable window");
   }
 
   @Test

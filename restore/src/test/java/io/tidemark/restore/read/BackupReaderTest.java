@@ -20,6 +20,8 @@ import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.BackupLocation;
 import io.tidemark.restore.proof.UnprovenTimeException;
 import io.tidemark.restore.sort.SortResources;
+import io.tidemark.restore.verify.BackupVerifier;
+import io.tidemark.restore.verify.VerificationRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,7 +83,7 @@ class BackupReaderTest {
                     .isEqualTo(backup.getExpectedState(timestamp)));
     assertThat(exportChanges(START_TS, checkpointTs))
         .isEqualTo(backup.getHistory().stream().skip(2).toList());
-    createReader().verifyInterval(START_TS, checkpointTs);
+    verifyBackup();
   }
 
   @Test
@@ -315,7 +317,7 @@ class BackupReaderTest {
 
     assertThat(exportState(checkpointTs, KeyRanges.ALL))
         .isEqualTo(backup.getExpectedState(checkpointTs));
-    assertThatThrownBy(() -> createReader().verifyInterval(START_TS, checkpointTs))
+    assertThatThrownBy(this::verifyBackup)
         .isInstanceOf(DamagedBackupException.class)
         .hasMessageContaining(damaged);
   }
@@ -377,6 +379,11 @@ class BackupReaderTest {
 
   private void deleteObject(String name) {
     backup.getStore().deleteObjects(List.of(name));
+  }
+
+  private void verifyBackup() {
+    new BackupVerifier(VerificationRequest.FULL, new SortResources(directory, 16 << 10, 2))
+        .verifyBackup(backup.openBackup());
   }
 
   private BackupReader createReader() {

@@ -18,6 +18,8 @@ import io.tidemark.restore.TestBackup;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.proof.UnprovenTimeException;
 import io.tidemark.restore.sort.SortResources;
+import io.tidemark.restore.verify.BackupVerifier;
+import io.tidemark.restore.verify.VerificationRequest;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,8 +53,7 @@ class UntrustedInputTest {
 
     for (Runnable read :
         List.<Runnable>of(
-            () -> reader.verifyWindow(checkpointTs),
-            () -> reader.computeChecksum(checkpointTs, KeyRanges.ALL))) {
+            this::verifyBackup, () -> reader.computeChecksum(checkpointTs, KeyRanges.ALL))) {
       assertThatThrownBy(read::run)
           .isInstanceOf(DamagedBackupException.class)
           .hasMessageContaining("two different values for key 'a'");
@@ -69,8 +70,7 @@ class UntrustedInputTest {
 
     for (Runnable read :
         List.<Runnable>of(
-            () -> reader.verifyWindow(checkpointTs),
-            () -> reader.computeChecksum(checkpointTs, KeyRanges.ALL))) {
+            this::verifyBackup, () -> reader.computeChecksum(checkpointTs, KeyRanges.ALL))) {
       assertThatThrownBy(read::run)
           .hasMessageContainingAll(".segment", "earlier watermarks")
           .isInstanceOfSatisfying(
@@ -134,5 +134,10 @@ class UntrustedInputTest {
   private static BackupReader createReader(ObjectStore store) {
     return new BackupReader(
         Backup.open(store, LAYOUT, Encryption.NONE), SortResources.forProcess());
+  }
+
+  private void verifyBackup() {
+    new BackupVerifier(VerificationRequest.FULL, SortResources.forProcess())
+        .verifyBackup(backup.openBackup());
   }
 }

@@ -1,0 +1,84 @@
+package io.tidemark.restore.verify;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.archive.window.VerificationPosition;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.read.BackupReader;
+import io.tidemark.restore.scan.ScanTotals;
+import io.tidemark.restore.sort.SortResources;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Verifies a period of a backup while maintenance may change its window.
+ *
+ * <p>After a failure it reads the window again and continues from its position. An object that
+ * maintenance has deleted is in no later window, so only a failure that repeats is damage.
+ */
+public final class BackupVerifier {
+  private final VerificationRequest request;
+  private final SortResources resources;
+
+  public BackupVerifier(VerificationRequest request, SortResources resources) {
+    this.request = request;
+    this.resources = resources;
+  }
+
+  /** Verifies the request from its start. */
+  @CanIgnoreReturnValue
+  public VerificationProgress verifyBackup(Backup backup) {
+    return verifyBackup(backup, VerificationPosition.START, ScanTotals.EMPTY, _ -> {});
+  }
+
+  /**
+   * Verifies what follows {@code position}. The period of the result starts later than requested if
+   * retention has overtaken the verification.
+   *
+   * @param totals what has been read before {@code position}
+   * @param listener receives each advance, on the calling thread
+   * @throws DamagedBackupException for the earliest damage
+   */
+  @CanIgnoreReturnValue
+  public VerificationProgress verifyBackup(
+      Backup backup,
+      VerificationPosition position,
+      ScanTotals totals,
+      Consumer<VerificationProgress> listener) {
+    var progress =
+        new VerificationProgress(
+            request.fromTs().orElse(backup.getEarliestTs()),
+            request.toTs().orElse(backup.getCheckpointTs()),
+            position,
+            totals);
+    BackupReader.checkInterval(backup, progress.fromTs(), progress.toTs());
+    Set<String> failureMessages = new HashSet<>();
+    for (Backup current = backup; ; ) {
+      var pass = new VerificationPass(current, request, resources, progress, listener);
+      try {
+        pass.verifySteps();
+        return pass.getProgress();
+      } catch (DamagedBackupException e) {
+        if (!failureMessages.add(String.valueOf(e.getMessage()))) {
+          throw e;
+        }
+      }
+      current = Backup.open(backup.store(), backup.layout(), backup.encryption());
+      progress = dropExpiredTimes(current, pass.getProgress());
+    }
+  }
+
+  private VerificationProgress dropExpiredTimes(Backup current, VerificationProgress progress) {
+    long toTs =
+        request.toTs().isEmpty() && progress.toTs() < current.getEarliestTs()
+            ? current.getCheckpointTs()
+            : progress.toTs();
+    current.checkTimestamp(toTs);
+    return new VerificationProgress(
+        Math.max(progress.fromTs(), current.getEarliestTs()),
+        toTs,
+        progress.position(),
+        progress.totals());
+  }
+}

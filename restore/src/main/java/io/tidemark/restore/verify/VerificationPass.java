@@ -1,0 +1,230 @@
+package io.tidemark.restore.verify;
+
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.archive.proto.FileReference;
+import io.tidemark.archive.proto.SnapshotEntry;
+import io.tidemark.archive.window.VerificationPosition;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.Inventory;
+import io.tidemark.restore.scan.BackupScan;
+import io.tidemark.restore.scan.FileScanner;
+import io.tidemark.restore.scan.FooterScanner;
+import io.tidemark.restore.scan.LocalFileScanner;
+import io.tidemark.restore.scan.ScanObserver;
+import io.tidemark.restore.scan.ScanTotals;
+import io.tidemark.restore.scan.SingleFileScan;
+import io.tidemark.restore.sort.ExternalSorter;
+import io.tidemark.restore.sort.RecordCursor;
+import io.tidemark.restore.sort.SortResources;
+import io.tidemark.restore.sort.VersionPolicy;
+import io.tidemark.runtime.concurrent.Futures;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * Verifies the remaining steps of one version of the window, once. Reads run concurrently, also
+ * across steps, and advance the position in order. Not thread-safe.
+ */
+final class VerificationPass {
+  /** Each holds a manifest and a listing in memory. */
+  private static final int PARALLEL_INVENTORIES = 16;
+
+  /** The scanner stays busy while the oldest read is slow. */
+  private static final int PENDING_READS_PER_THREAD = 4;
+
+  private record PendingRead(
+      Future<ScanTotals> totals, UnaryOperator<VerificationPosition> advance) {}
+
+  private final Backup backup;
+  private final VerificationRequest request;
+  private final SortResources resources;
+  private final Consumer<VerificationProgress> listener;
+  private final VerificationPosition startPosition;
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final Queue<PendingRead> pendingReads = new ArrayDeque<>();
+  private VerificationProgress progress;
+  private int maxPendingCount = PARALLEL_INVENTORIES;
+
+  VerificationPass(
+      Backup backup,
+      VerificationRequest request,
+      SortResources resources,
+      VerificationProgress progress,
+      Consumer<VerificationProgress> listener) {
+    this.backup = backup;
+    this.request = request;
+    this.resources = resources;
+    this.listener = listener;
+    this.progress = progress;
+    this.startPosition = progress.position();
+  }
+
+  VerificationProgress getProgress() {
+    return progress;
+  }
+
+  void verifySteps() {
+    try (LocalFileScanner scanner = openScanner(_ -> {})) {
+      if (isFull()) {
+        maxPendingCount = PENDING_READS_PER_THREAD * scanner.getConcurrency();
+      }
+      try {
+        KeyRanges ranges = backup.selectRanges(request.ranges());
+        VerificationStep.planSteps(backup, progress.fromTs(), progress.toTs(), startPosition)
+            .forEach(step -> submitStep(step, ranges, scanner));
+        finishReads(0);
+      } catch (DamagedBackupException e) {
+        finishReads(0); // A pending read may find earlier damage.
+        throw e;
+      } finally {
+        executor.shutdownNow();
+        executor.close();
+      }
+    }
+  }
+
+  private void submitStep(VerificationStep step, KeyRanges ranges, FileScanner scanner) {
+    switch (step) {
+      case VerificationStep.Snapshot(SnapshotEntry entry) -> {
+        if (isFull()) {
+          submitFiles(
+              step,
+              backup.readSnapshotManifest(entry).streamFiles(ranges),
+              SingleFileScan.ofSnapshot(ranges, entry.getSnapshotTs()),
+              scanner);
+        }
+        submitLastRead(
+            step,
+            () -> checkSnapshot(entry, ranges, scanner),
+            position -> position.finishSnapshot(entry.getSnapshotTs()));
+      }
+      case VerificationStep.CompactedLog log -> {
+        if (isFull()) {
+          submitFiles(
+              step,
+              backup.readCompactedManifest(log.entry()).getFilesList().stream(),
+              SingleFileScan.ofLog(ranges, log.afterTs(), log.untilTs()),
+              scanner);
+        }
+        submitLastRead(
+            step,
+            () -> {
+              if (!isFull()) {
+                Inventory.checkLog(backup, log.entry());
+              }
+              return ScanTotals.EMPTY;
+            },
+            position -> position.finishLog(log.untilTs()));
+      }
+      case VerificationStep.UncompactedLog log -> {
+        finishReads(0); // The sort needs the memory.
+        // Every shard reads it: one that starts later may find these times in a compacted log.
+        submitRead(
+            () ->
+                isFull() ? sortLog(log, ranges) : scanLog(log, ranges, new FooterScanner(scanner)),
+            position -> position.finishLog(log.untilTs()));
+      }
+    }
+  }
+
+  private void submitFiles(
+      VerificationStep step,
+      Stream<FileReference> files,
+      SingleFileScan scan,
+      FileScanner scanner) {
+    String name = step.getName();
+    long fileCount = 0;
+    for (Iterator<FileReference> iterator = files.iterator(); iterator.hasNext(); ) {
+      FileReference file = iterator.next();
+      long finishedCount = ++fileCount;
+      if (finishedCount > startPosition.countFinishedFiles(name)
+          && request.shard().containsFile(name, finishedCount)
+          && scan.needsFile(file)) {
+        submitRead(
+            () -> scan.scanFile(scanner, file),
+            position -> position.finishFiles(name, finishedCount));
+      }
+    }
+  }
+
+  /** Ends a step with the read that concerns it as a whole, which only one shard runs. */
+  private void submitLastRead(
+      VerificationStep step,
+      Callable<ScanTotals> read,
+      UnaryOperator<VerificationPosition> advance) {
+    submitRead(
+        request.shard().containsFile(step.getName(), 0) ? read : () -> ScanTotals.EMPTY, advance);
+  }
+
+  private void submitRead(Callable<ScanTotals> read, UnaryOperator<VerificationPosition> advance) {
+    finishReads(maxPendingCount - 1);
+    pendingReads.add(new PendingRead(executor.submit(read), advance));
+  }
+
+  /** A failed read stays in the queue, so the position never passes it. */
+  private void finishReads(int remainingCount) {
+    while (pendingReads.size() > remainingCount
+        || (!pendingReads.isEmpty() && pendingReads.element().totals().isDone())) {
+      ScanTotals totals = Futures.awaitResult(pendingReads.element().totals());
+      progress =
+          new VerificationProgress(
+              progress.fromTs(),
+              progress.toTs(),
+              pendingReads.remove().advance().apply(progress.position()),
+              progress.totals().plus(totals));
+      listener.accept(progress);
+    }
+  }
+
+  /** A full verification has read the files, and still has to prove that they cover the ranges. */
+  private ScanTotals checkSnapshot(SnapshotEntry entry, KeyRanges ranges, FileScanner scanner) {
+    if (isFull()) {
+      new BackupScan(backup, ranges, new FooterScanner(scanner), ScanObserver.NONE)
+          .scanSnapshot(entry);
+    } else {
+      Inventory.checkSnapshot(backup, entry);
+    }
+    return ScanTotals.EMPTY;
+  }
+
+  /** Only segments can disagree about a version: the other files are the output of a merge. */
+  private ScanTotals sortLog(VerificationStep.UncompactedLog log, KeyRanges ranges) {
+    try (var sorter = new ExternalSorter(resources, VersionPolicy.ALL);
+        LocalFileScanner scanner = openScanner(sorter::addSequence)) {
+      ScanTotals totals = scanLog(log, ranges, scanner);
+      sorter.finishInput();
+      RecordCursor cursor = sorter.openCursor(KeyRange.ALL);
+      while (cursor.advanceRecord()) {
+        // The cursor compares the copies of each version.
+      }
+      return totals;
+    }
+  }
+
+  private ScanTotals scanLog(
+      VerificationStep.UncompactedLog log, KeyRanges ranges, FileScanner scanner) {
+    var scan = new BackupScan(backup, ranges, scanner, ScanObserver.NONE);
+    scan.scanLog(log.afterTs(), log.untilTs(), BackupScan.Strictness.ALL_OBJECTS);
+    return scan.getTotals();
+  }
+
+  private LocalFileScanner openScanner(Consumer<List<byte[]>> consumer) {
+    return new LocalFileScanner(
+        backup.store(), backup.layout().incarnation(), backup.encryption(), resources, consumer);
+  }
+
+  private boolean isFull() {
+    return request.depth() == VerificationRequest.Depth.FULL;
+  }
+}

@@ -1,0 +1,12 @@
+package io.tidemark.restore.verify;
+
+import io.tidemark.archive.window.VerificationPosition;
+import io.tidemark.restore.scan.ScanTotals;
+import io.tidemark.runtime.text.JsonTimestamp;
+
+/** The state of the verification of the times from {@code fromTs} to {@code toTs}. */
+public record VerificationProgress(
+    @JsonTimestamp long fromTs,
+    @JsonTimestamp long toTs,
+    VerificationPosition position,
+    ScanTotals totals) {}
