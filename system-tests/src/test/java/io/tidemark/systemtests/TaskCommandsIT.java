@@ -1,5 +1,6 @@
 package io.tidemark.systemtests;
 
+import static io.tidemark.systemtests.fixture.TaskFaultFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.archive.storage.ObjectStore;
@@ -9,6 +10,8 @@ import io.tidemark.systemtests.fixture.ClusterExtension;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,6 +86,33 @@ class TaskCommandsIT {
     try (ObjectStore store = fixture.getCluster().openStorage()) {
       assertThat(store.listObjects("refused/")).isEmpty();
     }
+  }
+
+  @Test
+  void defaultTaskSlowsDownWhileIdleAndSpeedsUpAtTheNextWrite() {
+    cli.run("task", "start", "idle", storage).assertSuccess();
+    cli.run("task", "wait", "idle", "--until=now").assertSuccess();
+
+    try (ObjectStore store = fixture.getCluster().openStorage()) {
+      // One flush every 2 s on each of three nodes would make six objects, and every 250 ms 16.
+      waitUntil("an idle period", () -> countNewSegments(store, Duration.ofSeconds(4)) <= 6);
+      waitUntil(
+          "a busy period",
+          () -> {
+            cli.run("kv", "put", "key", "value").assertSuccess();
+            return countNewSegments(store, Duration.ofSeconds(2)) > 4;
+          });
+    }
+    cli.run("task", "remove", "idle").assertSuccess();
+  }
+
+  private static long countNewSegments(ObjectStore store, Duration period)
+      throws InterruptedException {
+    LongSupplier counter =
+        () -> store.listObjects("idle/").filter(object -> object.name().contains("/log/")).count();
+    long initialCount = counter.getAsLong();
+    Thread.sleep(period);
+    return counter.getAsLong() - initialCount;
   }
 
   @Test

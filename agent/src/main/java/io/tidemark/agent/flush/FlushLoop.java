@@ -15,6 +15,7 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.feed.ChangeFeed;
+import io.tidemark.api.feed.Watermark;
 import io.tidemark.api.proto.StreamStatusMessage;
 import io.tidemark.api.proto.UploadFeedback;
 import io.tidemark.coverage.RunUploads;
@@ -59,6 +60,7 @@ public final class FlushLoop implements AutoCloseable {
   private final Supplier<TaskRecord> currentTask;
   private final FlushRun.Settings settings;
   private final FlushSchedule schedule;
+  private final IdleSchedule idleSchedule;
   private final Uploader uploader;
   private final SegmentRouter router;
   private final boolean allowsStaggering;
@@ -106,6 +108,7 @@ public final class FlushLoop implements AutoCloseable {
     ledger = new UploadLedger(settings.node(), /* runId= */ 0, hasUncheckedCursors(), null);
     TaskSpec spec = currentTask.get().spec();
     schedule = FlushSchedule.createWithRandomPhase(spec.flushInterval());
+    idleSchedule = new IdleSchedule(feed, spec.getMaxFlushInterval());
     collector = new WatermarkCollector(feed, currentTask, executor);
     cursorCommitter = new CursorCommitter(feed, spec.incarnation());
     runTask = PeriodicTask.start("flush-" + spec.name(), RETRY_DELAY, this::executeRun);
@@ -128,7 +131,8 @@ public final class FlushLoop implements AutoCloseable {
     cursorCommitter.raiseCursors(
         feedback.getRecordedOffsetsMap().entrySet().stream()
             .collect(toMap(entry -> new GroupId(entry.getKey()), Map.Entry::getValue)));
-    if (ledger.applyFeedback(feedback)) {
+    boolean endsIdlePeriod = idleSchedule.setIdle(feedback.getIsIdle());
+    if (ledger.applyFeedback(feedback) || endsIdlePeriod) {
       requestFlush();
     }
   }
@@ -176,8 +180,7 @@ public final class FlushLoop implements AutoCloseable {
   private void flushAndAwaitNextFlush(FlushRun run, PendingUploads uploads)
       throws InterruptedException, ExecutionException {
     uploads.awaitUploads(MAX_PARALLEL_FLUSHES - 1);
-    schedule.beginFlush(
-        System.nanoTime(), Instant.now(), allowsStaggering && !router.isCombining());
+    beginTick();
     flushRequests.drainPermits();
     Set<GroupId> failedGroups = flushGroups(run, uploads, listActiveGroups());
     while (!failedGroups.isEmpty()
@@ -188,9 +191,16 @@ public final class FlushLoop implements AutoCloseable {
       }
       failedGroups = flushGroups(run, uploads, failedGroups);
     }
-    if (ledger.acceptsFlush()) {
-      var _ = awaitFlushRequest(schedule.getDelay(System.nanoTime()));
+    while (ledger.acceptsFlush()
+        && !awaitFlushRequest(schedule.getDelay(System.nanoTime()))
+        && idleSchedule.canSkipTick(Instant.now())) {
+      beginTick();
     }
+  }
+
+  private void beginTick() {
+    schedule.beginFlush(
+        System.nanoTime(), Instant.now(), allowsStaggering && !router.isCombining());
   }
 
   private boolean awaitFlushRequest(Duration timeout) throws InterruptedException {
@@ -214,7 +224,9 @@ public final class FlushLoop implements AutoCloseable {
     streams.forEach(
         (group, stream) ->
             run.resumeStream(group, ledger.limitStoredOffsets(group, stream.storedOffsets())));
-    run.beginFlush(streams.values().stream().map(ClosedStream::watermark).toList());
+    List<Watermark> watermarks = streams.values().stream().map(ClosedStream::watermark).toList();
+    run.beginFlush(watermarks);
+    idleSchedule.recordFlush(watermarks, Instant.now());
     uploadSegments(run, uploads);
     runError = null;
     return Sets.difference(listActiveGroups(), streams.keySet()).immutableCopy();

@@ -11,10 +11,16 @@ import java.util.Map;
 final class TickArrivals {
   private record Arrival(long tick, long nanos) {}
 
+  private final Duration flushInterval;
   private final Duration expiry;
   private final Map<String, Arrival> lastArrivals = new HashMap<>();
+  private long lastArrivalNanos;
+
+  /** Excludes the ticks that all nodes skip while the cluster is idle. */
+  private long activeNanos;
 
   TickArrivals(Duration flushInterval) {
+    this.flushInterval = flushInterval;
     expiry = flushInterval.plusSeconds(1);
   }
 
@@ -23,8 +29,10 @@ final class TickArrivals {
    * of several that change their uploader.
    */
   boolean recordArrival(String node, long tick, long nowNanos) {
-    lastArrivals.values().removeIf(arrival -> nowNanos - arrival.nanos() > expiry.toNanos());
-    return lastArrivals.put(node, new Arrival(tick, nowNanos)) != null;
+    activeNanos += Math.clamp(nowNanos - lastArrivalNanos, 0, flushInterval.toNanos());
+    lastArrivalNanos = nowNanos;
+    lastArrivals.values().removeIf(arrival -> activeNanos - arrival.nanos() > expiry.toNanos());
+    return lastArrivals.put(node, new Arrival(tick, activeNanos)) != null;
   }
 
   /** Returns whether every recent node has relayed for {@code tick} or a later one. */

@@ -50,7 +50,8 @@ final class TaskStartCommand extends NamedTaskCommand {
   @Option(
       names = "--flush-interval",
       paramLabel = "DURATION",
-      description = "How often each node uploads a segment. Default: 250ms.")
+      description =
+          "How often each node uploads a segment. Default: 250ms, and 2s while the cluster has no writes.")
   private @Nullable Duration flushInterval;
 
   @Option(

@@ -3,6 +3,7 @@ package io.tidemark.coordinator.admin;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
@@ -30,6 +31,8 @@ import java.util.Optional;
 record TaskStarter(CoordinatorContext context) {
   /** Below every real epoch, so that this claim cannot depose an owner. */
   private static final long UNELECTED_EPOCH = 0;
+
+  private static final Duration IDLE_FLUSH_INTERVAL = Duration.ofSeconds(2);
 
   /** Starts the task. Repeating a request returns the registration that it made. */
   TaskRecord startTask(StartTaskRequest request) {
@@ -85,7 +88,14 @@ record TaskStarter(CoordinatorContext context) {
     return request.hasStartTs() ? request.getStartTs() : nowTs;
   }
 
-  private static TaskSpec createSpec(StartTaskRequest request, long startTs) {
+  private TaskSpec createSpec(StartTaskRequest request, long startTs) {
+    boolean slowsWhenIdle =
+        request.getSlowsWhenIdle()
+            && context
+                .metadata()
+                .getClusterVersion()
+                .getActiveVersion()
+                .isAtLeast(ProtocolVersion.V2);
     return new TaskSpec(
         new TaskName(request.getName()),
         new IncarnationId(request.getIncarnation()),
@@ -94,7 +104,8 @@ record TaskStarter(CoordinatorContext context) {
         KeyRanges.fromMessages(request.getRangesList()),
         Duration.ofMillis(request.getFlushIntervalMillis()),
         request.hasRetentionMillis() ? Duration.ofMillis(request.getRetentionMillis()) : null,
-        request.hasEncryptionKeysetPath() ? request.getEncryptionKeysetPath() : null);
+        request.hasEncryptionKeysetPath() ? request.getEncryptionKeysetPath() : null,
+        slowsWhenIdle ? IDLE_FLUSH_INTERVAL : null);
   }
 
   /** Reports unreachable storage as bad input, so that the client fails instead of retrying. */

@@ -18,14 +18,20 @@ public final class TaskOptions {
     this.request = request.build();
   }
 
-  /** Returns options that back up all keys from now on, unencrypted, with a 2 s flush interval. */
+  /**
+   * Returns options that back up all keys from now on, unencrypted. The flush interval is 250 ms,
+   * and 2 s while the cluster has no writes.
+   */
   public static TaskOptions of(TaskName name, String storageUrl) {
     // A URL that holds a secret is refused here, before it leaves the process.
     StorageUrl.checkNewUrl(storageUrl);
     return new TaskOptions(
-            StartTaskRequest.newBuilder().setName(name.value()).setStorageUrl(storageUrl))
-        .withRanges(KeyRanges.ALL)
-        .withFlushInterval(DEFAULT_FLUSH_INTERVAL);
+            StartTaskRequest.newBuilder()
+                .setName(name.value())
+                .setStorageUrl(storageUrl)
+                .setFlushIntervalMillis(DEFAULT_FLUSH_INTERVAL.toMillis())
+                .setSlowsWhenIdle(true))
+        .withRanges(KeyRanges.ALL);
   }
 
   /** Sets the time of the base snapshot, which must be within the store's retained history. */
@@ -37,8 +43,10 @@ public final class TaskOptions {
     return new TaskOptions(request.toBuilder().clearRanges().addAllRanges(ranges.toMessages()));
   }
 
+  /** Sets an interval that applies whether or not the cluster has writes. */
   public TaskOptions withFlushInterval(Duration flushInterval) {
-    return new TaskOptions(request.toBuilder().setFlushIntervalMillis(flushInterval.toMillis()));
+    return new TaskOptions(
+        request.toBuilder().setFlushIntervalMillis(flushInterval.toMillis()).clearSlowsWhenIdle());
   }
 
   /** Sets the length of the restorable window. Without it, nothing is truncated automatically. */

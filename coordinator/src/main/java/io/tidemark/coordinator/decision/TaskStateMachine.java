@@ -42,7 +42,7 @@ public final class TaskStateMachine {
   private static final Duration FEEDBACK_INTERVAL = Duration.ofSeconds(1);
 
   /** Lengthens the feedback interval in a cluster that would need more calls. */
-  private static final int MAX_FEEDBACK_CALLS_PER_SECOND = 500;
+  private static final int MAX_FEEDBACK_CALLS_PER_SECOND = 300;
 
   private final TaskSpec spec;
   private final String clusterId;
@@ -50,6 +50,7 @@ public final class TaskStateMachine {
   private final TaskCoverage coverage;
   private final ObjectChecks objectChecks = new ObjectChecks();
   private final UploadVerifier verifier = new UploadVerifier(objectChecks);
+  private final WriteActivity activity = new WriteActivity();
   private final PublishPacer pacer;
   private final SerialOperation write = new SerialOperation();
   private final SerialOperation recovery = new SerialOperation();
@@ -73,6 +74,7 @@ public final class TaskStateMachine {
   private @Nullable String manifestName;
   private boolean followsRejoin;
   private boolean isSnapshotRunning;
+  private boolean areNodesIdle;
   private int rejectionCountAtLastWrite;
   private long lastWriteNanos;
   private long lastFeedbackNanos;
@@ -204,6 +206,7 @@ public final class TaskStateMachine {
     }
     // A lineage reveals a fork even if the owner never finds the report's objects.
     uploads.report().ifPresent(coverage::recordLineages);
+    uploads.report().ifPresent(activity::recordReport);
     if (stored == null) {
       uploadsBeforeClaim.put(uploads.node(), uploads);
     } else {
@@ -285,13 +288,17 @@ public final class TaskStateMachine {
   private void decideFeedback(Checkpoint checkpoint, long nowNanos, List<TaskEffect> effects) {
     long intervalNanos =
         FEEDBACK_INTERVAL.toNanos() * Math.ceilDiv(nodes.size(), MAX_FEEDBACK_CALLS_PER_SECOND);
+    boolean isIdle = spec.idleFlushInterval() != null && activity.isIdle(checkpoint.getFloorTs());
     if (task.isLive()
         && !isSuspended
         && checkpoint.getState() != CheckpointState.REMOVED
-        && nowNanos - lastFeedbackNanos >= intervalNanos) {
+        && (nowNanos - lastFeedbackNanos >= intervalNanos || (areNodesIdle && !isIdle))) {
+      areNodesIdle = isIdle;
       lastFeedbackNanos = nowNanos;
       for (String node : nodes) {
-        effects.add(new TaskEffect.SendFeedback(node, verifier.createFeedback(node, checkpoint)));
+        effects.add(
+            new TaskEffect.SendFeedback(
+                node, verifier.createFeedback(node, checkpoint).setIsIdle(isIdle).build()));
       }
     }
   }

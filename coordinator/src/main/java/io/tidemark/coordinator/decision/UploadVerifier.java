@@ -168,7 +168,7 @@ final class UploadVerifier {
   }
 
   /** Returns the offsets of the node's groups that {@code stored} records, and any rejection. */
-  UploadFeedback createFeedback(String node, Checkpoint stored) {
+  UploadFeedback.Builder createFeedback(String node, Checkpoint stored) {
     var feedback =
         UploadFeedback.newBuilder()
             .setIncarnation(stored.getIncarnation().value())
@@ -184,7 +184,7 @@ final class UploadVerifier {
         feedback.setRejectedRunId(run.runId);
       }
     }
-    return feedback.build();
+    return feedback;
   }
 
   private void checkSegment(Run run, SegmentReference segment) {

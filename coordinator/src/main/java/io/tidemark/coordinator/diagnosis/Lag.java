@@ -19,6 +19,6 @@ public final class Lag {
 
   /** Returns the timestamp below which a range or a checkpoint of the task counts as stalled. */
   public static long computeStallTs(TaskSpec spec, Instant now) {
-    return Timestamps.fromInstant(now.minus(spec.flushInterval()).minus(STALL_MARGIN));
+    return Timestamps.fromInstant(now.minus(spec.getMaxFlushInterval()).minus(STALL_MARGIN));
   }
 }

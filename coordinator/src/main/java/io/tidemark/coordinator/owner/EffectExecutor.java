@@ -1,6 +1,7 @@
 package io.tidemark.coordinator.owner;
 
 import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.RateLimiter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.tidemark.api.TidemarkException;
@@ -187,6 +188,7 @@ final class EffectExecutor implements AutoCloseable {
               var _ =
                   AgentGrpc.newFutureStub(
                           context.channels().getChannel(member.name(), member.address()))
+                      .withExecutor(MoreExecutors.directExecutor())
                       .withDeadlineAfter(FEEDBACK_TIMEOUT)
                       .acknowledgeUploads(feedback);
             });

@@ -6,6 +6,7 @@ import static io.tidemark.coordinator.Fixtures.START_TS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.RegionSet;
@@ -39,6 +40,7 @@ import io.tidemark.coverage.Blocker;
 import io.tidemark.coverage.RunUploads;
 import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskIntent;
+import io.tidemark.metadata.task.TaskSpec;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +68,7 @@ class TaskStateMachineTest {
               SPEC.name(), INCARNATION, CLUSTER_ID, START_TS, Optional.empty(), false));
   private long nowNanos;
   private long retentionTs;
+  private long flushTs = FLUSH_TS;
   private TaskStateMachine machine = createMachine(/* isSuspended= */ false);
 
   @Test
@@ -79,6 +82,40 @@ class TaskStateMachineTest {
     assertThat(machine.findStorageError(nowNanos)).hasValue("503");
     assertThat(advanceTime(Duration.ofSeconds(2))).containsExactly(claim);
     assertThat(machine.isStorageStalled(nowNanos)).isTrue();
+  }
+
+  @Test
+  void announcesIdlenessAfterAQuietPeriodAndItsEndAtOnce() {
+    registry =
+        RegistryState.EMPTY.registerTask(
+            new TaskSpec(
+                SPEC.name(),
+                INCARNATION,
+                SPEC.storageUrl(),
+                START_TS,
+                SPEC.ranges(),
+                SPEC.flushInterval(),
+                null,
+                null,
+                Duration.ofSeconds(2)));
+    machine = createMachine(/* isSuspended= */ false);
+    startRunning(NO_BARRIER);
+    var _ = updateTask();
+    var _ = reportSegments(createSegment(0, 0, 4));
+    var _ = completeWrite(findObject("log/0"));
+    assertThat(listIdleFlags(advanceTime(Duration.ofSeconds(1)))).containsExactly(false);
+
+    flushTs = Timestamps.plus(flushTs, Duration.ofSeconds(2));
+    var _ = reportSegments(createSegment(0, 0, 4), createSegment(1, 4, 4));
+    var _ = completeWrite(findObject("log/1"));
+    assertThat(listIdleFlags(advanceTime(Duration.ofSeconds(1)))).containsExactly(true);
+
+    flushTs++;
+    assertThat(
+            listIdleFlags(
+                reportSegments(
+                    createSegment(0, 0, 4), createSegment(1, 4, 4), createSegment(2, 4, 5))))
+        .containsExactly(false);
   }
 
   @Test
@@ -381,6 +418,12 @@ class TaskStateMachineTest {
     return handleEvents(createUploads(List.of(segments), offset, Lineage.UNTRACKED, false));
   }
 
+  private static List<Boolean> listIdleFlags(List<TaskEffect> effects) {
+    return Streams.stream(Iterables.filter(effects, SendFeedback.class))
+        .map(effect -> effect.feedback().getIsIdle())
+        .toList();
+  }
+
   private UploadFeedback.Builder createFeedback(long recordedOffset) {
     return UploadFeedback.newBuilder()
         .setIncarnation(INCARNATION.value())
@@ -400,7 +443,7 @@ class TaskStateMachineTest {
         new Watermark(
             GROUP,
             offset,
-            FLUSH_TS,
+            flushTs,
             retentionTs,
             RegionSet.of(KeyRange.ALL),
             List.of(),
