@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 record AttemptPriority(long reservationId, @Nullable Key reservedKey, boolean isUrgent) {
   static final AttemptPriority NONE = new AttemptPriority(0, null, false);
 
-  /** Starts a read, prewrite or commit of the attempt. Its cleanup delays no other transaction. */
+  /** Starts a read, prewrite or commit of the attempt. */
   KvOperation.Builder createOperation() {
     return KvOperation.newBuilder().setReservationId(reservationId).setIsUrgent(isUrgent);
   }

@@ -32,6 +32,9 @@ public final class LockResolver {
     CHECK
   }
 
+  /** {@code isUrgent} is set if the waiters for a hot key wait for the blocked operation. */
+  private record Request(GroupId group, long currentTs, Mode mode, boolean isUrgent) {}
+
   private final KvDispatcher dispatcher;
   private final TimestampClient timestamps;
   private final RouteCache routes;
@@ -54,7 +57,8 @@ public final class LockResolver {
   @CanIgnoreReturnValue
   public List<LockInfo> pushLocks(
       GroupId group, List<LockInfo> locks, long currentTs, Duration timeout) {
-    return resolveLocks(group, locks, currentTs, Mode.PUSH, Deadlines.createDeadline(timeout));
+    var request = new Request(group, currentTs, Mode.PUSH, /* isUrgent= */ false);
+    return resolveLocks(request, locks, Deadlines.createDeadline(timeout));
   }
 
   /**
@@ -62,19 +66,20 @@ public final class LockResolver {
    * commit only if it started after the commit timestamp was issued and still overtakes the commit,
    * so frequent reads do not starve a writer.
    */
-  LockHandler createReadHandler(long readTs) {
+  LockHandler createReadHandler(long readTs, AttemptPriority priority) {
     return (group, locks, deadline) -> {
-      List<LockInfo> remainingLocks = resolveLocks(group, locks, readTs, Mode.PUSH, deadline);
+      var request = new Request(group, readTs, Mode.PUSH, priority.isUrgent());
+      List<LockInfo> remainingLocks = resolveLocks(request, locks, deadline);
       if (!remainingLocks.isEmpty()) {
-        removeFinishedLocks(group, remainingLocks, deadline);
+        removeFinishedLocks(group, remainingLocks, priority, deadline);
       }
     };
   }
 
   /** Wait-die: a transaction waits only for younger ones, so waits cannot form a cycle. */
-  LockHandler createWriteHandler(long startTs) {
+  LockHandler createWriteHandler(long startTs, AttemptPriority priority) {
     return (group, locks, deadline) -> {
-      for (LockInfo lock : removeFinishedLocks(group, locks, deadline)) {
+      for (LockInfo lock : removeFinishedLocks(group, locks, priority, deadline)) {
         if (lock.getStartTs() < startTs) {
           throw new TransactionConflictException(
               "key '%s' is locked by the transaction with start_ts=%d"
@@ -87,40 +92,39 @@ public final class LockResolver {
 
   @CanIgnoreReturnValue
   private List<LockInfo> removeFinishedLocks(
-      GroupId group, List<LockInfo> locks, Deadline deadline) {
-    // After the deadline, the error must name the lock instead of placement.
-    return deadline.isExpired()
-        ? locks
-        : resolveLocks(group, locks, timestamps.fetchTimestamp(deadline), Mode.CHECK, deadline);
+      GroupId group, List<LockInfo> locks, AttemptPriority priority, Deadline deadline) {
+    if (deadline.isExpired()) {
+      return locks; // The error must name the lock instead of placement.
+    }
+    long currentTs = timestamps.fetchTimestamp(deadline, priority.isUrgent());
+    return resolveLocks(
+        new Request(group, currentTs, Mode.CHECK, priority.isUrgent()), locks, deadline);
   }
 
-  private List<LockInfo> resolveLocks(
-      GroupId group, List<LockInfo> locks, long currentTs, Mode mode, Deadline deadline) {
+  private List<LockInfo> resolveLocks(Request request, List<LockInfo> locks, Deadline deadline) {
     Map<LockInfo, Future<Boolean>> results =
         Maps.toMap(
             locks,
             lock ->
                 CompletableFuture.supplyAsync(
-                    () -> tryResolveLock(group, lock, currentTs, mode, deadline),
-                    Thread::startVirtualThread));
+                    () -> tryResolveLock(request, lock, deadline), Thread::startVirtualThread));
     return results.entrySet().stream()
         .filter(entry -> !Deadlines.awaitResult(entry.getValue(), deadline).orElse(false))
         .map(Map.Entry::getKey)
         .toList();
   }
 
-  private boolean tryResolveLock(
-      GroupId group, LockInfo lock, long currentTs, Mode mode, Deadline deadline) {
+  private boolean tryResolveLock(Request request, LockInfo lock, Deadline deadline) {
     try {
-      TransactionStatus status = checkTransaction(lock, currentTs, mode, deadline);
+      TransactionStatus status = checkTransaction(request, lock, deadline);
       boolean isResolvable =
           switch (status.getState()) {
             case COMMITTED, ROLLED_BACK -> true;
-            case PENDING -> mode == Mode.PUSH;
+            case PENDING -> request.mode() == Mode.PUSH;
             case ABSENT, UNRECOGNIZED -> false;
           };
       if (isResolvable) {
-        applyStatus(group, lock.getStartTs(), status, deadline);
+        applyStatus(request, lock.getStartTs(), status, deadline);
       }
       return isResolvable;
     } catch (UnavailableException _) {
@@ -128,17 +132,16 @@ public final class LockResolver {
     }
   }
 
-  private TransactionStatus checkTransaction(
-      LockInfo lock, long currentTs, Mode mode, Deadline deadline) {
-    var request =
+  private TransactionStatus checkTransaction(Request request, LockInfo lock, Deadline deadline) {
+    var check =
         CheckTransactionRequest.newBuilder()
             .setStartTs(lock.getStartTs())
             .setPrimaryKey(lock.getPrimaryKey())
-            .setCurrentTs(currentTs)
+            .setCurrentTs(request.currentTs())
             .setLockExpiryTs(lock.getExpiryTs())
-            .setPush(mode == Mode.PUSH);
+            .setPush(request.mode() == Mode.PUSH);
     Supplier<KvOperation.Builder> factory =
-        () -> KvOperation.newBuilder().setCheckTransaction(request);
+        () -> KvOperation.newBuilder().setIsUrgent(request.isUrgent()).setCheckTransaction(check);
     var hintedGroup = new GroupId(lock.getPrimaryGroup());
     GroupId group =
         routes.containsGroup(hintedGroup)
@@ -148,9 +151,11 @@ public final class LockResolver {
   }
 
   private void applyStatus(
-      GroupId group, long startTs, TransactionStatus status, Deadline deadline) {
-    var request = ResolveLocksRequest.newBuilder().setStartTs(startTs).setStatus(status);
+      Request request, long startTs, TransactionStatus status, Deadline deadline) {
+    var resolution = ResolveLocksRequest.newBuilder().setStartTs(startTs).setStatus(status);
     dispatcher.executeAtGroup(
-        group, () -> KvOperation.newBuilder().setResolveLocks(request), deadline);
+        request.group(),
+        () -> KvOperation.newBuilder().setIsUrgent(request.isUrgent()).setResolveLocks(resolution),
+        deadline);
   }
 }

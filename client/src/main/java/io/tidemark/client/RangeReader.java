@@ -121,7 +121,7 @@ final class RangeReader {
             .dispatcher()
             .attemptOperations(
                 groups.stream().map(this::buildOperation).toList(),
-                context.lockResolver().createReadHandler(readTs),
+                context.lockResolver().createReadHandler(readTs, AttemptPriority.NONE),
                 deadline);
     for (int index = 0; index < groups.size(); index++) {
       if (results.get(index).hasScan()) {

@@ -68,8 +68,10 @@ final class ReservationClient {
     }
   }
 
-  void releaseKey(Key key, long reservationId) {
-    var request = ReleaseKeyRequest.newBuilder().setKey(key.toByteString());
+  /** With {@code isCommitting}, the next waiter is granted although the key is still locked. */
+  void releaseKey(Key key, long reservationId, boolean isCommitting) {
+    var request =
+        ReleaseKeyRequest.newBuilder().setKey(key.toByteString()).setIsCommitting(isCommitting);
     try {
       var _ =
           dispatcher.executeAtKey(

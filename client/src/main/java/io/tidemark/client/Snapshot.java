@@ -54,7 +54,7 @@ public final class Snapshot {
   public Map<Key, ByteString> getAll(Collection<Key> keys) {
     keys.forEach(key -> Limits.checkKeySize(key.size()));
     var request = KeyedRequest.createPerKey(this::buildGet);
-    LockHandler lockHandler = context.lockResolver().createReadHandler(readTs);
+    LockHandler lockHandler = context.lockResolver().createReadHandler(readTs, priority);
     Map<Key, ByteString> values = new HashMap<>();
     for (List<Key> batch : Lists.partition(List.copyOf(keys), MAX_CONCURRENT_GETS)) {
       Deadline deadline = context.createOperationDeadline();

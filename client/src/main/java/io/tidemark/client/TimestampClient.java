@@ -27,14 +27,12 @@ public final class TimestampClient implements AutoCloseable {
   private final ClientConfig config;
   private final BlockingQueue<CompletableFuture<Long>> requests =
       new LinkedBlockingQueue<>(MAX_QUEUED_REQUESTS);
-  private final BatchDelay batchDelay;
   private final PeriodicTask sender;
   private volatile boolean closed;
 
   public TimestampClient(PlacementClient placement, ClientConfig config) {
     this.placement = placement;
     this.config = config;
-    this.batchDelay = new BatchDelay(new BatchInterval(config.batchInterval()));
     this.sender = PeriodicTask.startOnDemand("timestamps", this::sendBatch);
   }
 
@@ -45,17 +43,13 @@ public final class TimestampClient implements AutoCloseable {
 
   /** Returns a new timestamp, or throws {@link UnavailableException} at {@code deadline}. */
   public long fetchTimestamp(Deadline deadline) {
-    return fetchTimestamp(deadline, /* isUrgent= */ false);
+    return Deadlines.awaitResult(fetchTimestampAsync(), deadline)
+        .orElseThrow(() -> new UnavailableException("timed out: " + placement.describeFailure()));
   }
 
-  /** An urgent request does not wait for {@code client.batch_interval}. */
+  /** An urgent request has its own RPC, so it does not wait for the one that is in progress. */
   long fetchTimestamp(Deadline deadline, boolean isUrgent) {
-    CompletableFuture<Long> request = fetchTimestampAsync();
-    if (isUrgent) {
-      batchDelay.skipDelay();
-    }
-    return Deadlines.awaitResult(request, deadline)
-        .orElseThrow(() -> new UnavailableException("timed out: " + placement.describeFailure()));
+    return isUrgent && !closed ? allocateTimestamps(1, deadline) : fetchTimestamp(deadline);
   }
 
   /** Never blocks. Stages that depend on the result must not block either. */
@@ -82,23 +76,26 @@ public final class TimestampClient implements AutoCloseable {
   }
 
   private void sendBatch() throws InterruptedException {
-    batchDelay.startBatch();
     List<CompletableFuture<Long>> batch = drainRequests();
     if (batch.isEmpty()) {
       return;
     }
-    var request = GetTimestampsRequest.newBuilder().setCount(batch.size()).build();
     try {
       Deadline deadline = Deadlines.createDeadline(config.operationTimeout());
-      long timestamp =
-          placement.callLeader(deadline, stub -> stub.getTimestamps(request)).getFirstTs();
+      long timestamp = allocateTimestamps(batch.size(), deadline);
       for (CompletableFuture<Long> future : batch) {
         future.complete(timestamp++);
       }
     } catch (RuntimeException e) {
       batch.forEach(future -> future.completeExceptionally(e));
     }
-    batchDelay.awaitNextBatch();
+    Thread.sleep(config.batchInterval());
+  }
+
+  /** Returns the first of {@code count} consecutive timestamps. */
+  private long allocateTimestamps(int count, Deadline deadline) {
+    var request = GetTimestampsRequest.newBuilder().setCount(count).build();
+    return placement.callLeader(deadline, stub -> stub.getTimestamps(request)).getFirstTs();
   }
 
   private void failQueuedRequests() {

@@ -95,7 +95,7 @@ public final class TransactionAttempts implements AutoCloseable {
     reservedKey = null;
     // The commit of the reserved key as the primary has passed the reservation on.
     if (key != null && (lastAttempt == null || !lastAttempt.hasCommittedPrimary(key))) {
-      context.reservations().releaseKey(key, reservationId);
+      context.reservations().releaseKey(key, reservationId, /* isCommitting= */ false);
     }
   }
 }

@@ -89,7 +89,7 @@ final class TwoPhaseCommit {
           KeyedRequest.createBatched(
               keys -> buildPrewrite(keys, primaryGroup),
               key -> getMutation(key).getSerializedSize());
-      LockHandler lockHandler = context.lockResolver().createWriteHandler(startTs);
+      LockHandler lockHandler = context.lockResolver().createWriteHandler(startTs, priority);
       for (KvDispatcher.Reply reply :
           context.dispatcher().executeRequest(request, mutations.keySet(), lockHandler, deadline)) {
         TransactionStatus status = reply.result().getStatus();
@@ -107,6 +107,7 @@ final class TwoPhaseCommit {
   /** Commits the primary, and then the other keys in the background. */
   CommitResult commitKeys() {
     Deadline deadline = context.createOperationDeadline();
+    passHotKey();
     while (true) {
       long commitTs;
       try {
@@ -147,6 +148,23 @@ final class TwoPhaseCommit {
 
   boolean hasCommittedPrimary(Key key) {
     return isCommitted && primaryKey.equals(key);
+  }
+
+  /**
+   * Lets the next writer of a hot key fetch its start timestamp while this one commits. Its request
+   * reaches placement a round trip after the request for the commit timestamp. If it overtakes that
+   * request nevertheless, its prewrite conflicts.
+   */
+  private void passHotKey() {
+    if (priority.isUrgent() && primaryKey.equals(priority.reservedKey())) {
+      context
+          .background()
+          .startTask(
+              () ->
+                  context
+                      .reservations()
+                      .releaseKey(primaryKey, priority.reservationId(), /* isCommitting= */ true));
+    }
   }
 
   private long fetchCommitTs(Deadline deadline) {
@@ -230,7 +248,9 @@ final class TwoPhaseCommit {
   }
 
   private KvOperation.Builder buildResolve(List<Key> keys, TransactionStatus status) {
+    // A rollback unlocks the hot key. After a commit, no waiter depends on the other keys.
     return KvOperation.newBuilder()
+        .setIsUrgent(priority.isUrgent() && !isCommitted)
         .setResolveLocks(
             ResolveLocksRequest.newBuilder()
                 .setStartTs(startTs)

@@ -49,6 +49,7 @@ public final class HostedGroup {
   private final StateMachineAdapter adapter;
   private final Replica<List<CommandResult>> replica;
   private final CommandBatcher batcher;
+  private final CommandBatcher barrierBatcher;
   private final ConcurrencyLimit concurrencyLimit;
 
   HostedGroup(
@@ -63,6 +64,8 @@ public final class HostedGroup {
     this.adapter = adapter;
     this.replica = replica;
     batcher =
+        new CommandBatcher(this::replicateBatch, batchInterval, MAX_OUTSTANDING_BYTES, executors);
+    barrierBatcher =
         new CommandBatcher(this::replicateBatch, batchInterval, MAX_OUTSTANDING_BYTES, executors);
     concurrencyLimit =
         new ConcurrencyLimit(TARGET_ENTRY_LATENCY.plus(batchInterval), System.nanoTime());
@@ -146,6 +149,14 @@ public final class HostedGroup {
     executeCommands(List.of(), Urgency.PACED);
   }
 
+  /**
+   * Starts a read barrier that waits for a round of heartbeats instead of an entry, so for no disk
+   * and no queued command. Never blocks.
+   */
+  public CompletableFuture<List<CommandResult>> startExpeditedBarrier() {
+    return barrierBatcher.submitCommands(List.of(), Urgency.EXPEDITED);
+  }
+
   RecentDigests getDigests() {
     return adapter.getDigests();
   }
@@ -153,6 +164,7 @@ public final class HostedGroup {
   /** Stops the replica and keeps its Raft files. */
   void stopReplica() {
     batcher.close();
+    barrierBatcher.close();
     replica.close();
     store.close();
   }

@@ -26,6 +26,9 @@ final class Admission {
   /** The transaction of a prewrite may already hold locks in other groups. */
   private static final double PREWRITE_LIMIT_FACTOR = 2;
 
+  /** A hot key's whole queue waits for an urgent operation, but any client can set that flag. */
+  private static final double URGENT_LIMIT_FACTOR = 3;
+
   private static final KvError OVERLOADED =
       KvError.newBuilder()
           .setCode(KvError.Code.OVERLOADED)
@@ -81,15 +84,14 @@ final class Admission {
   }
 
   private static double getLimitFactor(KvOperation operation) {
-    if (operation.getIsUrgent()) {
-      // Each hot key has one urgent attempt at a time, and its whole queue waits for that one.
+    if (!GroupStateMachine.isRead(operation) && !operation.hasPrewrite()) {
+      // It ends a transaction or pushes its locks, which the checkpoint waits for.
       return Double.POSITIVE_INFINITY;
     }
-    if (GroupStateMachine.isRead(operation)) {
-      return READ_LIMIT_FACTOR;
+    if (operation.getIsUrgent()) {
+      return URGENT_LIMIT_FACTOR;
     }
-    // Every other write ends a transaction or pushes its locks, which the checkpoint waits for.
-    return operation.hasPrewrite() ? PREWRITE_LIMIT_FACTOR : Double.POSITIVE_INFINITY;
+    return operation.hasPrewrite() ? PREWRITE_LIMIT_FACTOR : READ_LIMIT_FACTOR;
   }
 
   /** Returns keys that the group must hold, for the operations that make up most of the load. */

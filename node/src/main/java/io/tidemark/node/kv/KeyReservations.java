@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -87,8 +88,30 @@ final class KeyReservations implements AutoCloseable {
   void releaseKey(HostedGroup group, KvOperation operation) {
     ReleaseKeyRequest request = operation.getReleaseKey();
     var key = new GroupKey(group, request.hasKey() ? request.getKey() : null);
-    updateQueue(key, queue -> queue.releaseKey(operation.getReservationId(), System.nanoTime()));
-    scheduleAdvance(key);
+    long id = operation.getReservationId();
+    if (request.getIsCommitting()) {
+      updateQueue(key, queue -> queue.passReservation(id, System.nanoTime()));
+    } else {
+      updateQueue(key, queue -> queue.releaseKey(id, System.nanoTime()));
+      scheduleAdvance(key);
+    }
+  }
+
+  /**
+   * Runs {@code read} on the group's completion executor once the lock on {@code key} is gone, or
+   * at a timeout. Returns false unless the key is hot. The writer of such a key commits sooner than
+   * a reader could push its lock, and its successor's read usually arrives before that commit.
+   */
+  boolean tryDeferRead(HostedGroup group, ByteString key, Runnable read) {
+    Executor executor = group.getBatcher().getCompletionExecutor();
+    return testQueue(
+        new GroupKey(group, key),
+        queue -> {
+          if (queue.isHot()) {
+            queue.addBlockedRead(() -> executor.execute(read), System.nanoTime());
+          }
+          return queue.isHot();
+        });
   }
 
   /** Refuses a prewrite that would overtake a reservation, if its client can wait for one. */
@@ -121,7 +144,7 @@ final class KeyReservations implements AutoCloseable {
 
   /**
    * Passes a reservation on as soon as its holder's commit is in the batcher. The next holder's
-   * start timestamp is issued later, and its read and its prewrite queue behind that commit.
+   * start timestamp is issued later, and its read and its prewrite wait for that commit.
    */
   void handleSubmitted(HostedGroup group, KvOperation operation) {
     if (operation.hasCommit() && operation.getReservationId() != 0) {
@@ -132,8 +155,8 @@ final class KeyReservations implements AutoCloseable {
   }
 
   /**
-   * Advances the queues of the keys that {@code operation} has unlocked, or renews its reservation
-   * of memory.
+   * Resumes the reads and advances the queues of the keys that {@code operation} has unlocked, or
+   * renews its reservations.
    */
   void handleApplied(HostedGroup group, KvOperation operation) {
     if (operation.hasPrewrite() && !queues.isEmpty()) {
@@ -145,7 +168,10 @@ final class KeyReservations implements AutoCloseable {
       updateQueue(new GroupKey(group, null), renewal);
       updateQueue(new GroupKey(group, operation.getPrewrite().getPrimaryKey()), renewal);
     }
-    listAwaitedKeys(group, operation).forEach(this::scheduleAdvance);
+    for (GroupKey key : listAwaitedKeys(group, operation)) {
+      updateQueue(key, ReservationQueue::resumeReads);
+      scheduleAdvance(key);
+    }
   }
 
   @Override
@@ -164,12 +190,13 @@ final class KeyReservations implements AutoCloseable {
                 operation.getCommit().getSecondaryKeysList().stream())
             : operation.getResolveLocks().getKeysList().stream();
     return keys.map(key -> new GroupKey(group, key))
-        .filter(key -> testQueue(key, ReservationQueue::hasWaiters))
+        .filter(key -> testQueue(key, ReservationQueue::isUnlockAwaited))
         .toList();
   }
 
   private void runTimer() throws InterruptedException {
-    while (!queues.isEmpty()) {
+    if (!queues.isEmpty()) {
+      timer.requestRun();
       Thread.sleep(TIMEOUT_CHECK_INTERVAL);
       queues.keySet().forEach(this::advanceQueue);
     }

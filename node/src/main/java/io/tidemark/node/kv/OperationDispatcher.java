@@ -2,9 +2,9 @@ package io.tidemark.node.kv;
 
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.KvError;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
-import io.tidemark.node.batch.CommandBatcher;
 import io.tidemark.node.batch.OverloadedException;
 import io.tidemark.node.batch.Urgency;
 import io.tidemark.node.group.HostedGroup;
@@ -15,6 +15,7 @@ import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.CommandResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -24,7 +25,8 @@ import java.util.stream.Stream;
  * Executes client operations on the groups that this node leads. Thread-safe.
  *
  * <p>Writes become commands in the group's next Raft entry. Reads stay out of the log, and run once
- * that entry has been applied: it proves that the node still led the group after they arrived.
+ * that entry has been applied: it proves that the node still led the group after they arrived. An
+ * urgent get takes that proof from a round of heartbeats.
  */
 final class OperationDispatcher implements AutoCloseable {
   static final int MAX_OPERATION_BYTES = Replica.MAX_ENTRY_BYTES / 2;
@@ -69,7 +71,8 @@ final class OperationDispatcher implements AutoCloseable {
     }
     HostedGroup group = groups.getLedGroup(partition.getGroup());
     long lockBudgetBytes = groups.getLockBudgetBytes();
-    List<KvOperation> admitted = new ArrayList<>();
+    List<KvOperation> batched = new ArrayList<>();
+    List<KvOperation> urgentGets = new ArrayList<>();
     for (KvOperation operation : partition.getOperations()) {
       if (operation.hasReserveKey() || operation.hasReleaseKey()) {
         updateReservation(group, operation, session);
@@ -87,12 +90,17 @@ final class OperationDispatcher implements AutoCloseable {
                       group.getConcurrencyLimit()))
           .ifPresentOrElse(
               error -> session.addResult(KvErrors.createResult(operation, error)),
-              () -> admitted.add(operation));
+              () ->
+                  (operation.getIsUrgent() && operation.hasGet() ? urgentGets : batched)
+                      .add(operation));
     }
-    if (!admitted.isEmpty()) {
-      submitOperations(group, admitted, session);
+    if (!urgentGets.isEmpty()) {
+      answerOperations(group, urgentGets, group.startExpeditedBarrier(), session);
     }
-    if (admitted.size() < partition.getOperations().size()) {
+    if (!batched.isEmpty()) {
+      submitOperations(group, batched, session);
+    }
+    if (batched.size() + urgentGets.size() < partition.getOperations().size()) {
       session.flushResults();
     }
   }
@@ -117,16 +125,31 @@ final class OperationDispatcher implements AutoCloseable {
             .filter(operation -> !GroupStateMachine.isRead(operation))
             .map(operation -> Command.newBuilder().setKv(operation).build())
             .toList();
-    long startNanos = System.nanoTime();
-    CommandBatcher batcher = group.getBatcher();
-    Executor executor = batcher.getCompletionExecutor();
     boolean isAwaited =
         operations.stream()
             .anyMatch(
                 operation -> operation.getIsUrgent() || reservations.isAwaited(group, operation));
-    batcher
-        .submitCommands(commands, isAwaited ? Urgency.EXPEDITED : Urgency.PACED)
-        .whenCompleteAsync(
+    answerOperations(
+        group,
+        operations,
+        group
+            .getBatcher()
+            .submitCommands(commands, isAwaited ? Urgency.EXPEDITED : Urgency.PACED)
+            .thenApply(results -> results.subList(heartbeats.size(), results.size())),
+        session);
+    operations.forEach(operation -> reservations.handleSubmitted(group, operation));
+  }
+
+  /** {@code writeResults} completes after the read barrier of {@code operations}. */
+  private void answerOperations(
+      HostedGroup group,
+      List<KvOperation> operations,
+      CompletableFuture<List<CommandResult>> writeResults,
+      KvSession session) {
+    long startNanos = System.nanoTime();
+    Executor executor = group.getBatcher().getCompletionExecutor();
+    var _ =
+        writeResults.whenCompleteAsync(
             (results, failure) -> {
               group
                   .getConcurrencyLimit()
@@ -135,47 +158,56 @@ final class OperationDispatcher implements AutoCloseable {
               executor.execute(session::flushResults);
               if (failure == null) {
                 operations.forEach(operation -> reservations.handleApplied(group, operation));
-                finishOperations(
-                    group.getStore(),
-                    operations,
-                    results.subList(heartbeats.size(), results.size()),
-                    session);
+                finishOperations(group, operations, results, session);
               } else {
                 session.addResults(KvErrors.createResults(operations, failure));
               }
             },
             executor);
-    operations.forEach(operation -> reservations.handleSubmitted(group, operation));
   }
 
   private void finishOperations(
-      GroupStateMachine store,
+      HostedGroup group,
       List<KvOperation> operations,
       List<CommandResult> writeResults,
       KvSession session) {
     writeResults.forEach(result -> session.addResult(result.getKv()));
     for (KvOperation operation : operations) {
       if (operation.hasGet()) {
-        executeRead(store, operation, session);
+        answerGet(group, operation, session);
       } else if (GroupStateMachine.isRead(operation)) {
-        scanExecutor.execute(
-            () -> {
-              executeRead(store, operation, session);
-              session.flushResults();
-            });
+        scanExecutor.execute(() -> answerRead(group.getStore(), operation, session));
       }
     }
   }
 
-  private static void executeRead(GroupStateMachine store, KvOperation read, KvSession session) {
+  /** A deferred read needs no second barrier, because the applied state only advances. */
+  private void answerGet(HostedGroup group, KvOperation get, KvSession session) {
+    KvResult result = executeRead(group.getStore(), get, session);
+    boolean isDeferred =
+        result.getError().getCode() == KvError.Code.LOCKED
+            && reservations.tryDeferRead(
+                group, get.getGet().getKey(), () -> answerRead(group.getStore(), get, session));
+    if (!isDeferred) {
+      session.addResult(result);
+    }
+  }
+
+  private static void answerRead(GroupStateMachine store, KvOperation read, KvSession session) {
+    session.addResult(executeRead(store, read, session));
+    session.flushResults();
+  }
+
+  private static KvResult executeRead(
+      GroupStateMachine store, KvOperation read, KvSession session) {
     try {
       if (!session.canAcceptReadResult()) {
         throw new OverloadedException(
             "the stream has over %d bytes of unsent results".formatted(KvSession.MAX_UNSENT_BYTES));
       }
-      session.addResult(store.executeRead(read));
+      return store.executeRead(read);
     } catch (RuntimeException e) {
-      session.addResults(KvErrors.createResults(List.of(read), e));
+      return KvErrors.createResults(List.of(read), e).getFirst();
     }
   }
 }

@@ -1,8 +1,10 @@
 package io.tidemark.node.kv;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -21,13 +23,21 @@ final class ReservationQueue {
 
   static final Duration IDLE_PERIOD = Duration.ofMillis(500);
 
+  /**
+   * A read that has waited this long for a lock is answered, so that its client pushes the lock.
+   */
+  static final Duration READ_TIMEOUT = Duration.ofMillis(100);
+
   private static final long NO_HOLDER = 0;
 
   record Answer(boolean isGranted, boolean isHot) {}
 
   private record Waiter(long arrivalNanos, Consumer<Answer> callback) {}
 
+  private record BlockedRead(long arrivalNanos, Runnable callback) {}
+
   private final NavigableMap<Long, Waiter> waiters = new TreeMap<>();
+  private final Queue<BlockedRead> blockedReads = new ArrayDeque<>();
   private final long grantTimeoutNanos;
   private long holderId = NO_HOLDER;
   private long lastChangeNanos;
@@ -53,6 +63,17 @@ final class ReservationQueue {
     }
     releaseKey(id, nowNanos);
     waiters.put(id, new Waiter(nowNanos, callback));
+  }
+
+  /** Calls {@code callback} once: when the key is next unlocked, or after {@link #READ_TIMEOUT}. */
+  void addBlockedRead(Runnable callback, long nowNanos) {
+    blockedReads.add(new BlockedRead(nowNanos, callback));
+  }
+
+  /** Call this when a lock has left the key, even if the next one has already taken its place. */
+  void resumeReads() {
+    blockedReads.forEach(read -> read.callback().run());
+    blockedReads.clear();
   }
 
   /** Ends the reservation or the wait of {@code id}, if it has one. */
@@ -83,6 +104,10 @@ final class ReservationQueue {
 
   /** Grants the reservation if the key is free or the grant timeout has passed. */
   void advanceQueue(boolean isKeyLocked, long nowNanos) {
+    while (!blockedReads.isEmpty()
+        && nowNanos - blockedReads.element().arrivalNanos() >= READ_TIMEOUT.toNanos()) {
+      blockedReads.remove().callback().run();
+    }
     if (isEmpty()) {
       return;
     }
@@ -99,10 +124,11 @@ final class ReservationQueue {
     }
   }
 
-  /** Answers every waiter and forgets the holder. */
+  /** Answers every waiter and every blocked read, and forgets the holder. */
   void clearQueue() {
     waiters.values().forEach(waiter -> waiter.callback().accept(new Answer(false, isHot())));
     waiters.clear();
+    resumeReads();
     holderId = NO_HOLDER;
   }
 
@@ -116,13 +142,20 @@ final class ReservationQueue {
     return !waiters.isEmpty();
   }
 
+  /** Returns whether a waiter or a read is delayed by a lock on the key. */
+  boolean isUnlockAwaited() {
+    return hasWaiters() || !blockedReads.isEmpty();
+  }
+
   boolean isHot() {
     return transactionCount >= HOT_TRANSACTION_COUNT;
   }
 
   /** Returns whether the queue can be discarded, and its key is no longer hot. */
   boolean isIdle(long nowNanos) {
-    return isEmpty() && nowNanos - lastChangeNanos >= IDLE_PERIOD.toNanos();
+    return isEmpty()
+        && blockedReads.isEmpty()
+        && nowNanos - lastChangeNanos >= IDLE_PERIOD.toNanos();
   }
 
   boolean isEmpty() {

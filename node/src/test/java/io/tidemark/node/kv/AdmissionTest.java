@@ -45,6 +45,15 @@ class AdmissionTest {
   }
 
   @Test
+  void shedsUrgentReadsAndPrewritesLast() {
+    var get = KvOperation.newBuilder().setGet(GetRequest.newBuilder().setKey(HELD_KEY));
+
+    assertThat(countAdmitted(createPrewrite(HELD_KEY), 5000)).isEqualTo(4096);
+    assertThat(countAdmitted(get.setIsUrgent(true), 5000)).isEqualTo(2048);
+    assertThat(countAdmitted(createPrewrite(HELD_KEY).setIsUrgent(true), 5000)).isZero();
+  }
+
+  @Test
   void refusesOnlyPrewritesWhileLocksFillTheirHeapBudget() {
     locks = new LockUsage(LOCK_BUDGET_BYTES, List.of());
     var commit =

@@ -17,7 +17,10 @@ import io.tidemark.api.proto.KvRequestBatch;
 import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.Mutation;
 import io.tidemark.api.proto.PrewriteRequest;
+import io.tidemark.api.proto.ReleaseKeyRequest;
+import io.tidemark.api.proto.ReserveKeyRequest;
 import io.tidemark.api.proto.TransactionStatus;
+import io.tidemark.client.Transaction;
 import io.tidemark.node.InProcessCluster;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -96,6 +99,41 @@ class KvServiceTest {
   }
 
   @Test
+  void committingHolderPassesALockedHotKeyWhoseReadsStillTimeOut() throws Exception {
+    Key key = Key.ofUtf8("hot");
+    var reserve = ReserveKeyRequest.newBuilder().setKey(key.toByteString());
+    var release = ReleaseKeyRequest.newBuilder().setKey(key.toByteString());
+    String leader = cluster.awaitLeader(GROUP);
+    List<KvOperation.Builder> operations = new ArrayList<>();
+    int lastId = ReservationQueue.HOT_TRANSACTION_COUNT;
+    for (int id = 1; id < lastId; id++) {
+      operations.add(createOperation(id).setReserveKey(reserve));
+      operations.add(createOperation(id).setReleaseKey(release));
+    }
+    operations.add(createOperation(lastId).setReserveKey(reserve));
+    assertThat(executeOperations(leader, operations).getLast().getReserveKey().getIsHot()).isTrue();
+
+    try (Transaction holder = cluster.getClient().beginTransaction()) {
+      holder.put(key, ByteString.EMPTY);
+      holder.prepare();
+      var get = createGet().setIsUrgent(true);
+      get.getGetBuilder().setKey(key.toByteString()).setReadTs(Long.MAX_VALUE);
+      List<KvResult> results =
+          executeOperations(
+              leader,
+              List.of(
+                  createOperation(lastId + 1).setReserveKey(reserve),
+                  createOperation(lastId + 2).setReserveKey(reserve),
+                  createOperation(lastId).setReleaseKey(release.setIsCommitting(true)),
+                  createOperation(lastId + 1).setReleaseKey(release),
+                  get));
+
+      assertThat(results.subList(0, 2)).allMatch(result -> result.getReserveKey().getIsGranted());
+      assertThat(results.getLast().getError().getCode()).isEqualTo(KvError.Code.LOCKED);
+    }
+  }
+
+  @Test
   void newLeaderPushesAnExpiredTransactionBeforeItRollsItBack() throws Exception {
     ByteString key = ByteString.copyFromUtf8("expired");
     long startTs = cluster.getClient().fetchTimestamp();
@@ -133,6 +171,10 @@ class KvServiceTest {
             .setPush(true);
     var operation = KvOperation.newBuilder().setGroup(GROUP.value()).setCheckTransaction(check);
     return executeOperations(node, List.of(operation)).getFirst().getStatus();
+  }
+
+  private static KvOperation.Builder createOperation(long reservationId) {
+    return KvOperation.newBuilder().setGroup(GROUP.value()).setReservationId(reservationId);
   }
 
   private static KvOperation.Builder createGet() {

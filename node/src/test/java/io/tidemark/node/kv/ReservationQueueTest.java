@@ -28,6 +28,21 @@ class ReservationQueueTest {
   }
 
   @Test
+  void resumesABlockedReadOnceAtTheUnlockOrAtItsTimeout() {
+    long timeoutNanos = ReservationQueue.READ_TIMEOUT.toNanos();
+    queue.addBlockedRead(() -> answers.add("first"), 0);
+    queue.addBlockedRead(() -> answers.add("second"), 1);
+    assertThat(queue.isIdle(ReservationQueue.IDLE_PERIOD.toNanos())).isFalse();
+
+    queue.advanceQueue(true, timeoutNanos);
+    assertThat(answers).containsExactly("first");
+
+    queue.resumeReads();
+    queue.advanceQueue(true, 2 * timeoutNanos);
+    assertThat(answers).containsExactly("first", "second");
+  }
+
+  @Test
   void waitsUntilTheKeyIsUnlocked() {
     addWaiters(10);
 
