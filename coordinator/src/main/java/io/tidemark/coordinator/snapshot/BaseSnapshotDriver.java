@@ -2,11 +2,12 @@ package io.tidemark.coordinator.snapshot;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
+import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.RegionSet;
-import io.tidemark.api.TidemarkException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.TaskStorage;
@@ -53,7 +54,7 @@ public final class BaseSnapshotDriver implements AutoCloseable {
 
   /**
    * Starts the driver. {@code manifestListener} receives the manifest's relative name once it is
-   * stored. Every file of the manifest has been read through {@code storage}.
+   * stored. Every file of the manifest has been found through {@code storage}.
    */
   public BaseSnapshotDriver(
       CoordinatorContext context,
@@ -85,7 +86,11 @@ public final class BaseSnapshotDriver implements AutoCloseable {
     }
     try {
       advanceSnapshot();
-    } catch (TidemarkException e) {
+    } catch (RuntimeException e) {
+      if (e instanceof DamagedBackupException) {
+        scans.values().forEach(GroupScan::cancelScan);
+        files = null;
+      }
       progress = progress.withError(e.getMessage());
       throw e;
     }
@@ -93,10 +98,12 @@ public final class BaseSnapshotDriver implements AutoCloseable {
 
   private void advanceSnapshot() throws InterruptedException {
     if (files == null) {
-      files = SnapshotFileSet.loadFiles(storage);
+      files = new SnapshotFileSet(storage, FileCatalog.Limits.DEFAULT);
     }
+    files.loadFiles();
     if (files.isComplete()) {
-      files.writeManifest();
+      files.writeManifest(
+          context.metadata().getClusterVersion().getActiveVersion().isAtLeast(ProtocolVersion.V2));
       logger.info(
           "Base snapshot of task {} is complete: {} bytes", spec.name(), files.getStoredBytes());
       complete = true;
@@ -107,6 +114,7 @@ public final class BaseSnapshotDriver implements AutoCloseable {
       dispatchScans(storage.getLayout(), files);
       // A round visits every region, so rounds are spaced further apart in a larger cluster.
       Thread.sleep(Comparators.min(stopwatch.elapsed().multipliedBy(9), MAX_ROUND_DELAY));
+      files.storeFullPart();
     }
   }
 

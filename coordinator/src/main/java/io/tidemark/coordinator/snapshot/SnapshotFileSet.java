@@ -3,96 +3,176 @@ package io.tidemark.coordinator.snapshot;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.FileMetadata;
-import io.tidemark.archive.keys.WriteKeySelector;
 import io.tidemark.archive.proto.FileReference;
-import io.tidemark.archive.proto.SnapshotFooter;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectSummary;
 import io.tidemark.archive.storage.WriteResult;
 import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coverage.CoverageMap;
 import io.tidemark.metadata.task.TaskSpec;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The stored files of a base snapshot, and the ranges that they cover. Coverage comes only from
- * footers read back from storage, so a new owner resumes from the bucket alone. Thread-safe.
+ * footers that an owner has read back from storage, so a new owner resumes from the bucket alone.
+ *
+ * <p>One thread loads the files, stores the parts and writes the manifest. The other methods are
+ * thread-safe.
  */
 final class SnapshotFileSet {
   private static final int MAX_CONCURRENT_READS = 64;
   private static final Logger logger = LoggerFactory.getLogger(SnapshotFileSet.class);
 
-  private record SnapshotFile(FileReference reference, KeyRanges coveredRanges) {}
-
   private final ObjectStore store;
   private final TaskSpec spec;
   private final BackupLayout layout;
+  private final String dataDirectory;
   private final Encryption encryption;
   private final CoverageMap coverage;
-  private final List<FileReference> files = new ArrayList<>();
+  private final FileCatalog catalog;
+  private long storedBytes;
 
-  private SnapshotFileSet(TaskStorage storage) {
+  /** What earlier owners have left and this one has not loaded. File names omit the directory. */
+  private final Set<String> unloadedParts = ConcurrentHashMap.newKeySet();
+
+  private final Map<String, Long> sizesByUnloadedFile = new ConcurrentHashMap<>();
+  private String lastListedName = "";
+  private boolean isListed;
+
+  SnapshotFileSet(TaskStorage storage, FileCatalog.Limits limits) {
     store = storage.store();
     spec = storage.spec();
     layout = storage.getLayout();
+    dataDirectory = layout.getSnapshotDataDirectory(spec.startTs());
     encryption = storage.loadEncryption();
     coverage = new CoverageMap(spec.ranges());
+    catalog = new FileCatalog(storage, encryption, limits);
   }
 
-  /** Reads the footer of every file that was written under an earlier owner. */
-  static SnapshotFileSet loadFiles(TaskStorage storage) {
-    var fileSet = new SnapshotFileSet(storage);
-    String directory = storage.getLayout().getSnapshotDataDirectory(storage.spec().startTs());
-    try (Stream<ObjectSummary> objects = storage.store().listObjects(directory)) {
-      objects
-          .gather(
-              Gatherers.mapConcurrent(
-                  MAX_CONCURRENT_READS,
-                  object -> fileSet.readFile(object.name(), object.sizeBytes())))
-          .flatMap(Optional::stream)
-          .forEach(fileSet::mergeFile);
+  /**
+   * Adds the files that were written under earlier owners. It reads the footers of only those that
+   * no part lists. After a failure, the next call continues where this one stopped.
+   */
+  void loadFiles() {
+    if (!isListed) {
+      listObjects();
     }
-    return fileSet;
+    unloadedParts.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                FileCatalog.PARALLEL_PART_READS,
+                name -> Map.entry(name, readUnlessDamaged(() -> catalog.readPart(name)))))
+        .forEach(
+            part -> {
+              part.getValue().ifPresent(files -> loadPart(part.getKey(), files));
+              unloadedParts.remove(part.getKey());
+            });
+    sizesByUnloadedFile.entrySet().stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_CONCURRENT_READS,
+                file ->
+                    Map.entry(
+                        file.getKey(), readFile(dataDirectory + file.getKey(), file.getValue()))))
+        .forEach(
+            file -> {
+              file.getValue().ifPresent(this::addEntry);
+              sizesByUnloadedFile.remove(file.getKey());
+              catalog.storeFullPart();
+            });
+  }
+
+  private void listObjects() {
+    store
+        .listObjects(layout.getSnapshotPartDirectory(spec.startTs()))
+        .map(ObjectSummary::name)
+        .forEach(unloadedParts::add);
+    store
+        .listObjects(dataDirectory, lastListedName)
+        .forEach(
+            file -> {
+              sizesByUnloadedFile.put(getSimpleName(file.name()), file.sizeBytes());
+              lastListedName = file.name();
+            });
+    isListed = true;
+  }
+
+  /** Ignores a part unless the listing has all its files, and no other part has supplied any. */
+  private void loadPart(String name, List<FileReference> files) {
+    if (files.stream()
+        .allMatch(
+            file ->
+                sizesByUnloadedFile.getOrDefault(getSimpleName(file.getName()), -1L)
+                    == file.getSizeBytes())) {
+      catalog.addPart(name, files);
+      for (FileReference file : files) {
+        sizesByUnloadedFile.remove(getSimpleName(file.getName()));
+        mergeCoverage(file);
+      }
+    }
+  }
+
+  private String getSimpleName(String fileName) {
+    return fileName.substring(dataDirectory.length());
   }
 
   /** Adds a stored file. A damaged one is ignored, so its ranges are scanned again. */
   void addFile(String name, long sizeBytes) {
-    readFile(name, sizeBytes).ifPresent(this::mergeFile);
+    readFile(name, sizeBytes).ifPresent(this::addEntry);
   }
 
-  private Optional<SnapshotFile> readFile(String name, long sizeBytes) {
+  private Optional<FileReference> readFile(String name, long sizeBytes) {
+    return readUnlessDamaged(
+        () -> {
+          FileMetadata metadata =
+              BlockFileReader.open(store, name, sizeBytes, encryption).getMetadata();
+          if (!metadata.footer().getIncarnation().equals(spec.incarnation().value())
+              || metadata.footer().getSnapshot().getSnapshotTs() != spec.startTs()) {
+            throw new DamagedBackupException("object " + name + " belongs to another snapshot");
+          }
+          return metadata.toReference(name);
+        });
+  }
+
+  private static <T> Optional<T> readUnlessDamaged(Supplier<T> read) {
     try {
-      FileMetadata metadata =
-          BlockFileReader.open(store, name, sizeBytes, encryption).getMetadata();
-      SnapshotFooter footer = metadata.footer().getSnapshot();
-      if (!metadata.footer().getIncarnation().equals(spec.incarnation().value())
-          || footer.getSnapshotTs() != spec.startTs()) {
-        throw new DamagedBackupException("object " + name + " belongs to another snapshot");
-      }
-      return Optional.of(
-          new SnapshotFile(
-              metadata.toReference(name), KeyRanges.fromMessages(footer.getCoveredRangesList())));
+      return Optional.of(read.get());
     } catch (DamagedBackupException e) {
-      logger.warn("Ignoring a snapshot file: {}", e.getMessage());
+      logger.warn("Ignoring a snapshot object: {}", e.getMessage());
       return Optional.empty();
     }
   }
 
-  private synchronized void mergeFile(SnapshotFile file) {
-    files.add(file.reference());
-    file.coveredRanges().forEach(range -> coverage.merge(range, spec.startTs()));
+  /** The catalog has the entry before its coverage counts, so a complete snapshot lists it. */
+  private void addEntry(FileReference file) {
+    catalog.addFile(file);
+    mergeCoverage(file);
+  }
+
+  private synchronized void mergeCoverage(FileReference file) {
+    storedBytes += file.getSizeBytes();
+    file.getCoveredRangesList()
+        .forEach(range -> coverage.merge(KeyRange.fromMessage(range), spec.startTs()));
+  }
+
+  /** Records the added files in storage, if there are enough of them. */
+  void storeFullPart() {
+    catalog.storeFullPart();
   }
 
   synchronized boolean isComplete() {
@@ -104,23 +184,22 @@ final class SnapshotFileSet {
   }
 
   synchronized long getStoredBytes() {
-    return files.stream().mapToLong(FileReference::getSizeBytes).sum();
+    return storedBytes;
   }
 
-  /** Stores the manifest. If another owner's landed first, that one is complete too, and stays. */
-  void writeManifest() {
+  /**
+   * Stores the manifest. If another owner's landed first, that one is complete too, and stays.
+   *
+   * @param isPaged false if release 0.4.0 must be able to read it
+   * @throws DamagedBackupException if a part has been damaged; a new instance does without it
+   */
+  void writeManifest(boolean isPaged) {
+    checkState(isComplete(), "the snapshot of incarnation %s is incomplete", spec.incarnation());
     String name = layout.getManifestName(spec.startTs());
-    if (store.createObject(name, sealManifest()) instanceof WriteResult.Unknown(Exception cause)) {
+    if (store.createObject(name, catalog.sealManifest(isPaged).content())
+        instanceof WriteResult.Unknown(Exception cause)) {
       throw new UnavailableException(
           "cannot write %s: %s".formatted(name, cause.getMessage()), cause);
     }
-  }
-
-  private synchronized byte[] sealManifest() {
-    checkState(isComplete(), "the snapshot of incarnation %s is incomplete", spec.incarnation());
-    return new WriteKeySelector(() -> store, layout, encryption)
-        .createWriter()
-        .sealManifest(spec.startTs(), spec.ranges(), files)
-        .content();
   }
 }

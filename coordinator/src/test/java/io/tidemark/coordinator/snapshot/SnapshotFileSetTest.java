@@ -4,26 +4,57 @@ import static io.tidemark.coordinator.Fixtures.START_TS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.failsafe.Failsafe;
+import dev.failsafe.RetryPolicy;
+import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.BlockFileWriter;
+import io.tidemark.archive.manifest.FileRanges;
+import io.tidemark.archive.manifest.StoredManifest;
+import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.coordinator.Fixtures;
 import io.tidemark.coordinator.context.TaskStorage;
+import java.lang.reflect.InvocationHandler;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SnapshotFileSetTest {
+  private static final FileCatalog.Limits LIMITS = new FileCatalog.Limits(2000, 70);
+  private static final int FILE_COUNT = 500;
+
+  private final AtomicInteger footerReadCount = new AtomicInteger();
+  private volatile int footerReadsPerFailure = Integer.MAX_VALUE;
   private TaskStorage storage;
 
   @BeforeEach
   void openStorage(@TempDir Path directory) {
-    storage = new TaskStorage(Fixtures.SPEC, ObjectStores.open("file://" + directory));
+    ObjectStore store = ObjectStores.open("file://" + directory);
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("getRange")
+              && footerReadCount.incrementAndGet() % footerReadsPerFailure == 0) {
+            throw new UnavailableException("injected read failure");
+          }
+          return method.invoke(store, arguments);
+        };
+    storage = new TaskStorage(Fixtures.SPEC, Reflection.newProxy(ObjectStore.class, handler));
   }
 
   @Test
@@ -33,23 +64,118 @@ class SnapshotFileSetTest {
     storeFile(sealFile(START_TS + 1, "m", "t"));
     storeFile(Arrays.copyOf(sealFile(START_TS, "t", ""), 20));
 
-    SnapshotFileSet files = SnapshotFileSet.loadFiles(storage);
+    SnapshotFileSet files = loadFiles();
 
     assertThat(files.listUncoveredRanges()).containsExactly(KeyRange.ofUtf8("m", ""));
-    assertThatThrownBy(files::writeManifest).hasMessageContaining("incomplete");
+    assertThatThrownBy(() -> files.writeManifest(true)).hasMessageContaining("incomplete");
   }
 
   @Test
   void keepsTheManifestOfAnEarlierOwner() {
     storeFile(sealFile(START_TS, "", ""));
-    SnapshotFileSet.loadFiles(storage).writeManifest();
+    loadFiles().writeManifest(true);
     storeFile(sealFile(START_TS, "a", "b"));
-    SnapshotFileSet.loadFiles(storage).writeManifest();
+    loadFiles().writeManifest(true);
 
-    var manifest =
+    assertThat(readManifest().streamFiles()).hasSize(1);
+  }
+
+  @Test
+  void newOwnerReadsOnlyTheFootersThatNoPartLists() {
+    addShuffledFiles(loadFiles());
+    footerReadCount.set(0);
+
+    SnapshotFileSet resumed = loadFiles();
+    resumed.writeManifest(true);
+
+    assertThat(footerReadCount).hasValueLessThan(20);
+    StoredManifest manifest = readManifest();
+    assertThat(manifest.listPages()).hasSizeGreaterThan(10);
+    assertThat(manifest.streamFiles().toList())
+        .hasSize(FILE_COUNT)
+        .doesNotHaveDuplicates()
+        .isSortedAccordingTo(FileRanges.FILE_ORDER);
+    assertThat(manifest.sumStoredBytes()).isEqualTo(resumed.getStoredBytes());
+  }
+
+  @Test
+  void manifestHasNoPagesWhileAnOldReleaseMayReadIt() {
+    SnapshotFileSet files = loadFiles();
+    addShuffledFiles(files);
+    files.writeManifest(false);
+
+    assertThat(readManifest().listPages()).isEmpty();
+    assertThat(readManifest().streamFiles()).hasSize(FILE_COUNT);
+  }
+
+  @Test
+  void loadContinuesAfterAFailedRead() {
+    IntStream.range(0, FILE_COUNT).forEach(index -> storeFile(sealIndexedFile(index)));
+    footerReadsPerFailure = 200;
+    var files = new SnapshotFileSet(storage, LIMITS);
+
+    Failsafe.with(RetryPolicy.builder().withMaxAttempts(20).build()).run(files::loadFiles);
+
+    assertThat(files.isComplete()).isTrue();
+    files.writeManifest(true);
+    assertThat(readManifest().streamFiles()).hasSize(FILE_COUNT);
+  }
+
+  @Test
+  void partDoesNotVouchForAMissingFile() {
+    String firstName = addShuffledFiles(loadFiles()).getFirst();
+    storage.store().deleteObjects(List.of(firstName));
+
+    assertThat(loadFiles().listUncoveredRanges()).hasSize(1);
+  }
+
+  @Test
+  void missingPartFailsTheManifestAndTheNextLoadReadsItsFooters() {
+    SnapshotFileSet files = loadFiles();
+    addShuffledFiles(files);
+    String directory = storage.getLayout().getSnapshotPartDirectory(START_TS);
+    String partName = storage.store().listObjects(directory).findFirst().orElseThrow().name();
+    storage.store().deleteObjects(List.of(partName));
+
+    assertThatThrownBy(() -> files.writeManifest(true)).isInstanceOf(DamagedBackupException.class);
+    loadFiles().writeManifest(true);
+    assertThat(readManifest().streamFiles()).hasSize(FILE_COUNT);
+  }
+
+  /** Returns the names in the order of their addition. */
+  private List<String> addShuffledFiles(SnapshotFileSet files) {
+    List<Integer> indexes = new ArrayList<>(IntStream.range(0, FILE_COUNT).boxed().toList());
+    Collections.shuffle(indexes, new Random(1));
+    List<String> names = new ArrayList<>();
+    for (int index : indexes) {
+      byte[] content = sealIndexedFile(index);
+      names.add(storeFile(content));
+      files.addFile(names.getLast(), content.length);
+      files.storeFullPart();
+    }
+    return names;
+  }
+
+  private SnapshotFileSet loadFiles() {
+    var files = new SnapshotFileSet(storage, LIMITS);
+    files.loadFiles();
+    return files;
+  }
+
+  private StoredManifest readManifest() {
+    BackupLayout layout = storage.getLayout();
+    var root =
         BlockFileReader.download(
-            storage.store(), storage.getLayout().getManifestName(START_TS), Encryption.NONE);
-    assertThat(manifest.getFooter().getManifest().getFilesList()).hasSize(1);
+            storage.store(), layout.getManifestName(START_TS), Encryption.NONE);
+    return new StoredManifest(
+        storage.store(), layout, Encryption.NONE, root.getFooter().getManifest());
+  }
+
+  private static byte[] sealIndexedFile(int index) {
+    return sealFile(
+        START_TS,
+        index == 0 ? "" : "%04d".formatted(index),
+        index == FILE_COUNT - 1 ? "" : "%04d".formatted(index + 1));
   }
 
   private static byte[] sealFile(long snapshotTs, String startKey, String endKey) {
@@ -58,7 +184,10 @@ class SnapshotFileSetTest {
         .content();
   }
 
-  private void storeFile(byte[] content) {
-    storage.store().putImmutable(storage.getLayout().generateSnapshotFileName(START_TS), content);
+  @CanIgnoreReturnValue
+  private String storeFile(byte[] content) {
+    String name = storage.getLayout().generateSnapshotFileName(START_TS);
+    storage.store().putImmutable(name, content);
+    return name;
   }
 }
