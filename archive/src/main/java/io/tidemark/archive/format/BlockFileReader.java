@@ -23,6 +23,7 @@ public final class BlockFileReader {
   static final int MAX_FOOTER_BYTES = 256 << 20;
 
   private static final int MAX_BLOCK_BYTES = 2 << 20;
+  private static final int BYTES_PER_INDEX_BYTE = 1024;
   public static final int FOOTER_PREFETCH_BYTES = 16 << 10;
 
   private final ObjectStore store;
@@ -51,7 +52,13 @@ public final class BlockFileReader {
    */
   public static BlockFileReader open(
       ObjectStore store, String name, long sizeBytes, Encryption encryption) {
-    return open(store, name, sizeBytes, encryption, FOOTER_PREFETCH_BYTES);
+    return open(store, name, sizeBytes, encryption, estimateFooterBytes(sizeBytes));
+  }
+
+  /** Returns a prefetch size that usually includes the footer of an object of {@code sizeBytes}. */
+  public static int estimateFooterBytes(long sizeBytes) {
+    return FOOTER_PREFETCH_BYTES
+        + (int) Math.min(sizeBytes / BYTES_PER_INDEX_BYTE, MAX_BLOCK_BYTES);
   }
 
   /**

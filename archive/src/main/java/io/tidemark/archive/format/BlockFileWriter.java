@@ -81,7 +81,7 @@ public final class BlockFileWriter {
     blocks.add(
         BlockSummary.newBuilder()
             .setStoredBytes(frameBytes)
-            .setRecords(RecordSummaries.summarizeBlock(block))
+            .setRecords(RecordSummaries.summarizeBlock(block.getData(), block.getSize()))
             .build());
     lastRecordOfPreviousBlock.clear();
     lastRecordOfPreviousBlock.addRecord(block.getData(), lastRecordOffset);

@@ -11,14 +11,15 @@ import io.tidemark.archive.proto.RecordSummary;
 public final class RecordSummaries {
   private RecordSummaries() {}
 
-  /** Summarizes a non-empty, sorted block. */
-  static RecordSummary summarizeBlock(RecordBuffer block) {
-    byte[] data = block.getData();
+  /**
+   * Summarizes the sorted records in the first {@code size} bytes, of which there is at least one.
+   */
+  public static RecordSummary summarizeBlock(byte[] data, int size) {
     long recordCount = 0;
     long minCommitTs = Long.MAX_VALUE;
     long maxCommitTs = Long.MIN_VALUE;
     int lastOffset = 0;
-    for (int offset = 0; offset < block.getSize(); offset += Records.getSize(data, offset)) {
+    for (int offset = 0; offset < size; offset += Records.getSize(data, offset)) {
       recordCount++;
       minCommitTs = Math.min(minCommitTs, Records.getCommitTs(data, offset));
       maxCommitTs = Math.max(maxCommitTs, Records.getCommitTs(data, offset));
@@ -26,7 +27,7 @@ public final class RecordSummaries {
     }
     return RecordSummary.newBuilder()
         .setRecordCount(recordCount)
-        .setLogicalBytes(block.getSize() - recordCount * Records.HEADER_BYTES)
+        .setLogicalBytes(size - recordCount * Records.HEADER_BYTES)
         .setFirstKey(ByteString.copyFrom(Records.copyKey(data, 0)))
         .setLastKey(ByteString.copyFrom(Records.copyKey(data, lastOffset)))
         .setMinCommitTs(minCommitTs)

@@ -72,7 +72,7 @@ final class SnapshotFileSet {
     if (!isListed) {
       listObjects();
     }
-    unloadedParts.stream()
+    List.copyOf(unloadedParts).stream()
         .gather(
             Gatherers.mapConcurrent(
                 FileCatalog.PARALLEL_PART_READS,
@@ -82,7 +82,7 @@ final class SnapshotFileSet {
               part.getValue().ifPresent(files -> loadPart(part.getKey(), files));
               unloadedParts.remove(part.getKey());
             });
-    sizesByUnloadedFile.entrySet().stream()
+    List.copyOf(sizesByUnloadedFile.entrySet()).stream()
         .gather(
             Gatherers.mapConcurrent(
                 MAX_CONCURRENT_READS,

@@ -3,6 +3,7 @@ package io.tidemark.restore.driver;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Stopwatch;
+import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.StateChecksum;
 import io.tidemark.metadata.task.RestoreReservation;
@@ -11,13 +12,14 @@ import io.tidemark.restore.catalog.BackupLocation;
 import io.tidemark.restore.driver.RestoreListener.Stage;
 import io.tidemark.restore.read.RecoveryPoint;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 
 /** Takes a reserved restore from its recorded state to the decision to commit. Not thread-safe. */
 final class RestoreAttempt {
   private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
 
-  /** Progress with larger range bounds is not recorded, which only costs time after a failure. */
+  /** Keeps the saved state well within the size of a znode. */
   private static final long MAX_SAVED_BOUND_BYTES = 100_000;
 
   private final TargetCluster cluster;
@@ -49,11 +51,13 @@ final class RestoreAttempt {
         }
         registry.updateState(restore.id(), stored -> stored.beginLoading(input.totals()));
         state = state.beginLoading(input.totals());
+        var progress = new LoadProgress(state);
         pipeline.loadRecords(
             cluster.fenceRanges(restore.id(), ranges),
             input,
             Optional.of(restore.id()),
-            this::addLoaded);
+            checksums -> addLoaded(progress, checksums));
+        state = progress.selectState(Long.MAX_VALUE);
       }
     }
     checkState(
@@ -65,17 +69,12 @@ final class RestoreAttempt {
         restore.id(), stored -> stored.beginCommit(state.loadedRanges(), state.loadedChecksum()));
   }
 
-  private void addLoaded(KeyRanges ranges, StateChecksum checksum) {
-    state = state.addLoaded(ranges, checksum);
+  private void addLoaded(LoadProgress progress, Map<KeyRange, StateChecksum> checksums) {
+    checksums.forEach(progress::addRange);
     if (!sinceSave.isRunning() || sinceSave.elapsed().compareTo(SAVE_INTERVAL) >= 0) {
+      RestoreState saved = progress.selectState(MAX_SAVED_BOUND_BYTES);
+      registry.updateState(restore.id(), stored -> stored.saveProgress(saved));
       sinceSave.reset().start();
-      long boundBytes =
-          state.loadedRanges().ranges().stream()
-              .mapToLong(range -> range.startKey().size() + range.endKey().size())
-              .sum();
-      if (boundBytes <= MAX_SAVED_BOUND_BYTES) {
-        registry.updateState(restore.id(), stored -> stored.saveProgress(state));
-      }
     }
   }
 }

@@ -139,7 +139,7 @@ public final class RestoreDriver implements AutoCloseable {
                     cluster.target().locateRanges(ranges),
                     input,
                     Optional.empty(),
-                    (_, checksum) -> checksums.add(checksum));
+                    loaded -> checksums.addAll(loaded.values()));
             TargetCluster.checkDiskSpace(
                 cluster.metadata().getGroupTable().readValue(),
                 storedBytes,

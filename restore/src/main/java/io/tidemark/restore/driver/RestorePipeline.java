@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Route;
 import io.tidemark.api.StateChecksum;
@@ -14,6 +15,7 @@ import io.tidemark.restore.driver.RestoreListener.Stage;
 import io.tidemark.restore.proto.FinishSortResponse;
 import io.tidemark.restore.proto.LoadSliceRequest;
 import io.tidemark.restore.proto.LoadSliceResponse;
+import io.tidemark.restore.proto.RouteChecksum;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.scan.BackupScan;
 import io.tidemark.restore.scan.DamagedSnapshotException;
@@ -23,11 +25,12 @@ import io.tidemark.restore.scan.ScanTotals;
 import io.tidemark.restore.sort.KeyDistribution;
 import io.tidemark.restore.sort.KeySample;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Moves the records of one attempt through the workers. Not thread-safe. */
 final class RestorePipeline implements AutoCloseable {
@@ -78,9 +81,9 @@ final class RestorePipeline implements AutoCloseable {
         };
     listener.onProgress(Stage.READING_SNAPSHOT, 0);
     var scan = new BackupScan(point.backup(), point.ranges(), workers, observer);
-    BackupScan.Deferral deferral =
-        scan.scanState(point.timestamp(), files -> shouldDefer(files, point.ranges()));
-    List<KeySample> samples = new ArrayList<>(deferral.samples());
+    DeferredFiles deferredFiles =
+        scan.scanState(point.timestamp(), bytes -> shouldDefer(bytes, point.ranges()));
+    List<KeySample> samples = new ArrayList<>(deferredFiles.listSamples());
     listener.onProgress(Stage.SORTING, 0);
     Map<String, FinishSortResponse> responses = workers.finishSort();
     for (FinishSortResponse response : responses.values()) {
@@ -90,22 +93,22 @@ final class RestorePipeline implements AutoCloseable {
         scan.getTotals(),
         new KeyDistribution(samples),
         snapshotTs,
-        deferral.files(),
+        deferredFiles,
         Map.copyOf(Maps.transformValues(responses, FinishSortResponse::getAvailableDiskBytes)));
   }
 
   /** Defers nothing for a target with small regions, each of which would take its own request. */
-  private boolean shouldDefer(DeferredFiles files, KeyRanges ranges) {
-    long deferredBytes = files.sumLogicalBytes();
-    return deferredBytes > 0
-        && !Slice.hasSmallRoutes(cluster.target().locateRanges(ranges), deferredBytes);
+  private boolean shouldDefer(long snapshotBytes, KeyRanges ranges) {
+    return snapshotBytes > 0
+        && !Slice.hasSmallRoutes(cluster.target().locateRanges(ranges), snapshotBytes);
   }
 
   /**
    * Loads the sorted records of {@code routes}.
    *
    * @param restoreId empty for a dry run
-   * @param consumer receives the ranges and the checksum of each loaded slice; calls do not overlap
+   * @param consumer receives the checksum of each loaded range, a slice at a time; calls do not
+   *     overlap
    * @return in a dry run, the disk space that one copy of the records would take
    */
   @CanIgnoreReturnValue
@@ -113,7 +116,7 @@ final class RestorePipeline implements AutoCloseable {
       List<Route> routes,
       SortedInput input,
       Optional<String> restoreId,
-      BiConsumer<KeyRanges, StateChecksum> consumer) {
+      Consumer<Map<KeyRange, StateChecksum>> consumer) {
     long totalBytes = input.distribution().getTotalBytes();
     long sliceBytes =
         Math.clamp(
@@ -129,9 +132,15 @@ final class RestorePipeline implements AutoCloseable {
         (worker, slice) -> {
           LoadSliceResponse response = loadSlice(worker, slice, input, restoreId);
           storedBytes.addAndGet(response.getStoredBytes());
-          var checksum = new StateChecksum(response.getKeyCount(), response.getHashSum());
+          Map<KeyRange, StateChecksum> checksums = new HashMap<>();
+          for (int index = 0; index < slice.routes().size(); index++) {
+            RouteChecksum checksum = response.getChecksums(index);
+            checksums.put(
+                slice.routes().get(index).range(),
+                new StateChecksum(checksum.getKeyCount(), checksum.getHashSum()));
+          }
           synchronized (this) {
-            consumer.accept(slice.getRanges(), checksum);
+            consumer.accept(checksums);
             listener.onProgress(
                 Stage.LOADING,
                 (double) loadedBytes.addAndGet(slice.sizeBytes()) / Math.max(1, totalBytes));

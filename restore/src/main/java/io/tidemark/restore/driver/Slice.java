@@ -7,6 +7,7 @@ import io.tidemark.api.Route;
 import io.tidemark.restore.sort.KeyDistribution;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -37,6 +38,8 @@ record Slice(List<Route> routes, GroupId mainGroup, long sizeBytes) {
         .values()
         .stream()
         .flatMap(groupRoutes -> packRoutes(groupRoutes, distribution, targetBytes).stream())
+        // Groups that advance together leave few gaps between the loaded ranges.
+        .sorted(Comparator.comparing(slice -> slice.routes().getFirst().range()))
         .toList();
   }
 

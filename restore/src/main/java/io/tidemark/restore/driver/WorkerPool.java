@@ -145,10 +145,15 @@ final class WorkerPool implements FileScanner, AutoCloseable {
         ConcurrentCalls.mapAll(
             workers,
             workers.size(),
-            worker ->
-                Map.entry(
-                    worker.getNode().getName(),
-                    worker.callWorker(stub -> stub.finishSort(request)))));
+            worker -> Map.entry(worker.getNode().getName(), finishSort(worker, request))));
+  }
+
+  private static FinishSortResponse finishSort(WorkerClient worker, FinishSortRequest request) {
+    FinishSortResponse response;
+    do {
+      response = worker.callWorker(stub -> stub.finishSort(request));
+    } while (!response.getIsSorted());
+    return response;
   }
 
   /**

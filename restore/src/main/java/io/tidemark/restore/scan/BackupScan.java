@@ -13,8 +13,8 @@ import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.proof.UnprovenTimeException;
-import io.tidemark.restore.sort.KeySample;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -34,9 +34,6 @@ public final class BackupScan {
     /** Any damaged object in the interval, and any missing offset that the checkpoint lists. */
     ALL_OBJECTS
   }
-
-  /** Snapshot files whose records the scanner has not received, with samples of those records. */
-  public record Deferral(DeferredFiles files, List<KeySample> samples) {}
 
   private final Backup backup;
   private final KeyRanges ranges;
@@ -58,16 +55,16 @@ public final class BackupScan {
 
   /**
    * As {@link #scanState(long)}, but leaves the records of some snapshot files for the caller to
-   * read, if {@code shouldDefer} accepts those files.
+   * read, if {@code shouldDefer} accepts the logical size of the snapshot in the ranges.
    */
-  public Deferral scanState(long timestamp, Predicate<DeferredFiles> shouldDefer) {
+  public DeferredFiles scanState(long timestamp, LongPredicate shouldDefer) {
     backup.checkTimestamp(timestamp);
     SnapshotEntry snapshot = backup.findSnapshot(timestamp);
-    Deferral deferral =
+    DeferredFiles deferredFiles =
         new SnapshotScan(backup, snapshot, ranges).scanFiles(pipeline, observer, shouldDefer);
     // A segment can hold a put from before the snapshot without the delete that followed it.
     scanLog(snapshot.getSnapshotTs(), timestamp, Strictness.NEEDED_OBJECTS);
-    return deferral;
+    return deferredFiles;
   }
 
   /** Scans a snapshot, and checks that the footers of its files cover the ranges. */

@@ -1,87 +1,103 @@
 package io.tidemark.restore.scan;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.proto.FileReference;
+import io.tidemark.restore.sort.KeyDistribution;
+import io.tidemark.restore.sort.KeySample;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
  * Snapshot files that a restore merges straight from storage while it loads, instead of passing
- * them through the sort. Their keys are disjoint, so a key range needs one open file at a time.
- * Immutable. See journal/snapshot-restore.md.
+ * them through the sort. Each key is assigned to one file that covers it, so a key range needs one
+ * open file at a time. Thread-safe once the scan has returned it. See journal/snapshot-restore.md.
  */
 public final class DeferredFiles {
-  public static final DeferredFiles NONE = new DeferredFiles(new TreeMap<>());
+  /** Ranges are read one after another, so the latency of requests would dominate smaller ones. */
+  private static final long MIN_MEAN_RANGE_BYTES = 1 << 20;
 
-  /** Files are opened one after another, so the latency of requests would dominate smaller ones. */
-  private static final long MIN_FILE_BYTES = 1 << 20;
+  private final RangeMap<Key, FileReference> filesByRange = TreeRangeMap.create();
+  private List<KeySample> samples = new ArrayList<>();
 
-  private final NavigableMap<Key, FileReference> filesByEndKey;
+  DeferredFiles() {}
 
-  private DeferredFiles(NavigableMap<Key, FileReference> filesByEndKey) {
-    this.filesByEndKey = filesByEndKey;
+  /** Returns false for an entry that does not list its covered ranges. */
+  static boolean isWorthDeferring(FileReference file) {
+    return file.getCoveredRangesCount() > 0
+        && file.getRecords().getLogicalBytes() / file.getCoveredRangesCount()
+            >= MIN_MEAN_RANGE_BYTES;
   }
 
-  /**
-   * Selects among the files that lie wholly within {@code ranges}. That is nearly all of a rolling
-   * snapshot, and little of a base snapshot, whose files overlap.
-   */
-  public static DeferredFiles selectFiles(List<FileReference> snapshotFiles, KeyRanges ranges) {
-    NavigableMap<Key, FileReference> selected = new TreeMap<>();
-    for (FileReference file :
-        snapshotFiles.stream()
-            .filter(candidate -> candidate.getRecords().getLogicalBytes() >= MIN_FILE_BYTES)
-            .filter(candidate -> ranges.encloses(getKeyRange(candidate)))
-            .sorted(Comparator.comparing(DeferredFiles::getKeyRange))
-            .toList()) {
-      KeyRange range = getKeyRange(file);
-      if (selected.higherKey(range.startKey()) == null) {
-        selected.put(range.endKey(), file);
-      }
+  /** Assigns {@code ranges} to {@code file}, whose footer covers them. */
+  void addFile(FileReference file, KeyRanges ranges, List<KeySample> fileSamples) {
+    FileReference identity =
+        FileReference.newBuilder()
+            .setName(file.getName())
+            .setSizeBytes(file.getSizeBytes())
+            .setFileId(file.getFileId())
+            .build();
+    ranges.forEach(range -> filesByRange.put(toRange(range), identity));
+    samples.addAll(fileSamples);
+    if (samples.size() >= 4 * KeyDistribution.MAX_SAMPLE_COUNT) {
+      samples.sort(Comparator.comparing(KeySample::key));
+      samples = new ArrayList<>(KeySample.reduceSamples(samples, samples.size() / 2 + 1));
     }
-    return new DeferredFiles(selected);
+  }
+
+  /** Returns the distribution of the deferred records. */
+  public List<KeySample> listSamples() {
+    return samples;
   }
 
   /**
-   * Starts to read the records in {@code ranges} from the result of {@link #findOverlapping}, and
-   * holds about {@code bufferBytes} of stored blocks.
+   * Returns the files for {@code ranges} in key order, each with the ranges to read from it as its
+   * covered ranges. A file can occur more than once.
+   */
+  public List<FileReference> findOverlapping(KeyRanges ranges) {
+    List<FileReference.Builder> files = new ArrayList<>();
+    for (KeyRange range : ranges) {
+      filesByRange
+          .subRangeMap(toRange(range))
+          .asMapOfRanges()
+          .forEach(
+              (part, file) -> {
+                if (files.isEmpty() || !files.getLast().getName().equals(file.getName())) {
+                  files.add(file.toBuilder());
+                }
+                var covered = new KeyRange(part.lowerEndpoint(), part.upperEndpoint());
+                files.getLast().addCoveredRanges(covered.toMessage());
+              });
+    }
+    return files.stream().map(FileReference.Builder::build).toList();
+  }
+
+  /**
+   * Starts to read the records of a result of {@link #findOverlapping}, and holds about {@code
+   * bufferBytes} of stored blocks.
    */
   public static Iterator<byte[]> readBlocks(
       List<FileReference> files,
-      KeyRanges ranges,
       Function<FileReference, BlockFileReader> openFile,
       long bufferBytes) {
-    return new FileSequence(files, new RecordFilter(ranges, Long.MIN_VALUE, Long.MAX_VALUE))
-        .readBlocks(openFile, bufferBytes);
+    return FileSequence.readBlocks(
+        files.iterator(), DeferredFiles::createFilter, openFile, bufferBytes);
   }
 
-  /** Returns the files that may have keys in {@code ranges}, which are not empty, in key order. */
-  public List<FileReference> findOverlapping(KeyRanges ranges) {
-    KeyRange span = ranges.getSpan();
-    return filesByEndKey.tailMap(span.startKey(), /* inclusive= */ false).values().stream()
-        .takeWhile(file -> span.overlaps(getKeyRange(file)))
-        .filter(file -> ranges.overlaps(getKeyRange(file)))
-        .toList();
+  private static RecordFilter createFilter(FileReference file) {
+    return new RecordFilter(
+        KeyRanges.fromMessages(file.getCoveredRangesList()), Long.MIN_VALUE, Long.MAX_VALUE);
   }
 
-  public long sumLogicalBytes() {
-    return filesByEndKey.values().stream()
-        .mapToLong(file -> file.getRecords().getLogicalBytes())
-        .sum();
-  }
-
-  boolean contains(FileReference file) {
-    return file.equals(filesByEndKey.get(getKeyRange(file).endKey()));
-  }
-
-  private static KeyRange getKeyRange(FileReference file) {
-    return RecordFilter.getKeyRange(file.getRecords());
+  private static Range<Key> toRange(KeyRange range) {
+    return Range.closedOpen(range.startKey(), range.endKey());
   }
 }

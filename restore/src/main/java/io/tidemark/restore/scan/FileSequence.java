@@ -41,10 +41,20 @@ record FileSequence(List<FileReference> files, RecordFilter filter) {
 
   /** Starts to read the selected records, and holds about {@code bufferBytes} of stored blocks. */
   Iterator<byte[]> readBlocks(Function<FileReference, BlockFileReader> openFile, long bufferBytes) {
+    return readBlocks(files.iterator(), _ -> filter, openFile, bufferBytes);
+  }
+
+  /** As {@link #readBlocks(Function, long)}, with a filter for each file. */
+  static Iterator<byte[]> readBlocks(
+      Iterator<FileReference> files,
+      Function<FileReference, RecordFilter> getFilter,
+      Function<FileReference, BlockFileReader> openFile,
+      long bufferBytes) {
     long fetchBytes = Math.min(bufferBytes / 2, MAX_FETCH_BYTES);
     Iterator<BlockFetcher> fetchers =
         Iterators.transform(
-            files.iterator(), file -> new BlockFetcher(openFile.apply(file), filter, fetchBytes));
+            files,
+            file -> new BlockFetcher(openFile.apply(file), getFilter.apply(file), fetchBytes));
     return Iterators.concat(new ReadAheadIterator<>(Iterators.concat(fetchers)));
   }
 

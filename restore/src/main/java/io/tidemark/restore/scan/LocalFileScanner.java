@@ -1,24 +1,20 @@
 package io.tidemark.restore.scan;
 
 import io.tidemark.api.IncarnationId;
-import io.tidemark.api.Key;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.format.LogObjects;
 import io.tidemark.archive.format.RecordSummaries;
 import io.tidemark.archive.format.Records;
-import io.tidemark.archive.proto.BlockSummary;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.RecordSummary;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.restore.proof.FooterSimplifier;
-import io.tidemark.restore.proto.KeySampleMessage;
 import io.tidemark.restore.proto.ScanInput;
 import io.tidemark.restore.proto.ScanRequest;
 import io.tidemark.restore.proto.ScanResponse;
 import io.tidemark.restore.proto.ScannedFile;
-import io.tidemark.restore.sort.KeySample;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.concurrent.ThreadPool;
 import java.util.ArrayList;
@@ -41,6 +37,7 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
   private final Consumer<List<byte[]>> consumer;
   private final int threadCount;
   private final ThreadPool pool;
+  private final PrefetchPolicy prefetchPolicy = new PrefetchPolicy();
 
   /** The size of one request. A typical segment needs one, for both its footer and its blocks. */
   private final int fetchBytes;
@@ -99,6 +96,9 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
     try {
       List<BlockFileReader> readers = openFiles(file, filter);
       readers.forEach(reader -> checkIdentity(file, reader));
+      if (readsRecords(file, filter)) {
+        prefetchPolicy.recordObject(readers, filter);
+      }
       List<ScannedFile> results =
           readers.stream().map(reader -> scanBlockFile(file, reader, filter)).toList();
       return results.size() == 1
@@ -116,10 +116,7 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
     ScannedFile.Builder result = ScannedFile.newBuilder().setName(file.getName());
     RecordSummary records = RecordSummaries.summarizeFile(reader.getFooter());
     if (file.getDeferredSampleCount() > 0) {
-      result
-          .setRecordCount(records.getRecordCount())
-          .setLogicalBytes(records.getLogicalBytes())
-          .addAllSamples(sampleBlocks(reader.getFooter(), file.getDeferredSampleCount()));
+      FileSampler.sampleFile(reader, filter, file.getDeferredSampleCount(), result);
     } else {
       deliverFile(reader, filter, result);
     }
@@ -132,15 +129,19 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
   /** Opens a file that a manifest lists, or every segment of a log object. */
   private List<BlockFileReader> openFiles(ScanInput file, RecordFilter filter) {
     int prefetchBytes =
-        filter.ranges().isEmpty() || file.getDeferredSampleCount() > 0
-            ? BlockFileReader.FOOTER_PREFETCH_BYTES
-            : fetchBytes;
+        readsRecords(file, filter) && prefetchPolicy.shouldPrefetchBlocks(file.getSizeBytes())
+            ? fetchBytes
+            : BlockFileReader.estimateFooterBytes(file.getSizeBytes());
     return file.hasFileId()
         ? List.of(
             BlockFileReader.open(
                 store, file.getName(), file.getSizeBytes(), encryption, prefetchBytes))
         : LogObjects.openSegments(
             store, file.getName(), file.getSizeBytes(), encryption, prefetchBytes);
+  }
+
+  private static boolean readsRecords(ScanInput file, RecordFilter filter) {
+    return !filter.ranges().isEmpty() && file.getDeferredSampleCount() == 0;
   }
 
   private void checkIdentity(ScanInput file, BlockFileReader reader) {
@@ -154,20 +155,6 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
     } else if (!footer.hasSegment()) {
       throw new DamagedObjectException(file.getName(), "is not a segment");
     }
-  }
-
-  private static List<KeySampleMessage> sampleBlocks(FileFooter footer, int maxCount) {
-    List<KeySample> samples =
-        footer.getBlocksList().stream()
-            .map(BlockSummary::getRecords)
-            .map(
-                records ->
-                    new KeySample(
-                        Key.of(records.getFirstKey()),
-                        records.getLogicalBytes()
-                            + records.getRecordCount() * Records.HEADER_BYTES))
-            .toList();
-    return KeySample.encodeSamples(samples, maxCount);
   }
 
   private void deliverFile(

@@ -35,14 +35,18 @@ record RecordFilter(KeyRanges ranges, long afterTs, long untilTs) {
         && ranges.overlaps(getKeyRange(records));
   }
 
+  boolean selectsAll(RecordSummary records) {
+    return ranges.encloses(getKeyRange(records))
+        && selectsTime(records.getMinCommitTs())
+        && selectsTime(records.getMaxCommitTs());
+  }
+
   /** Returns the selected records of {@code block}, without a copy if that is all of them. */
   byte[] filterBlock(byte[] block, RecordSummary records) {
-    boolean selectsAllKeys = ranges.encloses(getKeyRange(records));
-    if (selectsAllKeys
-        && selectsTime(records.getMinCommitTs())
-        && selectsTime(records.getMaxCommitTs())) {
+    if (selectsAll(records)) {
       return block;
     }
+    boolean selectsAllKeys = ranges.encloses(getKeyRange(records));
     var selected = new RecordBuffer(block.length);
     for (int offset = 0; offset < block.length; offset += Records.getSize(block, offset)) {
       if (selectsTime(Records.getCommitTs(block, offset))

@@ -153,8 +153,12 @@ final class ScanPipeline {
   /** As {@link #scanFiles}, but selects no records and adds nothing to the totals. */
   void scanFooters(
       Iterator<ScanInput> files, BooleanSupplier isDone, Consumer<ScannedFile> consumer) {
-    new ScanPipeline(scanner, maxResultBytes)
-        .scanFiles(files, RecordFilter.NO_RECORDS, isDone, consumer);
+    copyWithoutTotals().scanFiles(files, RecordFilter.NO_RECORDS, isDone, consumer);
+  }
+
+  /** Returns a pipeline with the same scanner, whose scans add nothing to these totals. */
+  ScanPipeline copyWithoutTotals() {
+    return new ScanPipeline(scanner, maxResultBytes);
   }
 
   private void deliverResults(

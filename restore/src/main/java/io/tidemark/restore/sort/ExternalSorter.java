@@ -8,12 +8,14 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.runtime.concurrent.ThreadPool;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts more records than fit in memory. Every backup file is already sorted, so the sorter only
@@ -31,6 +33,11 @@ public final class ExternalSorter implements AutoCloseable {
 
   private static final long MIN_SLICE_BYTES = 256 << 10;
 
+  /** Bounds the duration and the extra disk space of a round. */
+  private static final long MAX_SLICE_BYTES = 1 << 30;
+
+  private record Consolidation(List<SortedRun> inputs, List<List<KeyRange>> remainingRounds) {}
+
   private final SortResources resources;
   private final VersionPolicy policy;
   private final ThreadPool pool;
@@ -40,6 +47,7 @@ public final class ExternalSorter implements AutoCloseable {
   /** Every run that holds disk space. */
   private final Set<SortedRun> openRuns = ConcurrentHashMap.newKeySet();
 
+  private @Nullable Consolidation consolidation;
   private volatile boolean isClosed;
   private volatile boolean isConsolidated;
 
@@ -76,20 +84,38 @@ public final class ExternalSorter implements AutoCloseable {
    * after each round.
    */
   public void consolidateRuns() {
-    if (isConsolidated) {
-      return;
+    while (!consolidateNextRound()) {
+      // Each round merges a bounded size.
     }
-    List<SortedRun> inputs = List.copyOf(openRuns);
+  }
+
+  /** Ends the input, does one round of {@link #consolidateRuns}, and returns whether it is done. */
+  public synchronized boolean consolidateNextRound() {
+    if (isConsolidated) {
+      return true;
+    }
+    if (consolidation == null) {
+      buffers.finishWrites();
+      consolidation = planConsolidation();
+    }
+    List<SortedRun> inputs = consolidation.inputs();
+    List<KeyRange> round = consolidation.remainingRounds().getLast();
+    pool.mapAll(round, slice -> mergeRuns(findOverlapping(inputs, slice), slice));
+    pool.mapAll(inputs, run -> run.discardFrom(round.getFirst().startKey()));
+    consolidation.remainingRounds().removeLast();
+    if (consolidation.remainingRounds().isEmpty()) {
+      inputs.forEach(this::closeRun);
+      isConsolidated = true;
+    }
+    return isConsolidated;
+  }
+
+  private Consolidation planConsolidation() {
     long sliceBytes =
         KeySample.sumBytes(listSamples()) / ((long) CONSOLIDATION_ROUNDS * resources.threadCount());
-    List<KeyRange> slices = splitKeySpace(Math.max(sliceBytes, MIN_SLICE_BYTES));
-
-    for (List<KeyRange> round : Lists.partition(slices, resources.threadCount()).reversed()) {
-      pool.mapAll(round, slice -> mergeRuns(findOverlapping(inputs, slice), slice));
-      pool.mapAll(inputs, run -> run.discardFrom(round.getFirst().startKey()));
-    }
-    inputs.forEach(this::closeRun);
-    isConsolidated = true;
+    List<KeyRange> slices = splitKeySpace(Math.clamp(sliceBytes, MIN_SLICE_BYTES, MAX_SLICE_BYTES));
+    return new Consolidation(
+        List.copyOf(openRuns), new ArrayList<>(Lists.partition(slices, resources.threadCount())));
   }
 
   private SortedRun mergeRuns(List<SortedRun> runs, KeyRange range) {

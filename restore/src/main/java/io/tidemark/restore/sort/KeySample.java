@@ -15,18 +15,27 @@ public record KeySample(Key key, long sizeBytes) {
 
   /** Merges consecutive {@code samples} into at most {@code maxCount} messages. */
   public static List<KeySampleMessage> encodeSamples(List<KeySample> samples, int maxCount) {
+    return reduceSamples(samples, maxCount).stream()
+        .map(
+            sample ->
+                KeySampleMessage.newBuilder()
+                    .setKey(sample.key().toByteString())
+                    .setSizeBytes(sample.sizeBytes())
+                    .build())
+        .toList();
+  }
+
+  /** Merges consecutive {@code samples} into at most {@code maxCount}. */
+  public static List<KeySample> reduceSamples(List<KeySample> samples, int maxCount) {
     return Lists.partition(samples, samples.size() / Math.max(1, maxCount) + 1).stream()
         .map(KeySample::mergeSamples)
         .toList();
   }
 
   /** Takes a random key, because fixed quantiles would be nearly the same on every worker. */
-  private static KeySampleMessage mergeSamples(List<KeySample> samples) {
+  private static KeySample mergeSamples(List<KeySample> samples) {
     Key key = samples.get(ThreadLocalRandom.current().nextInt(samples.size())).key();
-    return KeySampleMessage.newBuilder()
-        .setKey(key.toByteString())
-        .setSizeBytes(sumBytes(samples))
-        .build();
+    return new KeySample(key, sumBytes(samples));
   }
 
   public static long sumBytes(Collection<KeySample> samples) {

@@ -1,7 +1,6 @@
 package io.tidemark.restore.worker;
 
 import io.tidemark.api.GroupId;
-import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Route;
 import io.tidemark.api.restore.RestoreSink;
 import io.tidemark.archive.format.BlockFileReader;
@@ -68,31 +67,27 @@ final class SliceLoader {
     List<Iterator<byte[]>> inputs = new ArrayList<>();
     sources.forEach(source -> inputs.add(source.readBlocks(firstPage)));
     inputs.add(
-        DeferredFiles.readBlocks(
-            request.getDeferredFilesList(),
-            KeyRanges.fromMessages(firstPage.getRangesList()),
-            openFile,
-            maxBufferedBytes));
+        DeferredFiles.readBlocks(request.getDeferredFilesList(), openFile, maxBufferedBytes));
     var cursor = new RecordCursor(inputs, VersionPolicy.NEWEST);
-    long keyCount = 0;
-    long hashSum = 0;
+    long[] keyCounts = new long[routes.size()];
+    long[] hashSums = new long[routes.size()];
     int routeIndex = 0;
     while (cursor.advanceLiveRecord()) {
       byte[] block = cursor.getBlock();
       int offset = cursor.getOffset();
-      keyCount++;
-      hashSum += Records.hashPair(block, offset);
       while (Records.compareKey(block, offset, routes.get(routeIndex).range().endKey()) >= 0) {
         routeIndex++;
       }
+      keyCounts[routeIndex]++;
+      hashSums[routeIndex] += Records.hashPair(block, offset);
       bufferRecord(routes.get(routeIndex).group(), block, offset);
     }
     batches.forEach(this::ingestBatch);
-    return LoadSliceResponse.newBuilder()
-        .setKeyCount(keyCount)
-        .setHashSum(hashSum)
-        .setStoredBytes(storedBytes)
-        .build();
+    var response = LoadSliceResponse.newBuilder().setStoredBytes(storedBytes);
+    for (int index = 0; index < routes.size(); index++) {
+      response.addChecksumsBuilder().setKeyCount(keyCounts[index]).setHashSum(hashSums[index]);
+    }
+    return response.build();
   }
 
   private void bufferRecord(GroupId group, byte[] block, int offset) {

@@ -92,9 +92,11 @@ final class WorkerSession implements AutoCloseable {
   FinishSortResponse finishSort(int maxSampleCount) {
     return loadPool.runTask(
         () -> {
-          sorter.finishInput();
-          sorter.consolidateRuns();
+          if (!sorter.consolidateNextRound()) {
+            return FinishSortResponse.getDefaultInstance();
+          }
           return FinishSortResponse.newBuilder()
+              .setIsSorted(true)
               .addAllSamples(KeySample.encodeSamples(sorter.listSamples(), maxSampleCount))
               .setAvailableDiskBytes(resources.diskReserve().measureAvailableBytes())
               .build();

@@ -58,7 +58,7 @@ class DeferredFilesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 1000, 850", "1, 1000, 500", "400, 999, 300", "401, 760, 0"})
+  @CsvSource({"0, 1000, 1100", "1, 1000, 1099", "400, 999, 599", "401, 760, 358"})
   void slicesOfDeferredAndSortedRecordsEqualTheState(int start, int end, int deferredKeyCount) {
     KeyRanges ranges = KeyRanges.of(createRange(start, end));
     long timestamp = backup.getCheckpointTs();
@@ -71,17 +71,13 @@ class DeferredFilesTest {
                 Encryption.NONE,
                 SortResources.forProcess(),
                 sorter::addSequence)) {
-      BackupScan.Deferral deferral =
-          new BackupScan(backup, ranges, scanner, ScanObserver.NONE)
-              .scanState(timestamp, _ -> true);
-      DeferredFiles files = deferral.files();
-      assertThat(files.sumLogicalBytes()).isEqualTo((long) deferredKeyCount * PAIR_BYTES);
+      var scan = new BackupScan(backup, ranges, scanner, ScanObserver.NONE);
+      DeferredFiles files = scan.scanState(timestamp, _ -> true);
       sorter.finishInput();
       sorter.consolidateRuns();
-      assertThat(KeySample.sumBytes(deferral.samples()))
-          .isCloseTo(files.sumLogicalBytes(), withinPercentage(1));
-      assertThat(KeySample.sumBytes(sorter.listSamples()))
-          .isLessThan((end - start - deferredKeyCount + 160L) * PAIR_BYTES);
+      assertThat(KeySample.sumBytes(files.listSamples()))
+          .isCloseTo((long) deferredKeyCount * PAIR_BYTES, withinPercentage(1));
+      assertThat(KeySample.sumBytes(sorter.listSamples())).isLessThan(60L * PAIR_BYTES);
 
       // These slices end within files, and also at the last key of one.
       for (int index = start; index < end; index += 23) {
@@ -90,8 +86,7 @@ class DeferredFilesTest {
             new RecordCursor(
                 List.of(
                     sorter.readBlocks(slice.getSpan()),
-                    DeferredFiles.readBlocks(
-                        files.findOverlapping(slice), slice, backup::openFile, 1)),
+                    DeferredFiles.readBlocks(files.findOverlapping(slice), backup::openFile, 1)),
                 VersionPolicy.NEWEST);
         while (cursor.advanceLiveRecord()) {
           state.add(cursor.decodeChange());
