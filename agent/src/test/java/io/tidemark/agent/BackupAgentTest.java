@@ -473,8 +473,9 @@ class BackupAgentTest {
         .contains(keysetFile.toString());
     assertThat(store.listObjects("")).isEmpty();
 
-    store.putImmutable(createLayout(spec).getCheckpointName(), new byte[1]);
     Keysets.createKeyset(keysetFile);
+    new KeyRecordStore(store, createLayout(spec))
+        .createRecord(Encryption.load(keysetFile).findKeyset().orElseThrow());
     awaitOffset(updates, GROUP, 0);
     assertThatThrownBy(() -> readLog(spec)).hasMessageContaining("is encrypted");
   }

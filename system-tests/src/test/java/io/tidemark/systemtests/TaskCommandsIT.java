@@ -2,7 +2,9 @@ package io.tidemark.systemtests;
 
 import static io.tidemark.systemtests.fixture.TaskFaultFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import io.tidemark.archive.encryption.Keysets;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.command.ExitCode;
 import io.tidemark.systemtests.fixture.Cli;
@@ -12,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.LongSupplier;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -113,6 +116,31 @@ class TaskCommandsIT {
     long initialCount = counter.getAsLong();
     Thread.sleep(period);
     return counter.getAsLong() - initialCount;
+  }
+
+  @Test
+  void ownerRestoresADeletedKeyRecordWithOnlyTheKeyInUse(@TempDir Path directory)
+      throws IOException {
+    Path keyset = directory.resolve("keyset.json");
+    Keysets.createKeyset(keyset);
+    JsonNode started =
+        cli.run("task", "start", "keys", storage, "--encryption-keyset=" + keyset, "--json")
+            .readJson();
+    cli.run("task", "wait", "keys", "--until=now").assertSuccess();
+    String[] listKeys = {"keyset", "list", storage, "--task=keys", "--json"};
+    List<String> keyIds = cli.run(listKeys).readJson().findValuesAsString("key_id");
+
+    try (ObjectStore store = fixture.getCluster().openStorage()) {
+      String name = "keys/%s/keys".formatted(started.get("incarnation").asString());
+      store.deleteObjects(List.of(name));
+      Keysets.rotateKeyset(keyset);
+      await().atMost(Duration.ofMinutes(2)).until(() -> store.containsObject(name));
+    }
+
+    JsonNode keys = cli.run(listKeys).readJson();
+    assertThat(keys.findValuesAsString("key_id")).isEqualTo(keyIds);
+    assertThat(keys.findValuesAsString("state")).containsExactly("permitted");
+    cli.run("task", "remove", "keys").assertSuccess();
   }
 
   @Test

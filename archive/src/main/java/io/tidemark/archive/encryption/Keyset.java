@@ -19,8 +19,12 @@ public final class Keyset implements Encryption {
   private final Aead aead;
 
   Keyset(Path file) {
+    this(file, Keysets.readKeyset(file));
+  }
+
+  private Keyset(Path file, KeysetHandle handle) {
     this.file = file;
-    this.handle = Keysets.readKeyset(file);
+    this.handle = handle;
     try {
       this.aead = handle.getPrimitive(RegistryConfiguration.get(), Aead.class);
     } catch (GeneralSecurityException e) {
@@ -48,6 +52,20 @@ public final class Keyset implements Encryption {
         .filter(entry -> entry.getStatus().equals(KeyStatus.ENABLED))
         .map(entry -> KeyId.fromBits(entry.getId()))
         .collect(toImmutableSet());
+  }
+
+  /** Returns this keyset with {@code keyId}, which it must list, as the primary key. */
+  public Keyset withPrimaryKey(KeyId keyId) {
+    KeysetHandle.Builder builder = KeysetHandle.newBuilder(handle);
+    IntStream.range(0, handle.size())
+        .filter(index -> KeyId.fromBits(handle.getAt(index).getId()).equals(keyId))
+        .forEach(index -> builder.getAt(index).makePrimary());
+    try {
+      return new Keyset(file, builder.build());
+    } catch (GeneralSecurityException e) {
+      throw new KeysetException(
+          "cannot use key %s of %s: %s".formatted(keyId, file, e.getMessage()));
+    }
   }
 
   @Override

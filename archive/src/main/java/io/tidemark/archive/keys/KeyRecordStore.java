@@ -37,7 +37,7 @@ import java.util.stream.Stream;
 
 /**
  * The object that records which keys an encrypted incarnation permits. An incarnation that release
- * 0.4.0 started has none until a key is added. Thread-safe; the caller owns {@code store}.
+ * 0.4.0 started has none until an owner restores it. Thread-safe; the caller owns {@code store}.
  */
 public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
   private static final int PARALLEL_READS = 64;
@@ -54,7 +54,41 @@ public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
 
   /** Permits the first key of an incarnation that has no objects yet. */
   public void createRecord(Keyset keyset) {
+    checkKeyPrefix(keyset);
     updateRecord(record -> record.getKeysCount() == 0 ? appendPrimaryKey(record, keyset) : record);
+  }
+
+  /**
+   * Creates the object if it is absent, with the keys of the newest objects, or with the primary
+   * key of {@code keyset} if there are no objects.
+   *
+   * @throws KeysetException if {@code keyset} cannot decrypt those objects
+   */
+  public void restoreRecord(Keyset keyset) {
+    updateRecord(
+        record ->
+            record.getKeysCount() == 0
+                ? inferRecord(keyset).orElseGet(() -> appendPrimaryKey(record, keyset))
+                : record);
+  }
+
+  /** Returns a record of the keys that the newest objects use, or empty if there are no objects. */
+  Optional<KeyRecord> inferRecord(Keyset keyset) {
+    return new KeysInUse(store, layout)
+        .findKeyIds(keyset)
+        .map(
+            keyIds -> {
+              if (keyIds.isEmpty()) {
+                throw new KeysetException(
+                    "keyset %s cannot decrypt the newest objects of task '%s'; install the task's keyset"
+                        .formatted(keyset.getFile(), layout.task()));
+              }
+              KeyRecord record = KeyRecord.getDefaultInstance();
+              for (KeyId keyId : keyIds) {
+                record = appendPrimaryKey(record, keyset.withPrimaryKey(keyId));
+              }
+              return record;
+            });
   }
 
   /**
@@ -63,6 +97,7 @@ public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
    * @throws KeysetException unless {@code keyset} has every key that a restore can need
    */
   public void addKey(Keyset keyset) {
+    checkKeyPrefix(keyset);
     Set<KeyId> usedKeyIds = countObjectsByKey().keySet();
     updateRecord(
         record -> {
@@ -149,12 +184,15 @@ public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
     return keyset.tryDecrypt(key.getCheckValue().toByteArray(), getAssociatedData()).isPresent();
   }
 
-  private KeyRecord appendPrimaryKey(KeyRecord record, Keyset keyset) {
+  private static void checkKeyPrefix(Keyset keyset) {
     if (!keyset.hasPrimaryKeyPrefix()) {
       throw new InvalidInputException(
           "the primary key of %s has output prefix type RAW, so objects could not name it; run 'tidemark keyset rotate' on the file"
               .formatted(keyset.getFile()));
     }
+  }
+
+  private KeyRecord appendPrimaryKey(KeyRecord record, Keyset keyset) {
     KeyId keyId = keyset.getPrimaryKeyId();
     return KeyRecord.newBuilder()
         .addAllKeys(

@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lets a process encrypt objects only with a key that their incarnation permits. It reads the key
- * record on first use, before each refusal, and every 30 seconds in the background. Thread-safe.
+ * record on first use, before each refusal, and every 30 seconds in the background. Without a
+ * record, it permits the keys of the newest objects. Thread-safe.
  */
 public final class WriteKeySelector {
   private static final Logger logger = LoggerFactory.getLogger(WriteKeySelector.class);
@@ -28,9 +29,8 @@ public final class WriteKeySelector {
   private final BackupLayout layout;
   private final Encryption encryption;
   private final RateLimiter refreshLimiter = RateLimiter.create(REFRESHES_PER_SECOND);
-  private volatile boolean hasReadRecord;
 
-  /** Kept if the object disappears, which must not permit every key. */
+  /** Kept if the object disappears. */
   private volatile @Nullable KeyRecord lastRecord;
 
   public WriteKeySelector(
@@ -44,7 +44,7 @@ public final class WriteKeySelector {
    * Returns a writer for one object, which keeps its key even if the keyset file changes.
    *
    * @throws KeysetException if the keyset is unreadable, or its primary key is not permitted
-   * @throws UnavailableException if storage has neither the key record nor the checkpoint
+   * @throws UnavailableException if storage has neither the key record nor an encrypted object
    */
   public BlockFileWriter createWriter() {
     Optional<Keyset> keyset = encryption.findKeyset();
@@ -60,44 +60,52 @@ public final class WriteKeySelector {
 
   private void checkPrimaryKey(Keyset keyset) {
     boolean isRefreshDue = refreshLimiter.tryAcquire();
-    if (!hasReadRecord || findRefusingRecord(keyset).isPresent()) {
-      readRecord();
-    } else if (isRefreshDue) {
-      Thread.startVirtualThread(this::refreshRecord);
+    KeyRecord known = lastRecord;
+    if (known != null && openRecordStore().permitsPrimaryKey(known, keyset)) {
+      if (isRefreshDue) {
+        Thread.startVirtualThread(this::refreshRecord);
+      }
+      return;
     }
-    Optional<KeyRecord> refusing = findRefusingRecord(keyset);
-    if (refusing.isPresent()) {
+    KeyRecord record = loadRecord(keyset, known);
+    lastRecord = record;
+    if (!openRecordStore().permitsPrimaryKey(record, keyset)) {
       throw new KeysetException(
           "the primary key %s of keyset %s is not among the keys %s that task '%s' permits; install the task's keyset, or run 'tidemark keyset add'"
               .formatted(
                   keyset.getPrimaryKeyId(),
                   keyset.getFile(),
-                  KeyRecordStore.listPermittedKeyIds(refusing.get()),
+                  KeyRecordStore.listPermittedKeyIds(record),
                   layout.task()));
     }
   }
 
-  private Optional<KeyRecord> findRefusingRecord(Keyset keyset) {
-    return Optional.ofNullable(lastRecord)
-        .filter(record -> !openRecordStore().permitsPrimaryKey(record, keyset));
+  private KeyRecord loadRecord(Keyset keyset, @Nullable KeyRecord known) {
+    KeyRecordStore records = openRecordStore();
+    return records
+        .readRecord()
+        .or(() -> Optional.ofNullable(known))
+        .orElseGet(() -> inferRecord(records, keyset));
   }
 
-  /** An absent record permits every key, so it counts only in a location with the incarnation. */
-  private void readRecord() {
-    ObjectStore store = storeSupplier.get();
-    Optional<KeyRecord> stored = new KeyRecordStore(store, layout).readRecord();
-    if (stored.isEmpty() && !hasReadRecord && !store.containsObject(layout.getCheckpointName())) {
+  private KeyRecord inferRecord(KeyRecordStore records, Keyset keyset) {
+    if (!records.store().containsObject(layout.getCheckpointName())) {
       throw new UnavailableException(
           "cannot check the keyset, because storage has no %s; check the mount or the S3 endpoint"
               .formatted(layout.getCheckpointName()));
     }
-    stored.ifPresent(record -> lastRecord = record);
-    hasReadRecord = true;
+    return records
+        .inferRecord(keyset)
+        .orElseThrow(
+            () ->
+                new UnavailableException(
+                    "task '%s' permits no key until an owner of release 0.5.0 or later records one"
+                        .formatted(layout.task())));
   }
 
   private void refreshRecord() {
     try {
-      readRecord();
+      openRecordStore().readRecord().ifPresent(record -> lastRecord = record);
     } catch (TidemarkException e) {
       logger.warn("Keeping the known keys of task {}: {}", layout.task(), e.getMessage());
     }

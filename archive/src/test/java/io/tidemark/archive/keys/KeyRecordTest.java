@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.Keyset;
 import io.tidemark.archive.encryption.KeysetException;
@@ -15,15 +18,20 @@ import io.tidemark.archive.encryption.Keysets;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.format.LogObjects;
+import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.SegmentFooter;
+import io.tidemark.archive.proto.SnapshotEntry;
+import io.tidemark.archive.proto.Window;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.archive.window.StoredWindow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -34,6 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 class KeyRecordTest {
   private static final BackupLayout LAYOUT =
       new BackupLayout(new TaskName("payments"), new IncarnationId("first"));
+  private static final Instant START_TIME = Instant.parse("2027-01-01T00:00:00Z");
 
   @TempDir private Path directory;
   private ObjectStore store;
@@ -45,7 +54,15 @@ class KeyRecordTest {
   @BeforeEach
   void createKeysets() throws IOException {
     store = ObjectStores.open("file://" + directory);
-    store.putImmutable(LAYOUT.getCheckpointName(), new byte[1]);
+    new CheckpointStore(store, LAYOUT)
+        .createCheckpoint(
+            new TaskDescriptor(
+                LAYOUT.task(),
+                LAYOUT.incarnation(),
+                "cluster",
+                Timestamps.fromInstant(START_TIME),
+                Optional.empty(),
+                true));
     records = new KeyRecordStore(store, LAYOUT);
     Keysets.createKeyset(directory.resolve("original"));
     Keysets.createKeyset(directory.resolve("foreign"));
@@ -140,7 +157,7 @@ class KeyRecordTest {
 
   @Test
   void incarnationWithoutRecordAdoptsOnlyAKeysetThatReadsItsObjects() {
-    var _ = storeObject(original);
+    storeSegment(original, START_TIME);
     assertThatThrownBy(() -> records.addKey(foreign))
         .hasMessageContaining("lacks keys [" + original.getPrimaryKeyId());
 
@@ -148,6 +165,61 @@ class KeyRecordTest {
 
     createSelector(original).checkKey();
     assertThatThrownBy(createSelector(foreign)::checkKey).isInstanceOf(KeysetException.class);
+  }
+
+  @Test
+  void absentRecordPermitsOnlyTheKeyOfTheNewestSegments() {
+    storeSegment(original, START_TIME.plusSeconds(1));
+
+    createSelector(original).checkKey();
+    assertThatThrownBy(createSelector(foreign)::checkKey).isInstanceOf(KeysetException.class);
+    assertThatThrownBy(createSelector(rotated)::checkKey).isInstanceOf(KeysetException.class);
+  }
+
+  @Test
+  void absentRecordDoesNotPermitAKeyThatIsNoLongerInUse() {
+    storeSegment(original, START_TIME.minusSeconds(1));
+    storeSegment(rotated, START_TIME.plusSeconds(1));
+
+    createSelector(rotated).checkKey();
+    assertThatThrownBy(createSelector(original)::checkKey).isInstanceOf(KeysetException.class);
+  }
+
+  @Test
+  void absentRecordPermitsNoKeyThatLacksTheSnapshotEvenIfSegmentsUseIt() {
+    storeSnapshotWindow(original);
+    createSelector(original).checkKey();
+    storeSegment(foreign, START_TIME.plusSeconds(1));
+    storeSegment(original, START_TIME.plusSeconds(2));
+
+    createSelector(original).checkKey();
+    assertThatThrownBy(createSelector(foreign)::checkKey).isInstanceOf(KeysetException.class);
+  }
+
+  @Test
+  void incarnationWithoutObjectsPermitsNoKeyUntilTheOwnerRecordsOne() {
+    WriteKeySelector selector = createSelector(original);
+    assertThatThrownBy(selector::checkKey).hasMessageContaining("permits no key");
+
+    records.restoreRecord(original);
+
+    selector.checkKey();
+    assertThatThrownBy(createSelector(foreign)::checkKey).isInstanceOf(KeysetException.class);
+  }
+
+  @Test
+  void ownerRestoresEveryKeyInUseAndNoneOfAForeignKeyset() {
+    storeSegment(original, START_TIME.plusSeconds(1));
+    storeSegment(rotated, START_TIME.plusSeconds(2));
+    assertThatThrownBy(() -> records.restoreRecord(foreign)).isInstanceOf(KeysetException.class);
+    assertThat(records.readRecord()).isEmpty();
+
+    records.restoreRecord(rotated);
+
+    assertThat(KeyRecordStore.listPermittedKeyIds(records.readRecord().orElseThrow()))
+        .containsExactlyInAnyOrder(original.getPrimaryKeyId(), rotated.getPrimaryKeyId());
+    createSelector(original).checkKey();
+    createSelector(rotated).checkKey();
   }
 
   @Test
@@ -167,6 +239,7 @@ class KeyRecordTest {
 
   @Test
   void readErrorNamesObjectAndKey() {
+    records.createRecord(rotated);
     String name = storeObject(rotated);
     assertThatThrownBy(() -> BlockFileReader.download(store, name, original))
         .isInstanceOf(KeysetException.class)
@@ -179,6 +252,30 @@ class KeyRecordTest {
 
   private WriteKeySelector createSelector(Keyset keyset) {
     return new WriteKeySelector(() -> store, LAYOUT, keyset);
+  }
+
+  /** Writes without a check of the key, as release 0.4.0 does. */
+  private void storeSegment(Keyset keyset, Instant sealTime) {
+    store.putImmutable(
+        LAYOUT.getSegmentName(sealTime, "node-1", 1, 1),
+        new BlockFileWriter(LAYOUT.incarnation(), keyset)
+            .sealSegment(SegmentFooter.getDefaultInstance())
+            .content());
+  }
+
+  private void storeSnapshotWindow(Keyset keyset) {
+    String name = LAYOUT.getManifestName(1);
+    store.putImmutable(
+        name,
+        new BlockFileWriter(LAYOUT.incarnation(), keyset)
+            .sealFile(FileFooter.newBuilder())
+            .content());
+    var window =
+        Window.newBuilder()
+            .setEarliestTs(1)
+            .addSnapshots(SnapshotEntry.newBuilder().setSnapshotTs(1).setManifestName(name));
+    store.putImmutable(
+        LAYOUT.getWindowName(), StoredWindow.encodeWindow(LAYOUT.incarnation(), window.build()));
   }
 
   private String storeObject(Keyset keyset) {

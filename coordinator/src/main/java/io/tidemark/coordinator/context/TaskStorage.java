@@ -6,6 +6,7 @@ import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.keys.WriteKeySelector;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.window.StoredWindow;
@@ -34,6 +35,11 @@ public record TaskStorage(TaskSpec spec, ObjectStore store) {
     var _ = readCheckpoint();
     new WriteKeySelector(this::store, getLayout(), loadEncryption()).checkKey();
     UploadProbe.uploadProbe(store, getLayout());
+  }
+
+  /** Creates the key record of an encrypted task if it is absent. */
+  public void restoreKeyRecord() {
+    loadEncryption().findKeyset().ifPresent(new KeyRecordStore(store, getLayout())::restoreRecord);
   }
 
   /** Returns whether an object exists. {@code relativeName} omits the incarnation's prefix. */
