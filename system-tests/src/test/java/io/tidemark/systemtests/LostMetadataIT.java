@@ -11,12 +11,16 @@ import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
 import io.tidemark.metadata.server.MetadataServer;
+import io.tidemark.metadata.topology.GroupAssignment;
+import io.tidemark.metadata.topology.GroupTable;
+import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.TaskFaultFixture;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -62,6 +66,28 @@ class LostMetadataIT {
                   .assertSuccess()
                   .stdout())
           .contains("\"before\"", "\"after\"");
+    }
+  }
+
+  @Test
+  void groupThatTheTableHasLostKeepsItsIdAndRebuildRecoversIt(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+    try (var fixture = new TaskFaultFixture(directory, new ClusterOptions().setRegionCount(12))) {
+      Document<GroupTable> groupTable = fixture.metadata.getGroupTable();
+      List<GroupAssignment> groups = groupTable.readValue().groups();
+      GroupAssignment lost = groups.getLast();
+
+      groupTable.updateValue(
+          _ -> new GroupTable(lost.group().value(), groups.subList(0, groups.size() - 1)));
+
+      waitUntil("a new group", () -> groupTable.readValue().groups().size() == groups.size());
+      assertThat(groupTable.readValue().findGroup(lost.group())).isEmpty();
+
+      Cli.forCluster(fixture.cluster).run("metadata", "rebuild", "--nodes=3").assertSuccess();
+
+      assertThat(groupTable.readValue().findGroup(lost.group()).orElseThrow().replicas())
+          .containsExactlyInAnyOrderElementsOf(lost.replicas());
+      fixture.waitForAdvance(fixture.startTask(NAME, Duration.ofMillis(200)));
     }
   }
 

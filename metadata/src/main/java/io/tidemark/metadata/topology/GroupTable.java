@@ -1,6 +1,7 @@
 package io.tidemark.metadata.topology;
 
 import io.tidemark.api.GroupId;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -25,6 +26,22 @@ public record GroupTable(int nextGroupId, List<GroupAssignment> groups) {
   /** Returns the groups of which {@code node} should hold a replica. */
   public List<GroupAssignment> listGroupsOn(String node) {
     return groups.stream().filter(assignment -> assignment.replicas().contains(node)).toList();
+  }
+
+  /** Returns this table with a {@code nextGroupId} above {@code usedGroupId}. */
+  public GroupTable withUsedId(int usedGroupId) {
+    return new GroupTable(Math.max(nextGroupId, usedGroupId + 1), groups);
+  }
+
+  /** Returns this table plus the groups that only {@code other} has. */
+  public GroupTable withMissingGroups(GroupTable other) {
+    return new GroupTable(
+        Math.max(nextGroupId, other.nextGroupId),
+        Stream.concat(
+                groups.stream(),
+                other.groups.stream().filter(group -> findGroup(group.group()).isEmpty()))
+            .sorted(Comparator.comparingInt(group -> group.group().value()))
+            .toList());
   }
 
   /** Returns this table plus a group with the ID {@code nextGroupId}. */

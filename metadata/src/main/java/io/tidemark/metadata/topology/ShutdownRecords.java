@@ -86,13 +86,24 @@ public final class ShutdownRecords {
     return session.runOperation(
         "read " + path,
         curator -> {
-          var barrierStat = new Stat();
-          curator.create().orSetData().storingStatIn(barrierStat).forPath(BARRIER_PATH);
+          Stat barrierStat = writeBarrier(curator);
           var stat = new Stat();
           byte[] bytes = curator.getData().storingStatIn(stat).forPath(path);
           return Optional.ofNullable(
               decodeRecords(path, bytes, stat, barrierStat).get(group.value()));
         });
+  }
+
+  /** Returns the current generation, which only a write reveals. */
+  public MetadataGeneration readGeneration() {
+    return MetadataGeneration.fromZxid(
+        session.runOperation("write " + BARRIER_PATH, ShutdownRecords::writeBarrier).getMzxid());
+  }
+
+  private static Stat writeBarrier(CuratorFramework curator) throws Exception {
+    var stat = new Stat();
+    curator.create().orSetData().storingStatIn(stat).forPath(BARRIER_PATH);
+    return stat;
   }
 
   private static Start replaceRecords(CuratorFramework curator, String node) throws Exception {

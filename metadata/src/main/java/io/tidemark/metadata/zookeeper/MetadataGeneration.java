@@ -9,6 +9,7 @@ import org.apache.zookeeper.server.util.ZxidUtils;
  */
 public record MetadataGeneration(long number) {
   private static final int EPOCH_BITS = 16;
+  private static final int GROUP_IDS_PER_GENERATION = 100_000;
 
   public static MetadataGeneration fromZxid(long zxid) {
     return fromEpoch(ZxidUtils.getEpochFromZxid(zxid));
@@ -16,6 +17,16 @@ public record MetadataGeneration(long number) {
 
   public static MetadataGeneration fromEpoch(long epoch) {
     return new MetadataGeneration(epoch >> EPOCH_BITS);
+  }
+
+  /** Returns whether {@code groupId} starts a generation's IDs, which are consecutive. */
+  public static boolean isFirstGroupId(int groupId) {
+    return groupId % GROUP_IDS_PER_GENERATION == 1;
+  }
+
+  /** Returns the highest group ID that an earlier generation can have assigned. */
+  public int getMaxEarlierGroupId() {
+    return Math.toIntExact(number * GROUP_IDS_PER_GENERATION);
   }
 
   /** Returns the first epoch of the next generation. */

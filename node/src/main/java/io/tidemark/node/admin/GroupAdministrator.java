@@ -108,6 +108,7 @@ public final class GroupAdministrator {
   PingNodeResponse describeNode(PingNodeRequest request) {
     var response = PingNodeResponse.newBuilder().putAllRelays(channels.listRelayedAddresses());
     groups.findReplicaFailure().ifPresent(response::setReplicaFailure);
+    response.setMaxStoredGroup(groups.getMaxStoredGroup());
     groups.findDiskFailure().ifPresent(response::setDiskFailure);
     slowness.findDescription().ifPresent(response::setSlowness);
     for (HostedGroup group : groups.listGroups()) {

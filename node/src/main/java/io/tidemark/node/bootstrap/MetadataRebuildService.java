@@ -84,12 +84,16 @@ public final class MetadataRebuildService extends MetadataRebuildGrpc.MetadataRe
   private int rebuildTable(int nodeCount) {
     InputChecks.checkPositive("node_count", nodeCount);
     List<Member> nodes = initializer.awaitNodes(nodeCount);
-    if (groupTable.readValue().groups().isEmpty()) {
-      List<NodeInventory> disks = inventories.fetchInventories(nodes);
+    List<NodeInventory> disks = inventories.fetchInventories(nodes);
+    GroupTable table = groupTable.readValue();
+    if (table.groups().isEmpty()) {
       GroupTable rebuilt = RebuiltLayout.assignReplicas(disks);
       var _ = local.origin().proposeId(RebuiltLayout.findInitializationId(disks));
       initializer.markComplete();
       groupTable.updateValue(current -> current.groups().isEmpty() ? rebuilt : current);
+    } else {
+      GroupTable lost = RebuiltLayout.assignLostReplicas(disks, table);
+      groupTable.updateValue(current -> current.withMissingGroups(lost));
     }
     List<GroupAssignment> settledGroups =
         groupTable.readValue().groups().stream().filter(group -> group.change() == null).toList();

@@ -10,6 +10,7 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.proto.NodeInventory;
 import io.tidemark.metadata.topology.GroupAssignment;
 import io.tidemark.metadata.topology.GroupTable;
+import io.tidemark.metadata.zookeeper.MetadataGeneration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -34,15 +35,36 @@ final class RebuiltLayout {
 
   /** Assigns each group to the nodes that store it. */
   static GroupTable assignReplicas(List<NodeInventory> inventories) {
+    GroupTable table = assignLostReplicas(inventories, GroupTable.EMPTY);
+    if (table.groups().isEmpty()) {
+      throw new InvalidInputException(
+          "none of the %d nodes has a replica; use 'cluster initialize' for a new cluster"
+              .formatted(inventories.size()));
+    }
+    List<Integer> ids = table.groups().stream().map(group -> group.group().value()).toList();
+    for (int index = 0; index < ids.size(); index++) {
+      int id = ids.get(index);
+      if (index == 0
+          ? id != 1
+          : id != ids.get(index - 1) + 1 && !MetadataGeneration.isFirstGroupId(id)) {
+        throw new InvalidInputException(
+            "the nodes store only the groups %s of 1 to %d; start the other nodes"
+                .formatted(ids, ids.getLast()));
+      }
+    }
+    return table;
+  }
+
+  /** Returns a table of the stored groups that {@code known} lacks. */
+  static GroupTable assignLostReplicas(List<NodeInventory> inventories, GroupTable known) {
     TreeMultimap<Integer, String> nodesByGroup = TreeMultimap.create();
     for (NodeInventory node : inventories) {
       node.getReplicasList()
           .forEach(replica -> nodesByGroup.put(replica.getGroup(), node.getNode()));
     }
+    known.groups().forEach(group -> nodesByGroup.removeAll(group.group().value()));
     if (nodesByGroup.isEmpty()) {
-      throw new InvalidInputException(
-          "none of the %d nodes has a replica; use 'cluster initialize' for a new cluster"
-              .formatted(inventories.size()));
+      return GroupTable.EMPTY;
     }
     Multiset<String> leaderCounts = HashMultiset.create();
     List<GroupAssignment> groups = new ArrayList<>();
@@ -59,12 +81,6 @@ final class RebuiltLayout {
       leaderCounts.add(leader);
       groups.add(new GroupAssignment(new GroupId(group), nodes, leader, null, false));
     }
-    int lastGroup = nodesByGroup.keySet().last();
-    if (groups.size() < lastGroup) {
-      throw new InvalidInputException(
-          "the nodes store only the groups %s of 1 to %d; start the other nodes"
-              .formatted(nodesByGroup.keySet(), lastGroup));
-    }
-    return new GroupTable(lastGroup + 1, groups);
+    return new GroupTable(nodesByGroup.keySet().last() + 1, groups);
   }
 }

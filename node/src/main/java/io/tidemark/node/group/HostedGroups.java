@@ -7,6 +7,7 @@ import io.tidemark.replication.NotLeaderException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -22,6 +23,7 @@ public final class HostedGroups {
   private final Map<GroupId, String> failures = new ConcurrentHashMap<>();
   private final DiskHealth diskHealth = new DiskHealth(Ticker.systemTicker());
   private final List<Runnable> leadershipListeners = new CopyOnWriteArrayList<>();
+  private volatile int maxStoredGroup;
 
   public Optional<HostedGroup> findGroup(GroupId id) {
     return Optional.ofNullable(groups.get(id));
@@ -84,6 +86,15 @@ public final class HostedGroups {
 
   void notifyLeadershipGained() {
     leadershipListeners.forEach(Runnable::run);
+  }
+
+  /** Returns the highest group ID on the node's disk, without I/O. The replica need not run. */
+  public int getMaxStoredGroup() {
+    return maxStoredGroup;
+  }
+
+  void recordStoredGroups(Set<GroupId> ids) {
+    maxStoredGroup = ids.stream().mapToInt(GroupId::value).max().orElse(0);
   }
 
   void addGroup(HostedGroup group) {

@@ -84,6 +84,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     factory =
         new ReplicaFactory(
             replicaHost, storeDirectory, config, metadata.getClusterVersion()::getActiveVersion);
+    groups.recordStoredGroups(replicaHost.listStoredGroups());
     rejoinMarker = metadata.getRejoinMarker();
     progress = new ProgressRecorder(nodeName, metadata.getMembership(), PROGRESS_INTERVAL);
     shutdownRecorder = new ShutdownRecorder(nodeName, metadata);
@@ -164,7 +165,9 @@ public final class ReplicaSupervisor implements AutoCloseable {
             .filter(assignment -> !isHealthy(assignment))
             .map(GroupAssignment::group)
             .toList());
-    for (GroupId id : replicaHost.listStoredGroups()) {
+    Set<GroupId> storedGroups = replicaHost.listStoredGroups();
+    groups.recordStoredGroups(storedGroups);
+    for (GroupId id : storedGroups) {
       if (findForeignAssignment(table, id).isPresent()) {
         removeReplica(id);
       }

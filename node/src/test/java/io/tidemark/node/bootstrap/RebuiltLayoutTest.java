@@ -7,6 +7,7 @@ import io.tidemark.api.proto.NodeInventory;
 import io.tidemark.api.proto.StoredReplica;
 import io.tidemark.metadata.topology.GroupAssignment;
 import io.tidemark.metadata.topology.GroupTable;
+import io.tidemark.metadata.zookeeper.MetadataGeneration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,16 @@ class RebuiltLayoutTest {
 
     assertThatThrownBy(() -> RebuiltLayout.findInitializationId(nodes))
         .hasMessageContaining("different initializations");
+  }
+
+  @Test
+  void acceptsTheGapInIdsThatAnOverrideLeaves() {
+    int firstId = new MetadataGeneration(2).getMaxEarlierGroupId() + 1;
+
+    assertThat(RebuiltLayout.assignReplicas(List.of(createNode("a", 1, 2, firstId))).nextGroupId())
+        .isEqualTo(firstId + 1);
+    assertThatThrownBy(() -> RebuiltLayout.assignReplicas(List.of(createNode("a", 1, firstId + 1))))
+        .hasMessageContaining("start the other nodes");
   }
 
   private static NodeInventory createNode(String name, int... groups) {

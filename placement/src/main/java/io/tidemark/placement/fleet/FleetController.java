@@ -4,6 +4,7 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Names;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.proto.FleetStatus;
+import io.tidemark.api.proto.PingNodeResponse;
 import io.tidemark.client.admin.ClusterAdmin;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.RestoreReservation;
@@ -18,6 +19,7 @@ import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.config.StoreConfig;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -161,10 +163,15 @@ public final class FleetController implements AutoCloseable {
 
   private boolean applyNextStep() {
     GroupTable table = groupTable.readValue();
-    GroupTable planned = planStep(table, observer.readView());
-    if (planned.equals(table)) {
+    FleetView view = observer.readView();
+    GroupTable step = planStep(table, view);
+    if (step.equals(table)) {
       return false;
     }
+    GroupTable planned =
+        step.nextGroupId() == table.nextGroupId()
+            ? step
+            : planStep(table.withUsedId(findMaxUsedGroupId(view)), view);
     if (groupTable
         .updateValue(current -> current.equals(table) ? planned : current)
         .equals(planned)) {
@@ -173,6 +180,18 @@ public final class FleetController implements AutoCloseable {
           .forEach(group -> logger.info("Planned {}", group));
     }
     return true;
+  }
+
+  /**
+   * The table forgets its newest groups if metadata is lost. A second group with such an ID could
+   * confirm the deletion of the first one's replicas. The generation covers an override even while
+   * those replicas are down, and the nodes' answers cover a single metadata server's old disk.
+   */
+  private int findMaxUsedGroupId(FleetView view) {
+    return probe.pingNodes(List.copyOf(view.nodes().values())).values().stream()
+        .flatMap(Optional::stream)
+        .map(PingNodeResponse::getMaxStoredGroup)
+        .reduce(metadata.getShutdownRecords().readGeneration().getMaxEarlierGroupId(), Math::max);
   }
 
   private GroupTable planStep(GroupTable table, FleetView view) {
