@@ -11,6 +11,7 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [How long a commit record must live](commit-record-lifetime.md)
 - [Ownership, publishing and acknowledging commands](checkpoint-ownership.md)
 - [The owner finds every object, in one state machine](found-objects.md)
+- [Three wrong answers that came from an absent or old record](absent-records.md)
 - [One version handshake](version-handshake.md)
 - [One znode for the task registry](metadata-registry.md)
 - [Rejoining with an empty or old disk](replica-rejoin.md)

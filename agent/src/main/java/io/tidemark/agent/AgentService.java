@@ -1,10 +1,12 @@
 package io.tidemark.agent;
 
+import com.google.protobuf.ByteString;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.TaskName;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.AcknowledgeUploadsResponse;
 import io.tidemark.api.proto.AgentGrpc;
@@ -14,12 +16,19 @@ import io.tidemark.api.proto.FlushNowRequest;
 import io.tidemark.api.proto.FlushNowResponse;
 import io.tidemark.api.proto.ProbeStorageRequest;
 import io.tidemark.api.proto.ProbeStorageResponse;
+import io.tidemark.api.proto.ReadCheckpointRequest;
+import io.tidemark.api.proto.ReadCheckpointResponse;
 import io.tidemark.api.proto.RelaySegmentRequest;
 import io.tidemark.api.proto.RelaySegmentResponse;
 import io.tidemark.api.proto.SnapshotRangesRequest;
 import io.tidemark.api.proto.SnapshotRangesResponse;
 import io.tidemark.api.proto.SubscribeRequest;
 import io.tidemark.api.proto.UploadFeedback;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.CheckpointCodec;
+import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.runtime.rpc.RpcErrors;
 import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
@@ -31,9 +40,13 @@ import java.util.function.Supplier;
 final class AgentService extends AgentGrpc.AgentImplBase {
   private final Function<IncarnationId, TaskAgent> agentLookup;
   private final Supplier<Map<String, String>> storageProbe;
+  private final Function<String, ObjectStore> storeFactory;
 
   AgentService(
-      Function<IncarnationId, TaskAgent> agentLookup, Supplier<Map<String, String>> storageProbe) {
+      Function<IncarnationId, TaskAgent> agentLookup,
+      Supplier<Map<String, String>> storageProbe,
+      Function<String, ObjectStore> storeFactory) {
+    this.storeFactory = storeFactory;
     this.agentLookup = agentLookup;
     this.storageProbe = storageProbe;
   }
@@ -110,6 +123,24 @@ final class AgentService extends AgentGrpc.AgentImplBase {
       ProbeStorageRequest request, StreamObserver<ProbeStorageResponse> observer) {
     RpcErrors.respond(
         observer, () -> ProbeStorageResponse.newBuilder().putAllErrors(storageProbe.get()).build());
+  }
+
+  @Override
+  public void readCheckpoint(
+      ReadCheckpointRequest request, StreamObserver<ReadCheckpointResponse> observer) {
+    RpcErrors.respond(
+        observer,
+        () -> {
+          var layout =
+              new BackupLayout(
+                  new TaskName(request.getTask()), new IncarnationId(request.getIncarnation()));
+          try (ObjectStore store = storeFactory.apply(request.getStorageUrl())) {
+            Checkpoint checkpoint = new CheckpointStore(store, layout).readCheckpoint();
+            return ReadCheckpointResponse.newBuilder()
+                .setContent(ByteString.copyFrom(CheckpointCodec.encodeCheckpoint(checkpoint)))
+                .build();
+          }
+        });
   }
 
   private <T> void startStream(

@@ -124,7 +124,7 @@ public final class BackupAgent implements AutoCloseable {
   }
 
   BindableService createService() {
-    return new AgentService(this::getTaskAgent, this::probeStorage);
+    return new AgentService(this::getTaskAgent, this::probeStorage, environment.storeFactory());
   }
 
   /** Starts, updates and stops task agents to match the cached registry. Does not block. */

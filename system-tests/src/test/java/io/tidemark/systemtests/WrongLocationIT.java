@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TaskName;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.archive.storage.S3Settings;
@@ -105,6 +106,32 @@ class WrongLocationIT {
   }
 
   @Test
+  void removalThatAnOwnerWritesToACopyIsAcknowledgedOnlyOnceTheOriginalHasIt() {
+    // An owner resigns if it misses uploads, so no task may upload.
+    for (TaskRecord task : fixture.metadata.getTaskRegistry().readState().tasks()) {
+      fixture.tasks.removeTask(task.getName(), TaskFaultFixture.TIMEOUT);
+    }
+    BackupLayout layout = fixture.startTask(new TaskName("removed"), FLUSH_INTERVAL);
+    fixture.waitForAdvance(layout);
+    fixture.tasks.pauseTask(layout.task(), TaskFaultFixture.TIMEOUT);
+    String owner = fixture.waitForElection().name();
+    String standby = owner.equals("coordinator-1") ? "coordinator-2" : "coordinator-1";
+    moveToWrongLocation(standby);
+    fixture
+        .storage
+        .listObjects(layout.getRootDirectory())
+        .forEach(object -> copyObject(object.name()));
+    fixture.revokeElection(owner);
+    waitUntil("the election of " + standby, () -> fixture.waitForElection().name().equals(standby));
+
+    Cli.forCluster(fixture.cluster)
+        .run("task", "remove", layout.task().value(), "--timeout=2m")
+        .assertSuccess();
+
+    assertThat(fixture.readCheckpoint(layout).getState()).isEqualTo(CheckpointState.REMOVED);
+  }
+
+  @Test
   void taskResumesAfterItsDirectoryIsReplacedUnderAllProcesses(@TempDir Path parent)
       throws IOException {
     Path root = Files.createDirectory(parent.resolve("backup"));
@@ -130,12 +157,15 @@ class WrongLocationIT {
   }
 
   private static void copyCheckpoint(BackupLayout layout) {
+    copyObject(layout.getCheckpointName());
+  }
+
+  private static void copyObject(String name) {
     String url =
         fixture
             .cluster
             .getStorageUrl()
             .replaceFirst("^s3://[^/]+/", "$0" + StorageFault.WrongLocation.DIRECTORY);
-    String name = layout.getCheckpointName();
     try (ObjectStore copy =
         ObjectStores.open(url, S3Settings.fromEnvironment(fixture.cluster.getEnvironment()))) {
       var _ = copy.createObject(name, fixture.storage.getObject(name).orElseThrow().content());

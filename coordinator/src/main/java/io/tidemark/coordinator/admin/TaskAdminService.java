@@ -18,6 +18,7 @@ import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.Lifecycle;
 import io.tidemark.coordinator.context.CoordinatorContext;
+import io.tidemark.coordinator.context.LifecycleCheck;
 import io.tidemark.coordinator.decision.TaskLifecycles;
 import io.tidemark.coordinator.status.TaskLookup;
 import io.tidemark.metadata.task.RegistryState;
@@ -101,6 +102,10 @@ public final class TaskAdminService extends TaskAdminGrpc.TaskAdminImplBase {
       checkpoint =
           new CheckpointStore(context.storages().getStore(task.getStorageUrl()), layout)
               .readCheckpoint();
+      if (checkpoint.getState() == CheckpointState.REMOVED) {
+        new LifecycleCheck(context)
+            .confirmLifecycle(task.getStorageUrl(), layout, checkpoint.lifecycle());
+      }
     } catch (UnavailableException e) {
       throw new UnavailableException(describeUnconfirmedRemoval(task, e.getMessage()), e);
     } catch (TidemarkException e) {
@@ -147,6 +152,7 @@ public final class TaskAdminService extends TaskAdminGrpc.TaskAdminImplBase {
           CheckpointPoller.pollCheckpoint(
               context.storages().getStorage(task.spec()), reflectsIntent);
       if (reflectsIntent.test(checkpoint)) {
+        new LifecycleCheck(context).confirmLifecycle(task.spec(), checkpoint.lifecycle());
         return checkpoint;
       }
       problem = "no owner has written it yet";

@@ -7,6 +7,7 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.ProbeDutiesRequest;
 import io.tidemark.api.proto.ProbeDutiesRequest.MissingUploads;
 import io.tidemark.coordinator.context.CoordinatorContext;
+import io.tidemark.coordinator.context.LifecycleCheck;
 import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskSpec;
@@ -40,6 +41,11 @@ public record OwnerDuties(CoordinatorContext context) {
     return "find the uploads of task %s (%s)".formatted(task.name(), task.incarnation());
   }
 
+  public static String nameLifecycleDuty(TaskSpec task) {
+    return "store the state of task %s (%s) where the nodes read it"
+        .formatted(task.name(), task.incarnation());
+  }
+
   /** Probes all duties concurrently, and returns the error of each that fails or times out. */
   public Map<String, String> probeDuties(ProbeDutiesRequest request) {
     Map<String, Runnable> probes = new LinkedHashMap<>();
@@ -47,6 +53,9 @@ public record OwnerDuties(CoordinatorContext context) {
     for (TaskRecord task : context.getRegistry().readState().tasks()) {
       TaskSpec spec = task.spec();
       probes.put(nameWriteDuty(spec), () -> context.storages().getStorage(spec).checkWriteAccess());
+      if (request.getUnconfirmedIncarnationsList().contains(spec.incarnation().value())) {
+        probes.put(nameLifecycleDuty(spec), () -> confirmLifecycle(spec));
+      }
       request.getMissingUploadsList().stream()
           .filter(missing -> new IncarnationId(missing.getIncarnation()).equals(spec.incarnation()))
           .forEach(missing -> probes.put(nameLocationDuty(spec), () -> findUploads(spec, missing)));
@@ -71,6 +80,11 @@ public record OwnerDuties(CoordinatorContext context) {
         && NodeSample.pingNodes(context.getNodes(), context.channels()).isEmpty()) {
       throw new UnavailableException("none answers");
     }
+  }
+
+  private void confirmLifecycle(TaskSpec spec) {
+    new LifecycleCheck(context)
+        .confirmLifecycle(spec, context.storages().getStorage(spec).readCheckpoint().lifecycle());
   }
 
   /** Fails unless more leaders upload to this location than to the owner's. */

@@ -7,7 +7,10 @@ import io.prometheus.metrics.core.metrics.Histogram;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.AgentGrpc;
 import io.tidemark.api.proto.UploadFeedback;
+import io.tidemark.archive.checkpoint.CheckpointState;
+import io.tidemark.archive.checkpoint.Lifecycle;
 import io.tidemark.coordinator.context.CoordinatorContext;
+import io.tidemark.coordinator.context.LifecycleCheck;
 import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coordinator.decision.RejoinBarrier;
 import io.tidemark.coordinator.decision.TaskCoverage;
@@ -172,7 +175,12 @@ final class EffectExecutor implements AutoCloseable {
       case TaskEffect.FailTask(String reason) -> registry.failTask(spec.incarnation(), reason);
       case TaskEffect.RecoverIntent(TaskIntent intent, long intentVersion) ->
           registry.recoverIntent(spec.incarnation(), intent, intentVersion);
-      case TaskEffect.FinishRemoval _ -> registry.finishRemoval(spec.incarnation());
+      case TaskEffect.FinishRemoval _ -> {
+        // Without the record, no owner would write the removal to the nodes' location.
+        new LifecycleCheck(context)
+            .confirmLifecycle(spec, new Lifecycle(CheckpointState.REMOVED, 0));
+        registry.finishRemoval(spec.incarnation());
+      }
     }
     return new TaskEvent.RegistryUpdateEnded();
   }

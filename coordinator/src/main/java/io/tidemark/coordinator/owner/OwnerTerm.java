@@ -127,6 +127,9 @@ final class OwnerTerm implements AutoCloseable {
     drivers
         .values()
         .forEach(driver -> driver.findMissingUploads().ifPresent(request::addMissingUploads));
+    Maps.filterValues(drivers, TaskDriver::hasUnconfirmedLifecycle)
+        .keySet()
+        .forEach(incarnation -> request.addUnconfirmedIncarnations(incarnation.value()));
     watchdog.checkProgress(
         term,
         () -> drivers.values().stream().flatMap(TaskDriver::streamStalledDuties).collect(toSet()),

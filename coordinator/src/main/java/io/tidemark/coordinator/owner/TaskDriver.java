@@ -6,13 +6,17 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.KeySpaceSummary;
 import io.tidemark.api.proto.ProbeDutiesRequest.MissingUploads;
 import io.tidemark.api.proto.TaskBlocker.Reason;
 import io.tidemark.api.proto.TaskProgress;
 import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.CheckpointState;
+import io.tidemark.archive.checkpoint.Lifecycle;
 import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.coordinator.context.CoordinatorContext;
+import io.tidemark.coordinator.context.LifecycleCheck;
 import io.tidemark.coordinator.decision.RejoinBarrier;
 import io.tidemark.coordinator.decision.TaskEvent;
 import io.tidemark.coordinator.decision.TaskStateMachine;
@@ -40,6 +44,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,11 +58,13 @@ import org.slf4j.LoggerFactory;
  */
 final class TaskDriver implements AutoCloseable {
   private static final Duration HANDLE_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration KEY_RECORD_INTERVAL = Duration.ofSeconds(10);
   private static final String SUSPENSION_DETAIL =
       "the regions of all tasks do not fit in the owner's heap; remove a task or raise -Xmx on every coordinator";
   private static final Logger logger = LoggerFactory.getLogger(TaskDriver.class);
 
   private final TaskSpec spec;
+  private final LifecycleCheck lifecycleCheck;
   private final boolean isSuspended;
   private final Queue<TaskEvent> pendingEvents = new ConcurrentLinkedQueue<>();
   private final Map<String, String> newestObjectsByNode = new ConcurrentHashMap<>();
@@ -70,15 +77,19 @@ final class TaskDriver implements AutoCloseable {
   private final ProgressReporter progressReporter;
   private final PeriodicTask ticker;
   private final PeriodicTask handleChecker;
+  private final PeriodicTask keyRecorder;
   private volatile TaskRecord task;
   private volatile Optional<Checkpoint> storedCheckpoint = Optional.empty();
   private volatile boolean hasStaleHandle;
+  private volatile boolean hasUnconfirmedLifecycle;
+  private @Nullable Lifecycle confirmedLifecycle;
 
   /** A suspended driver follows task commands, but receives no reports and publishes nothing. */
   TaskDriver(CoordinatorContext context, Term term, TaskRecord task, boolean isSuspended) {
     this.task = task;
     this.isSuspended = isSuspended;
     spec = task.spec();
+    lifecycleCheck = new LifecycleCheck(context);
     if (isSuspended && task.isLive()) {
       logger.warn("Suspending task {}: {}", spec.name(), SUSPENSION_DETAIL);
     }
@@ -104,6 +115,11 @@ final class TaskDriver implements AutoCloseable {
             "checkpoint-" + spec.name(), TaskStateMachine.TICK_INTERVAL, this::runMachine);
     // It has its own thread, because a hung mount blocks it.
     handleChecker = PeriodicTask.start("check-handle", HANDLE_CHECK_INTERVAL, this::checkHandle);
+    keyRecorder =
+        PeriodicTask.start(
+            "restore-key-record",
+            KEY_RECORD_INTERVAL,
+            () -> context.storages().getStorage(spec).restoreKeyRecord());
   }
 
   /** Applies the latest registry record and node list. Never blocks. */
@@ -131,6 +147,9 @@ final class TaskDriver implements AutoCloseable {
     if (findMissingUploads().isPresent()) {
       duties.add(OwnerDuties.nameLocationDuty(spec));
     }
+    if (hasUnconfirmedLifecycle) {
+      duties.add(OwnerDuties.nameLifecycleDuty(spec));
+    }
     if (task.intent() == TaskIntent.RUN && subscriptions.areAllNodesSilent()) {
       duties.add(OwnerDuties.REPORT_DUTY);
     }
@@ -140,6 +159,11 @@ final class TaskDriver implements AutoCloseable {
   /** Returns whether the task's URL now leads to another location, which needs a new driver. */
   boolean hasStaleHandle() {
     return hasStaleHandle;
+  }
+
+  /** Returns whether the nodes have failed to confirm the stored pause, failure or removal. */
+  boolean hasUnconfirmedLifecycle() {
+    return hasUnconfirmedLifecycle;
   }
 
   /** Returns empty unless most leaders' uploads are missing. A minority hands off its groups. */
@@ -200,6 +224,7 @@ final class TaskDriver implements AutoCloseable {
     subscriptions.close();
     ticker.close();
     Thread.startVirtualThread(handleChecker::close);
+    Thread.startVirtualThread(keyRecorder::close);
   }
 
   private Map<String, String> listMissingObjects() {
@@ -210,6 +235,23 @@ final class TaskDriver implements AutoCloseable {
 
   private void checkHandle() {
     hasStaleHandle = executor.hasStaleHandle();
+    storedCheckpoint.map(Checkpoint::lifecycle).ifPresent(this::confirmLifecycle);
+  }
+
+  /** A running task needs no confirmation, because its missing uploads reveal a wrong location. */
+  private void confirmLifecycle(Lifecycle lifecycle) {
+    try {
+      if (lifecycle.state() != CheckpointState.RUNNING && !lifecycle.equals(confirmedLifecycle)) {
+        lifecycleCheck.confirmLifecycle(spec, lifecycle);
+        confirmedLifecycle = lifecycle;
+      }
+      hasUnconfirmedLifecycle = false;
+    } catch (UnavailableException e) {
+      if (!hasUnconfirmedLifecycle) {
+        logger.warn("Task {}: {}", spec.name(), e.getMessage());
+      }
+      hasUnconfirmedLifecycle = true;
+    }
   }
 
   private void handleUploads(List<RunUploads> batch) {

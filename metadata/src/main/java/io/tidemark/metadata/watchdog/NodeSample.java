@@ -24,12 +24,16 @@ public final class NodeSample {
       List<Member> nodes, ChannelPool channels) {
     Map<String, ClockProbe.Reading> readings = new ConcurrentHashMap<>();
     ConcurrentCalls.runAll(
-        nodes.stream().sorted(comparingInt(NodeSample::hashName)).limit(SAMPLE_SIZE).toList(),
+        selectNodes(nodes),
         SAMPLE_SIZE,
         node ->
             ClockProbe.readClock(channels.getChannel(node.name(), node.address()), TIMEOUT)
                 .ifPresent(reading -> readings.put(node.name(), reading)));
     return readings;
+  }
+
+  public static List<Member> selectNodes(List<Member> nodes) {
+    return nodes.stream().sorted(comparingInt(NodeSample::hashName)).limit(SAMPLE_SIZE).toList();
   }
 
   /** Spreads the sample over machines and zones, whose nodes tend to have consecutive names. */
