@@ -109,6 +109,7 @@ public final class GroupAdministrator {
     var response = PingNodeResponse.newBuilder().putAllRelays(channels.listRelayedAddresses());
     groups.findReplicaFailure().ifPresent(response::setReplicaFailure);
     response.setMaxStoredGroup(groups.getMaxStoredGroup());
+    groups.listStoppedGroups().forEach(group -> response.addStoppedGroups(group.value()));
     groups.findDiskFailure().ifPresent(response::setDiskFailure);
     slowness.findDescription().ifPresent(response::setSlowness);
     for (HostedGroup group : groups.listGroups()) {

@@ -50,6 +50,11 @@ public final class HostedGroups {
     return failures.values().stream().findFirst();
   }
 
+  /** Returns the groups whose replica has failed and does not run. */
+  public List<GroupId> listStoppedGroups() {
+    return failures.keySet().stream().filter(id -> !groups.containsKey(id)).toList();
+  }
+
   /** Describes why this node's disk cannot hold replicas at present, if it cannot. */
   public Optional<String> findDiskFailure() {
     return diskHealth.findFailure();

@@ -67,6 +67,7 @@ record QuorumDiagnosis(
     return Stream.of(
             Stream.of("no leader among " + group.replicas()),
             describeMissingVoters(voters).stream(),
+            describeStoppedReplicas().stream(),
             restarts)
         .flatMap(part -> part)
         .collect(joining("; "));
@@ -100,6 +101,24 @@ record QuorumDiagnosis(
     return 2 * silentVoters.size() < voters.size()
         ? Optional.empty()
         : Optional.of("a majority of its voters %s waits for %s".formatted(voters, silentVoters));
+  }
+
+  /** A damaged replica is rebuilt only while every other voter answers. */
+  private Optional<String> describeStoppedReplicas() {
+    List<String> nodes =
+        group.replicas().stream()
+            .filter(
+                node ->
+                    findAnswer(node)
+                        .filter(
+                            answer -> answer.getStoppedGroupsList().contains(group.group().value()))
+                        .isPresent())
+            .toList();
+    return nodes.size() < 2
+        ? nodes.stream().findAny().map("the replica on %s cannot start"::formatted)
+        : Optional.of(
+            "the replicas on %s cannot start and wait for an operator: repair one disk, or stop these nodes and run 'node remove --force' for each"
+                .formatted(nodes));
   }
 
   private List<String> listVoters() {
