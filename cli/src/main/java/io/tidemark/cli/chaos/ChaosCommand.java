@@ -43,7 +43,7 @@ public final class ChaosCommand extends BaseCommand {
       split = ",",
       paramLabel = "KIND",
       description =
-          "Default: all of ${COMPLETION-CANDIDATES}. The clock faults need faketime; full-disk and no-file-descriptors need prlimit.")
+          "Default: all of ${COMPLETION-CANDIDATES}. The clock faults need faketime; the faults that limit a resource need prlimit.")
   private List<FaultKind> faultKinds = List.of(FaultKind.values());
 
   @Option(

@@ -74,6 +74,9 @@ public final class ChaosRun {
           FaultKind.DROP_LARGE_PACKETS,
           FaultKind.DROP_LARGE_PACKETS_ON_LINKS,
           FaultKind.NO_FILE_DESCRIPTORS,
+          FaultKind.NO_THREADS,
+          FaultKind.READ_ONLY_DISK,
+          FaultKind.FOREIGN_PROCESS,
           FaultKind.CLOCK_OFF_BY_AN_HOUR);
 
   private static final int MAX_PARTIAL_FAULT_LAG_SECONDS = 10;

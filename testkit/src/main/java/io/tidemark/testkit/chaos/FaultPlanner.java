@@ -61,14 +61,14 @@ final class FaultPlanner {
     return switch (kind) {
       case KILL, PAUSE, KILL_CLUSTER, ROLLING_RESTART, RANDOM_PARTITION -> true;
       // The guarantees assume that the object store keeps what it acknowledged.
-      case EMPTY_DISK, OLD_DISK, CLOCK_SKEW -> role != OBJECT_STORE;
+      case EMPTY_DISK, OLD_DISK, CLOCK_SKEW, NO_THREADS, NO_FILE_DESCRIPTORS ->
+          role != OBJECT_STORE;
       case DEAD_NODE_AND_RESTART, DEAD_NODE_AND_CRASH -> role == NODE;
-      case FULL_DISK -> role == NODE || role == METADATA;
+      case FULL_DISK, READ_ONLY_DISK -> role == NODE || role == METADATA;
       case METADATA_ROLLBACK, METADATA_BIT_FLIP -> role == METADATA;
-      case NEW_PORT, CLONE, CLONE_DURING_PAUSE, ISOLATE, ONE_WAY_PARTITION ->
+      case NEW_PORT, CLONE, CLONE_DURING_PAUSE, FOREIGN_PROCESS, ISOLATE, ONE_WAY_PARTITION ->
           role != OBJECT_STORE && role != METADATA;
-      case CUT_FROM_NODES, ISOLATE_EXCEPT_METADATA, NO_FILE_DESCRIPTORS ->
-          role == PLACEMENT || role == COORDINATOR;
+      case CUT_FROM_NODES, ISOLATE_EXCEPT_METADATA -> role == PLACEMENT || role == COORDINATOR;
       case CLOCK_OFF_BY_AN_HOUR -> role == PLACEMENT;
       case CUT_LINKS, DROP_LARGE_PACKETS, DROP_LARGE_PACKETS_ON_LINKS -> role == NODE;
       case SWAPPED_PORTS, FLIPPED_BIT -> role == NODE;

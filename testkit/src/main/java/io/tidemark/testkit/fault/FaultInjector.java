@@ -51,6 +51,9 @@ public record FaultInjector(FaultCluster faultCluster, Fault fault) {
       case CLOCK_OFF_BY_AN_HOUR ->
           processFaults.skewClock(target, random.nextBoolean() ? 3600 : -3600);
       case NO_FILE_DESCRIPTORS -> processFaults.exhaustFileDescriptors(target);
+      case NO_THREADS -> processFaults.exhaustThreads(target);
+      case READ_ONLY_DISK -> processFaults.makeDiskReadOnly(target);
+      case FOREIGN_PROCESS -> identityFaults.startForeignProcess(target);
       case METADATA_ROLLBACK -> metadataFaults.rollBackQuorum(target);
       case METADATA_BIT_FLIP -> metadataFaults.flipLogBit(target, random);
       case KILL_CLUSTER -> processFaults.killCluster();

@@ -34,6 +34,27 @@ record IdentityFaults(FaultCluster faultCluster, Duration duration) {
     runClone(name, duration);
   }
 
+  /** Starts a process of another cluster, with the same name and metadata servers. It must exit. */
+  void startForeignProcess(String name) throws IOException, InterruptedException {
+    LocalCluster cluster = faultCluster.cluster();
+    Path directory = cluster.getDataDirectory(name).resolveSibling(name + ".foreign");
+    Path configFile = cluster.getConfigFile().resolveSibling("foreign.toml");
+    Files.writeString(
+        configFile,
+        Files.readString(cluster.getConfigFile())
+            .replace(cluster.loadConfig().clusterId(), "foreign"));
+    Process foreign = launchClone(name, directory, configFile);
+    try {
+      if (!foreign.waitFor(EXIT_TIMEOUT)) {
+        throw new TidemarkException(
+            "%s of another cluster has run for %d s".formatted(name, EXIT_TIMEOUT.toSeconds()));
+      }
+    } finally {
+      foreign.destroyForcibly().waitFor();
+    }
+    PathUtils.deleteDirectory(directory);
+  }
+
   /** Restarts the node {@code name} and another node, each on the previous port of the other. */
   void swapPorts(String name, Random random) {
     LocalCluster cluster = faultCluster.cluster();
@@ -56,7 +77,7 @@ record IdentityFaults(FaultCluster faultCluster, Duration duration) {
     Path cloneDirectory = cluster.getDataDirectory(name).resolveSibling(name + ".clone");
     cluster.pauseProcess(name);
     PathUtils.copyDirectory(cluster.getDataDirectory(name), cloneDirectory);
-    Process clone = launchClone(name, cloneDirectory);
+    Process clone = launchClone(name, cloneDirectory, cluster.getConfigFile());
     try {
       Thread.sleep(pauseDuration);
       cluster.resumeProcess(name);
@@ -74,14 +95,15 @@ record IdentityFaults(FaultCluster faultCluster, Duration duration) {
     }
   }
 
-  private Process launchClone(String name, Path dataDirectory) throws IOException {
+  private Process launchClone(String name, Path dataDirectory, Path configFile) throws IOException {
     LocalCluster cluster = faultCluster.cluster();
     ProcessSpec process = cluster.getProcess(name);
     int port = findFreePort();
     faultCluster.cloneNamesByPort().put(port, name);
     List<String> arguments = new ArrayList<>(cluster.listServerArguments(name));
     arguments.removeIf(
-        argument -> argument.matches("--(data-directory|listen|advertise|http-listen)=.*"));
+        argument -> argument.matches("--(cluster|data-directory|listen|advertise|http-listen)=.*"));
+    arguments.add("--cluster=" + configFile);
     arguments.add("--data-directory=" + dataDirectory);
     arguments.add("--listen=127.0.0.1:" + port);
     arguments.add("--http-listen=127.0.0.1:0");

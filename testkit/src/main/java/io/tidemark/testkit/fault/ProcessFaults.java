@@ -83,12 +83,43 @@ record ProcessFaults(LocalCluster cluster, Duration duration) {
     limitResource(name, "--nofile=3:");
   }
 
+  /**
+   * Lets the process map no further memory, such as a thread's stack, then restarts it. The limit
+   * on processes would not bind root.
+   */
+  void exhaustThreads(String name) throws InterruptedException {
+    limitResource(name, "--as=0:");
+  }
+
+  /**
+   * Lets the process create, rename and delete no file, then restarts it. Permissions do not bind
+   * root or open files, so writes fail as on a full disk.
+   */
+  void makeDiskReadOnly(String name) throws InterruptedException {
+    String directory = cluster.getDataDirectory(name).toString();
+    cluster.pauseProcess(name);
+    Programs.runProgram("chmod", "-R", "u-w", directory).getOutputOrThrow();
+    try {
+      applyLimit(name, "--fsize=0");
+      cluster.resumeProcess(name);
+      Thread.sleep(duration);
+      cluster.killProcess(name);
+    } finally {
+      Programs.runProgram("chmod", "-R", "u+w", directory).getOutputOrThrow();
+    }
+    cluster.startProcess(name);
+  }
+
   private void limitResource(String name, String limitOption) throws InterruptedException {
+    applyLimit(name, limitOption);
+    Thread.sleep(duration);
+    restartProcess(cluster.getProcess(name));
+  }
+
+  private void applyLimit(String name, String limitOption) {
     Programs.runProgram(
             "prlimit", "--pid=" + cluster.findHandle(name).orElseThrow().pid(), limitOption)
         .getOutputOrThrow();
-    Thread.sleep(duration);
-    restartProcess(cluster.getProcess(name));
   }
 
   void restartOnNewPort(String name) {
