@@ -11,6 +11,15 @@ public sealed interface CommitResult {
         && (cause instanceof TransactionConflictException || cause instanceof UnavailableException);
   }
 
+  /** Throws the cause unless the transaction is known to have committed. */
+  default void checkCommitted() {
+    switch (this) {
+      case Committed _ -> {}
+      case Aborted aborted -> throw aborted.cause();
+      case Unknown unknown -> throw unknown.cause();
+    }
+  }
+
   /** Every write is durable, and visible at and after {@code commitTs}. */
   record Committed(long commitTs) implements CommitResult {}
 

@@ -9,7 +9,6 @@ import io.tidemark.metadata.zookeeper.Document;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +25,7 @@ public final class ClusterVersion {
   private final Document<ClusterIdentity> identity;
   private final Membership membership;
   private final Election compactorElection;
-  private final AtomicInteger highestSeenNumber = new AtomicInteger();
+  private volatile ProtocolVersion activeVersion = ProtocolVersion.V1;
 
   /** {@code identity} must have been read. */
   ClusterVersion(
@@ -38,8 +37,15 @@ public final class ClusterVersion {
 
   /** Returns the active version without I/O. It may be stale, which is always safe. */
   public ProtocolVersion getActiveVersion() {
-    return ProtocolVersion.fromNumber(
-        highestSeenNumber.accumulateAndGet(identity.getCachedValue().formatVersion(), Math::max));
+    int number = identity.getCachedValue().formatVersion();
+    if (number > activeVersion.getNumber()) {
+      raiseVersion(number);
+    }
+    return activeVersion;
+  }
+
+  private synchronized void raiseVersion(int number) {
+    activeVersion = ProtocolVersion.fromNumber(Math.max(number, activeVersion.getNumber()));
   }
 
   /**

@@ -44,21 +44,23 @@ final class FoundOffsets {
   }
 
   boolean containsInterval(StreamOffsetsMessage interval) {
-    OffsetRange prefix = prefixes.get(new GroupId(interval.getGroup()));
-    return prefix != null && prefix.last() >= interval.getLastOffset();
+    return containsOffsets(
+        new GroupId(interval.getGroup()), interval.getFirstOffset(), interval.getLastOffset());
   }
 
   /** Returns whether {@code stream} has no hole up to the offset of its watermark. */
   boolean containsStream(StreamFlush stream) {
-    OffsetRange prefix = prefixes.get(stream.getGroup());
-    return prefix != null
-        && prefix.first() <= stream.firstOffset()
-        && prefix.last() >= stream.watermark().offset();
+    return containsOffsets(stream.getGroup(), stream.firstOffset(), stream.watermark().offset());
   }
 
   /** Returns a live view of the prefixes. */
   SortedMap<GroupId, OffsetRange> getPrefixes() {
     return Collections.unmodifiableSortedMap(prefixes);
+  }
+
+  private boolean containsOffsets(GroupId group, long firstOffset, long lastOffset) {
+    OffsetRange prefix = prefixes.get(group);
+    return prefix != null && prefix.first() <= firstOffset && prefix.last() >= lastOffset;
   }
 
   private void extendPrefix(GroupId group) {

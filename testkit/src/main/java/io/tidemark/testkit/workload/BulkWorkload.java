@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
-import io.tidemark.client.CommitResult;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.runtime.concurrent.ConcurrentCalls;
 import io.tidemark.runtime.config.ClusterConfig;
@@ -74,10 +73,7 @@ public final class BulkWorkload {
   }
 
   private void commitPayment(TidemarkClient client, Payment payment) {
-    switch (payment.commitWithRetries(client, _ -> {}, () -> {})) {
-      case CommitResult.Committed _ -> committedWrites.addAndGet(payment.getWriteCount());
-      case CommitResult.Aborted aborted -> throw aborted.cause();
-      case CommitResult.Unknown unknown -> throw unknown.cause();
-    }
+    payment.commitWithRetries(client, _ -> {}, () -> {}).checkCommitted();
+    committedWrites.addAndGet(payment.getWriteCount());
   }
 }

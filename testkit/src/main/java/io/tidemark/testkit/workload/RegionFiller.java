@@ -3,7 +3,6 @@ package io.tidemark.testkit.workload;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
 import io.tidemark.api.StateChecksum;
-import io.tidemark.client.CommitResult;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.runtime.concurrent.ConcurrentCalls;
 import io.tidemark.runtime.config.ClusterConfig;
@@ -56,10 +55,7 @@ public final class RegionFiller {
       entries.put(key, value);
       checksum = checksum.plus(StateChecksum.of(key.getBytes(), value.toByteArray()));
     }
-    return switch (client.runTransaction(transaction -> entries.forEach(transaction::put))) {
-      case CommitResult.Committed _ -> checksum;
-      case CommitResult.Aborted aborted -> throw aborted.cause();
-      case CommitResult.Unknown unknown -> throw unknown.cause();
-    };
+    client.runTransaction(transaction -> entries.forEach(transaction::put)).checkCommitted();
+    return checksum;
   }
 }
