@@ -123,7 +123,7 @@ public final class BackupMaintainer {
     backup.store().deleteObjects(List.of(backup.layout().generateProbeName()));
   }
 
-  /** Adds one compacted log, of at most one compaction interval. */
+  /** Adds one compacted log, normally of one compaction interval. */
   Backup compactNextSpan(Backup backup) {
     return compactor.compactNextSpan(backup, backup.getCheckpointTs());
   }

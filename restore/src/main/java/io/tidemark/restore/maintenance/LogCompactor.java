@@ -9,14 +9,12 @@ import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.CompactedManifest;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.FileReference;
+import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.Usage;
 import io.tidemark.restore.read.BackupReader;
-import io.tidemark.restore.sort.ExternalSorter;
-import io.tidemark.restore.sort.KeySample;
 import io.tidemark.restore.sort.RecordCursor;
 import io.tidemark.restore.sort.SortResources;
-import io.tidemark.runtime.concurrent.ThreadPool;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -51,10 +49,7 @@ final class LogCompactor {
   private final SortedFileWriter fileWriter;
   private final Duration logSpan;
 
-  /**
-   * {@code logSpan} is the most time that one compacted log covers, which bounds temporary disk
-   * space.
-   */
+  /** {@code logSpan} is the time that one compacted log normally covers. */
   LogCompactor(SortResources resources, SortedFileWriter fileWriter, Duration logSpan) {
 
     this.resources = resources;
@@ -88,7 +83,7 @@ final class LogCompactor {
 
   private Backup addLog(Backup backup, long limitTs) {
     long afterTs = backup.getCompactedTs();
-    long untilTs = Math.min(limitTs, Timestamps.plus(afterTs, logSpan));
+    long untilTs = chooseUntilTs(backup, limitTs);
     String directory = backup.layout().generateCompactedLogDirectory(afterTs, untilTs);
     var entry =
         CompactedLogEntry.newBuilder()
@@ -109,15 +104,16 @@ final class LogCompactor {
   /** Stores the log, records the ID of its manifest in {@code entry}, and returns its files. */
   private List<FileReference> writeLog(
       Backup backup, CompactedLogEntry.Builder entry, String directory) {
-    BackupReader.UncompactedLog log =
-        new BackupReader(backup, resources).sortUncompactedLog(entry.getUntilTs());
     var manifest =
         CompactedManifest.newBuilder()
             .setAfterTs(entry.getAfterTs())
-            .setUntilTs(entry.getUntilTs())
-            .setReplayState(log.replayState().toByteString());
-    try (ExternalSorter records = log.records()) {
-      manifest.addAllFiles(writeFiles(backup, records, new CompactedFileKind(directory)));
+            .setUntilTs(entry.getUntilTs());
+    try (var runs =
+        new SortedRunUploader(backup, resources, fileWriter, new CompactedFileKind(directory))) {
+      ReplayState state =
+          new BackupReader(backup, resources)
+              .scanUncompactedLog(entry.getUntilTs(), runs::addSequence);
+      manifest.setReplayState(state.toByteString()).addAllFiles(runs.finishUpload());
     }
     FileReference stored =
         BackupWrites.uploadFile(
@@ -129,24 +125,16 @@ final class LogCompactor {
     return manifest.getFilesList();
   }
 
-  private List<FileReference> writeFiles(
-      Backup backup, ExternalSorter records, CompactedFileKind kind) {
-    long totalBytes = KeySample.sumBytes(records.listSamples());
-    if (totalBytes == 0) {
-      return List.of();
-    }
-    // One slice for each thread, because the last file of a slice is not full.
-    long sliceBytes =
-        Math.max(
-            fileWriter.getBytesPerThread(), Math.ceilDiv(totalBytes, fileWriter.getThreadCount()));
-    try (var pool = new ThreadPool("write-log", fileWriter.getThreadCount())) {
-      return pool
-          .mapAll(
-              records.splitKeySpace(sliceBytes),
-              slice -> fileWriter.writeFiles(backup, records.openCursor(slice), slice, kind))
-          .stream()
-          .flatMap(List::stream)
-          .toList();
-    }
+  /**
+   * The next log covers one span, or all that the proof of the previous one had to read. So the
+   * segments of an outage, which each hold records of many spans, are read twice and not once for
+   * each span.
+   */
+  private long chooseUntilTs(Backup backup, long limitTs) {
+    List<CompactedLogEntry> logs = backup.window().getCompactedLogsList();
+    long spanEndTs = Timestamps.plus(backup.getCompactedTs(), logSpan);
+    return spanEndTs >= limitTs || logs.isEmpty()
+        ? Math.min(spanEndTs, limitTs)
+        : Math.clamp(backup.readReplayState(logs.getLast()).getScannedTs(), spanEndTs, limitTs);
   }
 }

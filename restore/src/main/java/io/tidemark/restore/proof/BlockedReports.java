@@ -62,8 +62,8 @@ final class BlockedReports {
     }
   }
 
-  boolean hasReports(GroupId group) {
-    return !getReports(group).isEmpty();
+  boolean hasReports() {
+    return reportsByGroup.values().stream().anyMatch(reports -> !reports.isEmpty());
   }
 
   /** Describes the hole that blocks the earliest segment's report. */

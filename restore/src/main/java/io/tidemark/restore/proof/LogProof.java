@@ -56,7 +56,8 @@ public final class LogProof {
   /** By node, the first segment whose delta could not be decoded since the node's last report. */
   private final Map<String, String> orphanedSegments = new TreeMap<>();
 
-  private boolean hasFoundGap;
+  /** The largest closed timestamp of any decoded report. */
+  private long scannedTs;
 
   /**
    * Starts a proof for the writes after {@code afterTs}.
@@ -171,7 +172,6 @@ public final class LogProof {
   private void decodeAndMergeReport(String segment, FlushReportMessage message) {
     List<FlushReport> reports = chains.decodeReports(message);
     if (reports.isEmpty() && !chains.hasDecoded(message)) {
-      hasFoundGap = true;
       orphanedSegments.putIfAbsent(message.getNode(), segment);
     }
     reports.forEach(report -> addDecodedReport(segment, report));
@@ -182,7 +182,7 @@ public final class LogProof {
     for (StreamFlush stream : report.streams()) {
       blockedReports.addStream(segment, report, simplifyStream(stream));
       mergeUnblockedReports(stream.getGroup());
-      hasFoundGap |= blockedReports.hasReports(stream.getGroup());
+      scannedTs = Math.max(scannedTs, stream.watermark().closedTs());
     }
   }
 
@@ -221,9 +221,9 @@ public final class LogProof {
         && footer.getIntervalsList().stream().noneMatch(storedOffsets::overlapsInterval);
   }
 
-  /** Returns whether a report was added before its parent or before earlier offsets of a stream. */
-  public boolean hasFoundGap() {
-    return hasFoundGap;
+  /** Returns whether a report still waits for its parent or for earlier offsets of a stream. */
+  public boolean hasOpenGap() {
+    return chains.hasWaitingDelta() || blockedReports.hasReports();
   }
 
   public long getProvenTs() {
@@ -291,7 +291,7 @@ public final class LogProof {
             .build();
     List<DecodedRun> runs = chains.listRuns();
     return () -> {
-      ReplayState.Builder state = offsets.toBuilder();
+      ReplayState.Builder state = offsets.toBuilder().setScannedTs(scannedTs);
       runs.forEach(run -> run.encodeRun(state));
       return state.build();
     };

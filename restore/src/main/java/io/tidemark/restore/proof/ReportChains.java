@@ -72,6 +72,10 @@ final class ReportChains {
     return run != null && run.containsSequence(message.getSequence());
   }
 
+  boolean hasWaitingDelta() {
+    return !waitingDeltasByParent.values().stream().allMatch(this::hasDecoded);
+  }
+
   private void addWaitingDelta(FlushReportMessage delta) {
     waitingDeltasByParent.put(new ReportId(delta.getRunId(), delta.getParentSequence()), delta);
     if (waitingDeltasByParent.size() > MAX_WAITING_DELTA_COUNT) {

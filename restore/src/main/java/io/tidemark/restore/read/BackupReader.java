@@ -32,14 +32,6 @@ import java.util.stream.Gatherers;
  * <p>A {@code ranges} argument is interpreted by {@link Backup#selectRanges}.
  */
 public final class BackupReader {
-  /**
-   * Every version after the compacted logs up to some time.
-   *
-   * @param records readable, and to be closed by the caller
-   * @param replayState belongs in the manifest of the compacted log that {@code records} become
-   */
-  public record UncompactedLog(ExternalSorter records, ReplayState replayState) {}
-
   private static final int PAGES_PER_THREAD = 4;
 
   private final Backup backup;
@@ -103,19 +95,16 @@ public final class BackupReader {
                         current, ranges, sorter::addSequence, scan -> scan.scanState(timestamp))));
   }
 
-  /** Sorts the versions from {@link Backup#getCompactedTs} up to {@code untilTs}. */
-  public UncompactedLog sortUncompactedLog(long untilTs) {
+  /**
+   * Passes the versions from {@link Backup#getCompactedTs} up to {@code untilTs} to {@code
+   * consumer}, as sorted sequences of blocks from any thread. They are proven complete only when it
+   * returns the replay state for the compacted log that they become.
+   */
+  public ReplayState scanUncompactedLog(long untilTs, Consumer<List<byte[]>> consumer) {
     ReplayState.Builder state = ReplayState.newBuilder();
-    ExternalSorter records =
-        fillSorter(
-            VersionPolicy.ALL,
-            sorter ->
-                runScan(
-                    backup,
-                    KeyRanges.ALL,
-                    sorter::addSequence,
-                    scan -> state.mergeFrom(scan.scanUncompactedLog(untilTs))));
-    return new UncompactedLog(records, state.build());
+    runScan(
+        backup, KeyRanges.ALL, consumer, scan -> state.mergeFrom(scan.scanUncompactedLog(untilTs)));
+    return state.build();
   }
 
   /**

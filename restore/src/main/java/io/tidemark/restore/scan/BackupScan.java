@@ -95,7 +95,7 @@ public final class BackupScan {
     return scanSegments(
             new RecordFilter(ranges, afterTs, untilTs),
             Strictness.NEEDED_OBJECTS,
-            scan -> scan.isComplete() && !scan.hasFoundGap())
+            scan -> scan.isComplete() && !scan.hasOpenGap())
         .get();
   }
 

@@ -165,8 +165,8 @@ final class SegmentScan {
     return proof.getProvenTs() >= filter.untilTs();
   }
 
-  boolean hasFoundGap() {
-    return proof.hasFoundGap();
+  boolean hasOpenGap() {
+    return proof.hasOpenGap();
   }
 
   boolean isComplete() {

@@ -119,10 +119,8 @@ class ReadGuardsTest {
     group.flushSegment();
     backup.publishCheckpoint(untilTs);
 
-    BackupReader.UncompactedLog log = createReader().sortUncompactedLog(untilTs);
-    log.records().close();
-
-    assertThat(log.replayState().getLastSegment()).isEqualTo(covered);
+    assertThat(createReader().scanUncompactedLog(untilTs, _ -> {}).getLastSegment())
+        .isEqualTo(covered);
   }
 
   private static LogProof createProof(OffsetRange published) {

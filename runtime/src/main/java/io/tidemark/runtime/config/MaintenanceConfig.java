@@ -7,8 +7,8 @@ import java.util.List;
 /**
  * The {@code [maintenance]} section, which the compactor reads.
  *
- * @param compactionInterval how often segments are compacted, and the most time that one compacted
- *     log covers
+ * @param compactionInterval how often segments are compacted, and the time that one compacted log
+ *     normally covers
  * @param snapshotInterval the most time between two snapshots; a shorter task retention overrides
  *     it
  * @param gracePeriod how long an object stays after the window has stopped naming it. It should
