@@ -100,7 +100,7 @@ class KvServiceTest {
 
   @Test
   void committingHolderPassesALockedHotKeyWhoseReadsStillTimeOut() throws Exception {
-    Key key = Key.ofUtf8("hot");
+    Key key = Key.ofUtf8("contended");
     var reserve = ReserveKeyRequest.newBuilder().setKey(key.toByteString());
     var release = ReleaseKeyRequest.newBuilder().setKey(key.toByteString());
     String leader = cluster.awaitLeader(GROUP);
