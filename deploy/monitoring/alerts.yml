@@ -146,7 +146,7 @@ groups:
           summary: "Task {{ $labels.task }} has over an hour of uncompacted log, which slows a restore."
           runbook: "docs/runbook.md#processes"
 
-      # A snapshot is due at 0.39. A small snapshot with a high write rate passes 1 only briefly.
+      # A snapshot is due at 0.325. A small snapshot with a high write rate passes 1 only briefly.
       - alert: TidemarkSnapshotLagging
         expr: max by (task) (tidemark_compactor_snapshot_log_ratio) > 1
         for: 1h

@@ -42,7 +42,7 @@ public final class BackupMaintainer {
   private final MaintenanceConfig config;
   private final InstantSource clock;
   private final LogCompactor compactor;
-  private final SnapshotBuilder snapshotBuilder;
+  private final FileOperations operations;
 
   /**
    * Creates a maintainer whose operations each buffer output files in up to a quarter of the heap.
@@ -56,11 +56,15 @@ public final class BackupMaintainer {
       SortResources resources,
       long fileBufferBytes,
       InstantSource clock) {
+    this(config, new StoredFileOperations(resources, fileBufferBytes), clock);
+  }
+
+  public BackupMaintainer(
+      MaintenanceConfig config, FileOperations operations, InstantSource clock) {
     this.config = config;
     this.clock = clock;
-    var fileWriter = new SortedFileWriter(fileBufferBytes, resources.threadCount());
-    compactor = new LogCompactor(resources, fileWriter, config.compactionInterval());
-    snapshotBuilder = new SnapshotBuilder(resources.temporaryDirectory(), fileWriter);
+    this.operations = operations;
+    compactor = new LogCompactor(operations, config.compactionInterval());
   }
 
   /** Compacts the log up to the checkpoint of {@code backup}. */
@@ -74,7 +78,7 @@ public final class BackupMaintainer {
   }
 
   Backup addSnapshot(Backup backup, long snapshotTs) {
-    return snapshotBuilder.addSnapshot(backup, snapshotTs);
+    return SnapshotBuilder.addSnapshot(backup, snapshotTs, operations);
   }
 
   /**
@@ -137,7 +141,7 @@ public final class BackupMaintainer {
    * Retires the snapshots that {@code policy} finds redundant. Readers stop using them at once, so
    * it first reads every byte of what then serves their times.
    */
-  static Backup thinSnapshots(Backup backup, SnapshotPolicy policy) {
+  Backup thinSnapshots(Backup backup, SnapshotPolicy policy) {
     if (backup.window().getSnapshotsCount() < 3) {
       return backup;
     }
@@ -151,7 +155,8 @@ public final class BackupMaintainer {
               UnaryOperator<Window> transition =
                   window -> WindowTransitions.thinSnapshots(window, policy, redundant);
               var check =
-                  new ReplacementCheck(current.withWindow(transition.apply(current.window())));
+                  new ReplacementCheck(
+                      current.withWindow(transition.apply(current.window())), operations);
               redundant.forEach(snapshot -> check.checkState(snapshot.getSnapshotTs()));
               return BackupWrites.updateWindow(current, transition);
             });
@@ -194,7 +199,8 @@ public final class BackupMaintainer {
         current -> {
           List<Retirement> expired =
               listExpiredRetirements(current).stream().filter(isSelected).toList();
-          Usage deleted = new ObjectGarbageCollector(current).deleteRetiredObjects(expired);
+          Usage deleted =
+              new ObjectGarbageCollector(current, operations).deleteRetiredObjects(expired);
           var _ =
               BackupWrites.updateWindow(
                   current,
@@ -205,13 +211,13 @@ public final class BackupMaintainer {
 
   /** Checks each snapshot from {@code fromTs} on, and deletes the objects that it does not use. */
   @CanIgnoreReturnValue
-  static Usage deleteSurplusObjects(Backup backup, long fromTs) {
+  Usage deleteSurplusObjects(Backup backup, long fromTs) {
     return backup.readWithCurrentWindow(
         current ->
             Usage.sumAll(
                 current.window().getSnapshotsList().stream()
                     .filter(snapshot -> snapshot.getSnapshotTs() >= fromTs)
-                    .map(new ObjectGarbageCollector(current)::deleteSurplusObjects)));
+                    .map(new ObjectGarbageCollector(current, operations)::deleteSurplusObjects)));
   }
 
   private static void checkRetention(

@@ -1,23 +1,14 @@
 package io.tidemark.restore.maintenance;
 
-import io.tidemark.api.KeyRange;
 import io.tidemark.api.Timestamps;
-import io.tidemark.archive.format.BlockFileWriter;
-import io.tidemark.archive.format.SealedFile;
-import io.tidemark.archive.proto.CompactedFooter;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.CompactedManifest;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.FileReference;
-import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.Usage;
-import io.tidemark.restore.read.BackupReader;
-import io.tidemark.restore.sort.RecordCursor;
-import io.tidemark.restore.sort.SortResources;
 import java.time.Duration;
 import java.util.List;
-import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,33 +18,12 @@ import org.slf4j.LoggerFactory;
 final class LogCompactor {
   private static final Logger logger = LoggerFactory.getLogger(LogCompactor.class);
 
-  private record CompactedFileKind(String directory) implements SortedFileWriter.FileKind {
-    @Override
-    public boolean advanceCursor(RecordCursor cursor) {
-      return cursor.advanceRecord();
-    }
-
-    @Override
-    public SealedFile sealFile(BlockFileWriter writer, KeyRange range) {
-      return writer.sealFile(
-          FileFooter.newBuilder().setCompacted(CompactedFooter.getDefaultInstance()));
-    }
-
-    @Override
-    public String generateName() {
-      return directory + UUID.randomUUID() + ".compacted";
-    }
-  }
-
-  private final SortResources resources;
-  private final SortedFileWriter fileWriter;
+  private final FileOperations operations;
   private final Duration logSpan;
 
   /** {@code logSpan} is the time that one compacted log normally covers. */
-  LogCompactor(SortResources resources, SortedFileWriter fileWriter, Duration logSpan) {
-
-    this.resources = resources;
-    this.fileWriter = fileWriter;
+  LogCompactor(FileOperations operations, Duration logSpan) {
+    this.operations = operations;
     this.logSpan = logSpan;
   }
 
@@ -104,17 +74,14 @@ final class LogCompactor {
   /** Stores the log, records the ID of its manifest in {@code entry}, and returns its files. */
   private List<FileReference> writeLog(
       Backup backup, CompactedLogEntry.Builder entry, String directory) {
+    FileOperations.LogContent content =
+        operations.writeLogFiles(backup, entry.getUntilTs(), directory);
     var manifest =
         CompactedManifest.newBuilder()
             .setAfterTs(entry.getAfterTs())
-            .setUntilTs(entry.getUntilTs());
-    try (var runs =
-        new SortedRunUploader(backup, resources, fileWriter, new CompactedFileKind(directory))) {
-      ReplayState state =
-          new BackupReader(backup, resources)
-              .scanUncompactedLog(entry.getUntilTs(), runs::addSequence);
-      manifest.setReplayState(state.toByteString()).addAllFiles(runs.finishUpload());
-    }
+            .setUntilTs(entry.getUntilTs())
+            .setReplayState(content.replayState().toByteString())
+            .addAllFiles(content.files());
     FileReference stored =
         BackupWrites.uploadFile(
             backup,

@@ -22,22 +22,22 @@ import java.util.function.Predicate;
  * Decides which operations of a {@link BackupMaintainer} are due, from the state in storage. Each
  * step returns the resulting backup, and may run concurrently with the others.
  */
-record MaintenanceSchedule(
+public record MaintenanceSchedule(
     BackupMaintainer maintainer, MaintenanceConfig config, InstantSource clock) {
   /** Returns whether a compaction interval with a publish has passed since the compacted time. */
-  boolean isCompactionDue(Backup backup) {
+  public boolean isCompactionDue(Backup backup) {
     long dueTs = Timestamps.plus(backup.getCompactedTs(), config.compactionInterval());
     return backup.getCompactedTs() < backup.getCheckpointTs()
         && !clock.instant().isBefore(Timestamps.toInstant(dueTs));
   }
 
   /** Adds one compacted log if it is due, and then applies the task's retention. */
-  Backup runLogStep(Backup backup) {
+  public Backup runLogStep(Backup backup) {
     return applyRetention(isCompactionDue(backup) ? maintainer.compactNextSpan(backup) : backup);
   }
 
   /** Deletes the segments whose grace period has ended, and retires abandoned uploads. */
-  Backup runSegmentDeletionStep(Backup backup) {
+  public Backup runSegmentDeletionStep(Backup backup) {
     return BackupMaintainer.retireAbandonedDirectories(
         deleteExpiredObjects(backup, Retirement::hasSegmentsUntilTs));
   }
@@ -46,7 +46,7 @@ record MaintenanceSchedule(
    * Deletes the snapshots and logs whose grace period has ended. It can take hours, because it
    * reads the snapshot that replaces them.
    */
-  Backup runDirectoryDeletionStep(Backup backup) {
+  public Backup runDirectoryDeletionStep(Backup backup) {
     return deleteExpiredObjects(backup, Retirement::hasDirectory);
   }
 
@@ -56,8 +56,8 @@ record MaintenanceSchedule(
   }
 
   /** Retires the snapshots that are redundant. */
-  Backup runThinningStep(Backup backup) {
-    return BackupMaintainer.thinSnapshots(backup, createPolicy(backup));
+  public Backup runThinningStep(Backup backup) {
+    return maintainer.thinSnapshots(backup, createPolicy(backup));
   }
 
   private Backup deleteExpiredObjects(Backup backup, Predicate<Retirement> isSelected) {
@@ -70,7 +70,7 @@ record MaintenanceSchedule(
   }
 
   /** Adds a snapshot if one is due, and deletes the objects that it does not use. */
-  Backup runSnapshotStep(Backup backup) {
+  public Backup runSnapshotStep(Backup backup) {
     if (backup.window().getCompactedLogsCount() == 0) {
       return backup;
     }
@@ -88,7 +88,7 @@ record MaintenanceSchedule(
         .anyMatch(object -> backup.layout().isSnapshotObjectName(newestTs, object.name()))) {
       List<SnapshotEntry> snapshots = current.window().getSnapshotsList();
       // A slow builder can have added objects to the previous snapshot after its cleanup.
-      BackupMaintainer.deleteSurplusObjects(
+      maintainer.deleteSurplusObjects(
           current, snapshots.get(Math.max(0, snapshots.size() - 2)).getSnapshotTs());
     }
     return current;

@@ -59,10 +59,10 @@ final class ObjectGarbageCollector {
   private final ReplacementCheck replacements;
 
   /** The window of {@code backup} must have been read from its store. */
-  ObjectGarbageCollector(Backup backup) {
+  ObjectGarbageCollector(Backup backup, FileOperations operations) {
     this.backup = backup;
     this.window = backup.window();
-    this.replacements = new ReplacementCheck(backup);
+    this.replacements = new ReplacementCheck(backup, operations);
   }
 
   /**

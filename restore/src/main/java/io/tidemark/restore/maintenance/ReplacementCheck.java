@@ -1,6 +1,5 @@
 package io.tidemark.restore.maintenance;
 
-import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.FileReference;
@@ -23,14 +22,13 @@ import java.util.stream.Stream;
 final class ReplacementCheck {
   private static final int PARALLEL_FILE_READS = 16;
 
-  /** About 4 MiB. */
-  private static final int BLOCKS_PER_REQUEST = 64;
-
   private final Backup backup;
+  private final FileOperations operations;
   private final NavigableMap<Long, CompactedLogEntry> logsByUntilTs = new TreeMap<>();
   private final Set<String> checkedManifests = new HashSet<>();
 
-  ReplacementCheck(Backup backup) {
+  ReplacementCheck(Backup backup, FileOperations operations) {
+    this.operations = operations;
     this.backup = backup;
     backup.window().getCompactedLogsList().forEach(log -> logsByUntilTs.put(log.getUntilTs(), log));
   }
@@ -80,13 +78,7 @@ final class ReplacementCheck {
   }
 
   private FileReference readFile(FileReference file) {
-    BlockFileReader reader = backup.openFile(file);
-    int blockCount = reader.getFooter().getBlocksCount();
-    for (int index = 0; index < blockCount; index += BLOCKS_PER_REQUEST) {
-      reader
-          .readBlocks(index, Math.min(blockCount, index + BLOCKS_PER_REQUEST))
-          .forEachRemaining(_ -> {});
-    }
+    operations.checkFile(backup, file);
     return file;
   }
 }

@@ -67,18 +67,21 @@ final class SnapshotBuilder {
    * Adds a snapshot at {@code snapshotTs}, up to which the log must be compacted, unless the window
    * has one that is at least as new. Returns the resulting backup.
    */
-  Backup addSnapshot(Backup backup, long snapshotTs) {
+  static Backup addSnapshot(Backup backup, long snapshotTs, FileOperations operations) {
     try {
       // A concurrent run may delete this run's inputs or outputs.
       return backup.readWithCurrentWindow(
           current ->
-              isObsolete(current, snapshotTs) ? current : buildSnapshot(current, snapshotTs));
+              isObsolete(current, snapshotTs)
+                  ? current
+                  : BackupWrites.addSnapshot(
+                      current, operations.writeSnapshot(current, snapshotTs)));
     } catch (ObsoleteSnapshotException _) {
       return BackupWrites.reopenBackup(backup);
     }
   }
 
-  private Backup buildSnapshot(Backup backup, long snapshotTs) {
+  SnapshotEntry writeSnapshot(Backup backup, long snapshotTs) {
     var state = new CompactedState(backup, snapshotTs);
     var parts = new SnapshotParts(backup, snapshotTs);
     long sliceBytes =
@@ -99,7 +102,7 @@ final class SnapshotBuilder {
         slices.size(),
         backup.layout().task(),
         Timestamps.format(snapshotTs));
-    return BackupWrites.addSnapshot(backup, entry);
+    return entry;
   }
 
   /** Returns false if no part of {@code slice} was missing. */

@@ -28,9 +28,9 @@ record SnapshotPolicy(Duration maxInterval) {
    * #BUILDS_PER_KEPT_SNAPSHOT} steps, each rounded up to a whole log, fit in {@link
    * #MAX_LOG_RATIO}.
    */
-  private static final double DUE_LOG_RATIO = 0.39;
+  private static final double DUE_LOG_RATIO = 0.325;
 
-  private static final int BUILDS_PER_KEPT_SNAPSHOT = 5;
+  private static final int BUILDS_PER_KEPT_SNAPSHOT = 6;
 
   /** The requests for a smaller log take as long as the transfer of this size. */
   private static final long MIN_LOG_BYTES = 512 << 10;

@@ -20,17 +20,17 @@ class SnapshotPolicyTest {
 
   @Test
   void snapshotIsDueBySizeOfTheLog() {
-    assertThat(policy.listDueTimes(createWindow(38, ONE_PERCENT, 0).build())).isEmpty();
-    assertThat(policy.listDueTimes(createWindow(100, ONE_PERCENT, 0).build()))
-        .containsExactly(getTimestamp(39), getTimestamp(78));
-    assertThat(policy.listDueTimes(createWindow(100, ONE_PERCENT, 0, 39).build()))
-        .containsExactly(getTimestamp(78));
+    assertThat(policy.listDueTimes(createWindow(32, ONE_PERCENT, 0).build())).isEmpty();
+    assertThat(policy.listDueTimes(createWindow(90, ONE_PERCENT, 0).build()))
+        .containsExactly(getTimestamp(33), getTimestamp(66));
+    assertThat(policy.listDueTimes(createWindow(90, ONE_PERCENT, 0, 33).build()))
+        .containsExactly(getTimestamp(66));
   }
 
   @Test
   void backlogOfSnapshotsKeepsTheBoundOnEveryTime() {
     assertThat(policy.listDueTimes(createWindow(2500, ONE_PERCENT, 0).build()).last())
-        .isEqualTo(getTimestamp(195));
+        .isEqualTo(getTimestamp(198));
   }
 
   @Test
