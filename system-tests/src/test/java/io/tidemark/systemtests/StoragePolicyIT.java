@@ -1,5 +1,6 @@
 package io.tidemark.systemtests;
 
+import io.tidemark.archive.storage.ObjectSummary;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -50,6 +51,10 @@ import tools.jackson.databind.JsonNode;
 class StoragePolicyIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final String TASK = "payments";
+  private static final String ADMIN_POLICY =
+      """
+      {"Version":"2012-10-17","Statement":[{"Effect":"Allow","Action":"s3:*","Resource":"arn:aws:s3:::tidemark*"}]}
+      """;
 
   @RegisterExtension
   static final ClusterExtension fixture =
@@ -170,21 +175,7 @@ class StoragePolicyIT {
   })
   void roleCannotWriteTheObjectsOfOthersOrDeleteHistory(String role, String unwritableNames)
       throws IOException {
-    Map<String, String> session = assumeRole(readPolicy(role));
-    S3Settings settings = S3Settings.fromEnvironment(fixture.getCluster().getEnvironment());
-    var credentials =
-        StaticCredentialsProvider.create(
-            AwsSessionCredentials.create(
-                session.get("AWS_ACCESS_KEY_ID"),
-                session.get("AWS_SECRET_ACCESS_KEY"),
-                session.get("AWS_SESSION_TOKEN")));
-    try (S3Client client =
-        S3Client.builder()
-            .endpointOverride(settings.endpoint())
-            .region(Region.of(settings.region()))
-            .forcePathStyle(true)
-            .credentialsProvider(credentials)
-            .build()) {
+    try (S3Client client = openClient(readPolicy(role))) {
       for (String name : Splitter.on(' ').split(unwritableNames)) {
         assertDenied(
             name,
@@ -198,6 +189,59 @@ class StoragePolicyIT {
             name, key -> client.deleteObject(delete -> delete.bucket("tidemark").key(key)));
       }
     }
+  }
+
+  @Test
+  void versioningKeepsASegmentThatNodeCredentialsOverwrite() throws IOException {
+    fixture.getCluster().stopProcess("compactor-1");
+    try (S3Client admin = openClient(ADMIN_POLICY);
+        S3Client node = openClient(readPolicy("node"))) {
+      admin.putBucketVersioning(
+          put -> put.bucket("tidemark").versioningConfiguration(versioning -> versioning.status("Enabled")));
+      String before = store.listObjects(layout.getLogDirectory()).map(ObjectSummary::name).reduce("", (_, last) -> last);
+      fixture.getCli().run("kv", "put", "other-account", "1").assertSuccess();
+      fixture.getCli().run("task", "wait", TASK, "--until=now").assertSuccess();
+      String key = "backup/" + store.listObjects(layout.getLogDirectory(), before).findFirst().orElseThrow().name();
+      String original = node.headObject(head -> head.bucket("tidemark").key(key)).versionId();
+
+      String overwrite =
+          node.putObject(put -> put.bucket("tidemark").key(key), RequestBody.fromString("other")).versionId();
+
+      runOnBackup(readPolicy("reader"), "backup", "verify").assertFailure(ExitCode.DAMAGED_BACKUP, key.substring(key.lastIndexOf('/')));
+      assertThatThrownBy(() -> node.deleteObject(delete -> delete.bucket("tidemark").key(key).versionId(original)))
+          .isInstanceOfSatisfying(S3Exception.class, e -> assertThat(e.statusCode()).isEqualTo(403));
+      admin.deleteObject(delete -> delete.bucket("tidemark").key(key).versionId(overwrite));
+      runOnBackup(readPolicy("reader"), "backup", "verify").assertSuccess();
+    } finally {
+      fixture.getCluster().startProcess("compactor-1");
+    }
+  }
+
+  @Test
+  void minioRefusesAPolicyThatRequiresIfNoneMatch() throws IOException {
+    String policy =
+        readPolicy("node")
+            .replace(
+                "\"Action\":\"s3:PutObject\"",
+                "\"Action\":\"s3:PutObject\",\"Condition\":{\"Null\":{\"s3:if-none-match\":\"false\"}}");
+
+    assertThatThrownBy(() -> assumeRole(policy)).hasMessageContaining("s3:if-none-match");
+  }
+
+  private static S3Client openClient(String policy) {
+    Map<String, String> session = assumeRole(policy);
+    S3Settings settings = S3Settings.fromEnvironment(fixture.getCluster().getEnvironment());
+    return S3Client.builder()
+        .endpointOverride(settings.endpoint())
+        .region(Region.of(settings.region()))
+        .forcePathStyle(true)
+        .credentialsProvider(
+            StaticCredentialsProvider.create(
+                AwsSessionCredentials.create(
+                    session.get("AWS_ACCESS_KEY_ID"),
+                    session.get("AWS_SECRET_ACCESS_KEY"),
+                    session.get("AWS_SESSION_TOKEN"))))
+        .build();
   }
 
   private static void assertDenied(String name, Consumer<String> request) {
