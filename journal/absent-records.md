@@ -20,6 +20,9 @@ It must also decrypt the newest snapshot's manifest, or a node of 0.4.0 that had
 made that key legal. The owner stores the same result, so that a later `keyset add` extends it instead of replacing it. A task
 with no object at all permits nothing until the owner records its key. A writer does all this once; the owner sends one GET in 10 s.
 
+An encrypted task of a real 0.4.0 cluster was restarted on this code with a foreign keyset on every server. Nothing was written, and
+status named the nodes and the missing key. With the right keyset back, the owner recorded the key and the export had every write.
+
 ## A command in a copy of the storage
 
 An owner whose URL led to a copy wrote a removal there and deleted the registration. In a test on a cluster, the original stayed

@@ -20,7 +20,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.apache.curator.test.InstanceSpec;
 import org.apache.curator.test.TestingServer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -192,20 +191,7 @@ class IdentityTest {
   }
 
   private TestingServer startZooKeeper(String directoryName, int port) throws Exception {
-    Map<String, Object> properties =
-        Map.of("clientPortAddress", "127.0.0.1", "admin.enableServer", "false");
-    var spec =
-        new InstanceSpec(
-            directory.resolve(directoryName).toFile(),
-            port,
-            -1,
-            -1,
-            false,
-            -1,
-            /* tickTime= */ 500,
-            -1,
-            properties,
-            "127.0.0.1");
-    return resources.register(new TestingServer(spec, /* start= */ true));
+    return resources.register(
+        TestZooKeeper.startServer(directory.resolve(directoryName), port, /* tickMillis= */ 500));
   }
 }

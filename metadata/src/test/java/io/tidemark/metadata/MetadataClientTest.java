@@ -42,7 +42,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.apache.curator.test.InstanceSpec;
 import org.apache.curator.test.TestingServer;
 import org.apache.zookeeper.ZooDefs.OpCode;
 import org.junit.jupiter.api.AfterEach;
@@ -80,13 +79,7 @@ class MetadataClientTest {
 
   @BeforeEach
   void startServer(@TempDir Path directory) throws Exception {
-    Map<String, Object> properties =
-        Map.of("clientPortAddress", "127.0.0.1", "admin.enableServer", "false");
-    server =
-        new TestingServer(
-            new InstanceSpec(
-                directory.toFile(), -1, -1, -1, false, -1, -1, -1, properties, "127.0.0.1"),
-            true);
+    server = TestZooKeeper.startServer(directory);
     first = connectClient("test");
     second = connectClient("test");
   }

@@ -1,6 +1,5 @@
 package io.tidemark.systemtests;
 
-import io.tidemark.archive.storage.ObjectSummary;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -12,6 +11,7 @@ import io.tidemark.api.TaskName;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectSummary;
 import io.tidemark.archive.storage.S3Settings;
 import io.tidemark.cli.command.ExitCode;
 import io.tidemark.launcher.LocalCluster;
@@ -197,19 +197,37 @@ class StoragePolicyIT {
     try (S3Client admin = openClient(ADMIN_POLICY);
         S3Client node = openClient(readPolicy("node"))) {
       admin.putBucketVersioning(
-          put -> put.bucket("tidemark").versioningConfiguration(versioning -> versioning.status("Enabled")));
-      String before = store.listObjects(layout.getLogDirectory()).map(ObjectSummary::name).reduce("", (_, last) -> last);
+          put ->
+              put.bucket("tidemark")
+                  .versioningConfiguration(versioning -> versioning.status("Enabled")));
+      String before =
+          store
+              .listObjects(layout.getLogDirectory())
+              .map(ObjectSummary::name)
+              .reduce("", (_, last) -> last);
       fixture.getCli().run("kv", "put", "other-account", "1").assertSuccess();
       fixture.getCli().run("task", "wait", TASK, "--until=now").assertSuccess();
-      String key = "backup/" + store.listObjects(layout.getLogDirectory(), before).findFirst().orElseThrow().name();
+      String key =
+          "backup/"
+              + store
+                  .listObjects(layout.getLogDirectory(), before)
+                  .findFirst()
+                  .orElseThrow()
+                  .name();
       String original = node.headObject(head -> head.bucket("tidemark").key(key)).versionId();
 
       String overwrite =
-          node.putObject(put -> put.bucket("tidemark").key(key), RequestBody.fromString("other")).versionId();
+          node.putObject(put -> put.bucket("tidemark").key(key), RequestBody.fromString("other"))
+              .versionId();
 
-      runOnBackup(readPolicy("reader"), "backup", "verify").assertFailure(ExitCode.DAMAGED_BACKUP, key.substring(key.lastIndexOf('/')));
-      assertThatThrownBy(() -> node.deleteObject(delete -> delete.bucket("tidemark").key(key).versionId(original)))
-          .isInstanceOfSatisfying(S3Exception.class, e -> assertThat(e.statusCode()).isEqualTo(403));
+      runOnBackup(readPolicy("reader"), "backup", "verify")
+          .assertFailure(ExitCode.DAMAGED_BACKUP, key.substring(key.lastIndexOf('/')));
+      assertThatThrownBy(
+              () ->
+                  node.deleteObject(
+                      delete -> delete.bucket("tidemark").key(key).versionId(original)))
+          .isInstanceOfSatisfying(
+              S3Exception.class, e -> assertThat(e.statusCode()).isEqualTo(403));
       admin.deleteObject(delete -> delete.bucket("tidemark").key(key).versionId(overwrite));
       runOnBackup(readPolicy("reader"), "backup", "verify").assertSuccess();
     } finally {

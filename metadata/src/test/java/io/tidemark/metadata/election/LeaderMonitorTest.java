@@ -4,16 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tidemark.metadata.TestZooKeeper;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.curator.test.InstanceSpec;
 import org.apache.curator.test.TestingServer;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.data.Stat;
@@ -35,13 +34,7 @@ class LeaderMonitorTest implements ElectionListener {
 
   @BeforeEach
   void electLeader(@TempDir Path directory) throws Exception {
-    Map<String, Object> properties =
-        Map.of("clientPortAddress", "127.0.0.1", "admin.enableServer", "false");
-    server =
-        new TestingServer(
-            new InstanceSpec(
-                directory.toFile(), -1, -1, -1, false, -1, -1, -1, properties, "127.0.0.1"),
-            true);
+    server = TestZooKeeper.startServer(directory);
     session = new ZooKeeperSession(List.of(server.getConnectString()), null, TIMEOUT);
     election = new Election(session, "/election");
     var stat = new Stat();

@@ -8,6 +8,7 @@ import com.google.common.io.Closer;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.proto.ProbeDutiesRequest;
 import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.TestZooKeeper;
 import io.tidemark.metadata.election.ElectionListener;
 import io.tidemark.metadata.election.Term;
 import io.tidemark.metadata.topology.MemberRole;
@@ -24,8 +25,6 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
-import org.apache.curator.test.InstanceSpec;
-import org.apache.curator.test.TestingServer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,12 +64,7 @@ class TermWatchdogTest {
 
   @BeforeEach
   void startLeaderAndStandby() throws Exception {
-    Map<String, Object> properties =
-        Map.of("clientPortAddress", "127.0.0.1", "admin.enableServer", "false");
-    var spec =
-        new InstanceSpec(
-            directory.toFile(), -1, -1, -1, false, -1, -1, -1, properties, "127.0.0.1");
-    String address = resources.register(new TestingServer(spec, true)).getConnectString();
+    String address = resources.register(TestZooKeeper.startServer(directory)).getConnectString();
     var config = ClusterConfig.create("test", List.of(address), List.of(), List.of());
     metadata = MetadataClient.connect(config, TIMEOUT, TIMEOUT);
     resources.register(metadata::close);
