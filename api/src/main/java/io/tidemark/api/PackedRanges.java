@@ -44,6 +44,21 @@ final class PackedRanges extends AbstractList<KeyRange> implements RandomAccess 
     return new PackedRanges(newBounds);
   }
 
+  /** Returns whether one of the ranges, which must be sorted and disjoint, contains {@code key}. */
+  boolean containsKey(Key key) {
+    int lowIndex = 0;
+    int highIndex = size();
+    while (lowIndex < highIndex) {
+      int middleIndex = (lowIndex + highIndex) >>> 1;
+      if (bounds.compareKey(key, 2 * middleIndex) < 0) {
+        highIndex = middleIndex;
+      } else {
+        lowIndex = middleIndex + 1;
+      }
+    }
+    return lowIndex > 0 && get(lowIndex - 1).contains(key);
+  }
+
   boolean hasEqualRange(int index, PackedRanges other, int otherIndex) {
     return bounds.hasEqualKey(2 * index, other.bounds, 2 * otherIndex)
         && bounds.hasEqualKey(2 * index + 1, other.bounds, 2 * otherIndex + 1);

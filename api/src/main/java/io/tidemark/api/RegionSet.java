@@ -61,7 +61,7 @@ public final class RegionSet implements Iterable<KeyRange> {
     if (isEmpty()) {
       return of(region);
     }
-    int chunkIndex = findChunkIndex(region);
+    int chunkIndex = findChunkIndex(region.startKey());
     PackedRanges regions = chunks.get(chunkIndex).regions();
     int index = SortedRanges.findFirstEndingAfter(regions, region.startKey());
     if (index < regions.size()) {
@@ -73,7 +73,7 @@ public final class RegionSet implements Iterable<KeyRange> {
   /** Returns this set minus {@code region}, which must be a member. */
   public RegionSet without(KeyRange region) {
     checkArgument(findOverlapping(region).contains(region), "region %s is not in the set", region);
-    int chunkIndex = findChunkIndex(region);
+    int chunkIndex = findChunkIndex(region.startKey());
     PackedRanges regions = chunks.get(chunkIndex).regions();
     int index = SortedRanges.findFirstEndingAfter(regions, region.startKey());
     return replaceChunk(chunkIndex, regions.withoutRange(index));
@@ -130,10 +130,15 @@ public final class RegionSet implements Iterable<KeyRange> {
     return new Difference(removed, added);
   }
 
+  /** Returns whether a region contains {@code key}. Every write of a replica checks this. */
+  public boolean containsKey(Key key) {
+    return !isEmpty() && chunks.get(findChunkIndex(key)).regions().containsKey(key);
+  }
+
   /** Returns the whole regions that overlap {@code range}, in key order. */
   public List<KeyRange> findOverlapping(KeyRange range) {
     List<KeyRange> overlapping = new ArrayList<>();
-    for (int index = findChunkIndex(range);
+    for (int index = findChunkIndex(range.startKey());
         index < chunks.size() && chunks.get(index).bounds().overlaps(range);
         index++) {
       overlapping.addAll(SortedRanges.findOverlapping(chunks.get(index).regions(), range));
@@ -178,10 +183,9 @@ public final class RegionSet implements Iterable<KeyRange> {
     return Iterables.toString(this);
   }
 
-  /** Returns the first chunk that ends after the start of {@code range}, else the last chunk. */
-  private int findChunkIndex(KeyRange range) {
-    int index =
-        SortedRanges.findFirstEndingAfter(Lists.transform(chunks, Chunk::bounds), range.startKey());
+  /** Returns the first chunk that ends after {@code key}, else the last chunk. */
+  private int findChunkIndex(Key key) {
+    int index = SortedRanges.findFirstEndingAfter(Lists.transform(chunks, Chunk::bounds), key);
     return Math.max(0, Math.min(index, chunks.size() - 1));
   }
 

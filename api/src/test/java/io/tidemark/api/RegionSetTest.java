@@ -23,6 +23,8 @@ class RegionSetTest {
       KeyRange range = KeyRange.ofUtf8(Integer.toString(start), Integer.toString(start + width));
       List<KeyRange> overlapping = expected.stream().filter(range::overlaps).toList();
       assertThat(actual.findOverlapping(range)).isEqualTo(overlapping);
+      assertThat(actual.containsKey(range.startKey()))
+          .isEqualTo(overlapping.stream().anyMatch(region -> region.contains(range.startKey())));
 
       actual = actual.apply(new RegionSet.Difference(overlapping, List.of(range)));
       overlapping.forEach(expected::remove);
@@ -39,6 +41,15 @@ class RegionSetTest {
         expectedParent = new TreeSet<>(expected);
       }
     }
+  }
+
+  @Test
+  void containsKeysOfUnboundedRegions() {
+    RegionSet regions = RegionSet.of(KeyRange.ALL);
+
+    assertThat(regions.containsKey(Key.MINIMUM)).isTrue();
+    assertThat(regions.containsKey(Key.ofUtf8("z"))).isTrue();
+    assertThat(regions.containsKey(Key.MAXIMUM)).isFalse();
   }
 
   @Test

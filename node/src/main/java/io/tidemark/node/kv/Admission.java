@@ -3,7 +3,6 @@ package io.tidemark.node.kv;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
-import io.tidemark.api.KeyRange;
 import io.tidemark.api.Limits;
 import io.tidemark.api.RegionSet;
 import io.tidemark.api.proto.KvError;
@@ -56,8 +55,7 @@ final class Admission {
   static Optional<KvError> checkRoute(KvOperation operation, RegionSet regions) {
     for (ByteString bytes : listRoutedKeys(operation)) {
       Key key = Key.of(bytes);
-      if (key.size() <= Limits.MAX_KEY_BYTES
-          && regions.findOverlapping(new KeyRange(key, key.getSuccessor())).isEmpty()) {
+      if (key.size() <= Limits.MAX_KEY_BYTES && !regions.containsKey(key)) {
         return Optional.of(
             KvError.newBuilder()
                 .setCode(KvError.Code.WRONG_GROUP)

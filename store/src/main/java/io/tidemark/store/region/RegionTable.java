@@ -82,7 +82,7 @@ public final class RegionTable {
   }
 
   public boolean holdsKey(Key key) {
-    return findRegion(key) != null;
+    return regionSet.containsKey(key);
   }
 
   /** Returns a live view of the regions that overlap {@code range}, in key order. */
