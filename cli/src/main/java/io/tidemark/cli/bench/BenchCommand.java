@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       GenerateSnapshotCommand.class,
       AdvancerCommand.class,
       CompactCommand.class,
+      RetentionCommand.class,
       StorageProxyCommand.class,
     })
 public final class BenchCommand {}

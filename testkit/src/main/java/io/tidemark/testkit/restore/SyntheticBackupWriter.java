@@ -1,5 +1,7 @@
 package io.tidemark.testkit.restore;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Change;
@@ -28,7 +30,9 @@ import io.tidemark.archive.manifest.ManifestWriter;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.WriteResult;
 import io.tidemark.coverage.ReportCodec;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -145,6 +149,16 @@ public final class SyntheticBackupWriter {
             ManifestWriter.DEFAULT_PAGE_BYTES);
     files.stream().sorted(FileRanges.FILE_ORDER).forEach(manifest::addFile);
     store.putImmutable(manifestName, manifest.sealManifest(KeyRanges.ALL).content());
+    writeCheckpoint(checkpointTs, Optional.empty());
+    return layout;
+  }
+
+  public BackupLayout getLayout() {
+    return layout;
+  }
+
+  /** Creates or replaces the checkpoint. The manifest of the base snapshot must be in storage. */
+  public void writeCheckpoint(long checkpointTs, Optional<Duration> retention) {
     var initial =
         Checkpoint.createInitial(
             new TaskDescriptor(
@@ -152,12 +166,12 @@ public final class SyntheticBackupWriter {
                 layout.incarnation(),
                 "synthetic",
                 startTs,
-                Optional.empty(),
+                retention,
                 /* encrypted= */ false));
     var publication =
         new Publication(
             checkpointTs,
-            layout.toRelativeName(manifestName),
+            layout.toRelativeName(layout.getManifestName(startTs)),
             lastReports.entrySet().stream()
                 .collect(
                     Collectors.toMap(Map.Entry::getKey, entry -> getOffsets(entry.getValue()))));
@@ -168,8 +182,18 @@ public final class SyntheticBackupWriter {
             Optional.of(new Owner("synthetic", 1)),
             initial.lifecycle(),
             Optional.of(publication));
-    store.putImmutable(layout.getCheckpointName(), CheckpointCodec.encodeCheckpoint(published));
-    return layout;
+    String name = layout.getCheckpointName();
+    byte[] content = CheckpointCodec.encodeCheckpoint(published);
+    store
+        .getObject(name)
+        .ifPresentOrElse(
+            stored ->
+                checkState(
+                    store.replaceObject(name, content, stored.etag())
+                        instanceof WriteResult.Accepted,
+                    "%s was not replaced",
+                    name),
+            () -> store.putImmutable(name, content));
   }
 
   private FileReference writeEmptySnapshotFile() {
