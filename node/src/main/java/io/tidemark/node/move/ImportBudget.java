@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * Paces the files that moves bring into the groups that this node leads. Thread-safe.
+ * Paces the files that moves bring into one group. Thread-safe.
  *
  * <p>Invariant: one file is replicated at a time, and the pause after it is at least as long as it
  * took. Commits share the log, the disk and the links with it, so whatever slows them down also

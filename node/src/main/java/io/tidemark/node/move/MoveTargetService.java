@@ -1,5 +1,7 @@
 package io.tidemark.node.move;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.proto.GroupAdminResponse;
@@ -17,7 +19,7 @@ import io.tidemark.store.proto.MovePage;
 public final class MoveTargetService extends MoveTargetGrpc.MoveTargetImplBase {
   private final HostedGroups groups;
   private final FileReplicator fileReplicator;
-  private final ImportBudget budget = new ImportBudget();
+  private final Map<GroupId, ImportBudget> budgets = new ConcurrentHashMap<>();
   private final Runnable installListener;
 
   /** Creates the service. {@code installListener} runs after a region has been installed. */
@@ -47,7 +49,7 @@ public final class MoveTargetService extends MoveTargetGrpc.MoveTargetImplBase {
     if (fileBytes == 0) {
       group.executeCommand(command, Urgency.IMMEDIATE);
     } else {
-      budget.runWithinBudget(
+      budgets.computeIfAbsent(group.getId(), _ -> new ImportBudget()).runWithinBudget(
           fileBytes, () -> fileReplicator.replicateCommand(group, command, fileBytes));
     }
     if (page.hasHandoff()) {
