@@ -1,7 +1,5 @@
 package io.tidemark.node.move;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.proto.GroupAdminResponse;
@@ -14,6 +12,8 @@ import io.tidemark.node.proto.ImportPageRequest;
 import io.tidemark.node.proto.MoveTargetGrpc;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.MovePage;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Replicates the pages of incoming moves in their target groups. */
 public final class MoveTargetService extends MoveTargetGrpc.MoveTargetImplBase {
@@ -49,8 +49,10 @@ public final class MoveTargetService extends MoveTargetGrpc.MoveTargetImplBase {
     if (fileBytes == 0) {
       group.executeCommand(command, Urgency.IMMEDIATE);
     } else {
-      budgets.computeIfAbsent(group.getId(), _ -> new ImportBudget()).runWithinBudget(
-          fileBytes, () -> fileReplicator.replicateCommand(group, command, fileBytes));
+      budgets
+          .computeIfAbsent(group.getId(), _ -> new ImportBudget())
+          .runWithinBudget(
+              fileBytes, () -> fileReplicator.replicateCommand(group, command, fileBytes));
     }
     if (page.hasHandoff()) {
       installListener.run();

@@ -99,7 +99,8 @@ final class LoadBalancer {
             probe.relieveLeader(
                 transfer.group(),
                 requireNonNull(view.nodes().get(transfer.leader())),
-                requireNonNull(view.nodes().get(transfer.successor())));
+                requireNonNull(view.nodes().get(transfer.successor())),
+                transfer.isOverloaded());
       }
       ACTIONS.labelValues(name, "completed").inc();
       logger.info("Balanced the load: {}", action);

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Chooses the actions that even out the load. It has no threads, clock or I/O. See
@@ -57,7 +58,9 @@ final class LoadPlanner {
   /** Makes {@code range} a region, and moves it. */
   record MoveRange(KeyRange range, GroupId source, GroupId target) implements Action {}
 
-  record TransferLeader(GroupId group, String leader, String successor) implements Action {}
+  /** The leader is not marked as overloaded by a transfer that only evens the leader counts. */
+  record TransferLeader(GroupId group, String leader, String successor, boolean isOverloaded)
+      implements Action {}
 
   private record Baseline(LoadWindow window, double meanRate, Duration medianLatency) {
     static Baseline fromWindow(LoadWindow window) {
@@ -145,7 +148,10 @@ final class LoadPlanner {
       }
     }
     slowGroups.sort(comparing((GroupId id) -> planner.getGroup(id).entryLatency()).reversed());
-    slowGroups.forEach(id -> planner.planTransfer(id, view));
+    slowGroups.stream()
+        .map(id -> planner.getGroup(id).leader())
+        .distinct()
+        .forEach(leader -> planner.planTransfer(leader, slowGroups, view));
     return List.copyOf(planner.actions);
   }
 
@@ -180,22 +186,35 @@ final class LoadPlanner {
     return actions.size() > previousCount;
   }
 
-  private void planTransfer(GroupId id, FleetView view) {
-    String leader = getGroup(id).leader();
+  /** Takes one group at most, because the node may be slow only from leading several. */
+  private void planTransfer(String leader, List<GroupId> slowGroups, FleetView view) {
     int maxOverloadedCount = Math.max(1, view.liveNodes().size() / NODES_PER_OVERLOADED_NODE);
-    if (!overloadedNodes.contains(leader) && overloadedNodes.size() >= maxOverloadedCount) {
-      return;
-    }
-    recipientNodes.stream()
-        .filter(node -> view.isCaughtUp(id, node))
-        .filter(node -> leaderCounts.count(node) <= leaderCounts.count(leader))
-        .min(comparingDouble(this::sumLedRates).thenComparing(Function.identity()))
+    boolean allowsOverload =
+        overloadedNodes.contains(leader) || overloadedNodes.size() < maxOverloadedCount;
+    slowGroups.stream()
+        .filter(id -> getGroup(id).leader().equals(leader))
+        .flatMap(id -> listTransfers(id, view))
+        .filter(transfer -> allowsOverload || !transfer.isOverloaded())
+        .min(comparingDouble(transfer -> sumLedRates(transfer.successor())))
         .ifPresent(
-            successor -> {
-              actions.add(new TransferLeader(id, leader, successor));
-              overloadedNodes.add(leader);
-              recipientNodes.remove(successor);
+            transfer -> {
+              actions.add(transfer);
+              recipientNodes.remove(transfer.successor());
+              if (transfer.isOverloaded()) {
+                overloadedNodes.add(leader);
+              }
             });
+  }
+
+  private Stream<TransferLeader> listTransfers(GroupId id, FleetView view) {
+    String leader = getGroup(id).leader();
+    int leaderCount = leaderCounts.count(leader);
+    return recipientNodes.stream()
+        .filter(node -> view.isCaughtUp(id, node) && leaderCounts.count(node) <= leaderCount)
+        .sorted()
+        .map(
+            node ->
+                new TransferLeader(id, leader, node, leaderCount - leaderCounts.count(node) < 2));
   }
 
   /** Returns the groups that meet {@code condition} in every window, the most written first. */

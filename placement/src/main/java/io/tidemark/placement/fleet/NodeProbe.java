@@ -44,8 +44,8 @@ record NodeProbe(ChannelPool channels) {
                 entry -> entry.getKey().name(), entry -> awaitAnswer(entry.getValue())));
   }
 
-  /** Transfers {@code group} from its overloaded leader, if the successor wins a trial election. */
-  void relieveLeader(GroupId group, Member leader, Member successor) {
+  /** Transfers {@code group} from its slow leader, if the successor wins a trial election. */
+  void relieveLeader(GroupId group, Member leader, Member successor, boolean isOverloaded) {
     var offer = PingNodeRequest.newBuilder().setOfferedGroup(group.value()).build();
     String slowness =
         awaitAnswer(createStub(successor, TRANSFER_TIMEOUT).pingNode(offer))
@@ -58,7 +58,7 @@ record NodeProbe(ChannelPool channels) {
         TransferLeaderRequest.newBuilder()
             .setGroup(group.value())
             .setTargetNode(successor.name())
-            .setIsOverloaded(true)
+            .setIsOverloaded(isOverloaded)
             .build();
     try {
       var response = createStub(leader, TRANSFER_TIMEOUT).transferLeader(transfer);

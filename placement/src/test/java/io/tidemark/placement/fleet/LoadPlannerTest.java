@@ -98,7 +98,15 @@ class LoadPlannerTest {
   void movesTheLeadershipOffASlowNodeOnce() {
     nodeLatenciesMillis[3] = 40;
 
-    assertThat(runRounds(10)).containsExactly(new TransferLeader(toGroupId(3), "3", "4"));
+    assertThat(runRounds(10)).containsExactly(new TransferLeader(toGroupId(3), "3", "4", true));
+  }
+
+  @Test
+  void nodeThatIsSlowFromTwoGroupsReturnsOneToTheNodeWithoutAny() {
+    leaders[2] = 3;
+    nodeLatenciesMillis[3] = 40;
+
+    assertThat(runRounds(1)).containsExactly(new TransferLeader(toGroupId(2), "3", "2", false));
   }
 
   @Test
@@ -170,7 +178,9 @@ class LoadPlannerTest {
       }
       case TransferLeader transfer -> {
         leaders[transfer.group().value() - 1] = Integer.parseInt(transfer.successor());
-        overloadedNodes.add(transfer.leader());
+        if (transfer.isOverloaded()) {
+          overloadedNodes.add(transfer.leader());
+        }
       }
     }
   }
