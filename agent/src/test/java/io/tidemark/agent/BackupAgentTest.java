@@ -114,7 +114,7 @@ class BackupAgentTest {
     var environment =
         new AgentEnvironment(
             "node-1",
-            new BackupConfig(true, true, false, true, Long.MAX_VALUE),
+            new BackupConfig(true, true, false, true, true, Long.MAX_VALUE),
             feed,
             (group, ranges, snapshotTs, maxBytes) ->
                 snapshotSource.scanSnapshot(group, ranges, snapshotTs, maxBytes),

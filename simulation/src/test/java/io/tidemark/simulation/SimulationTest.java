@@ -64,6 +64,7 @@ class SimulationTest {
             "commits ROLLED_BACK",
             "reads",
             "floor responses",
+            "restores that needed a join",
             "move aborts",
             "move files",
             "collected commit records",

@@ -125,7 +125,7 @@ final class GroupState {
     var currentRow =
         lock.cachedRow() != null ? lock.cachedRow() : versions.readLatestRow(lock.key());
     versions.putVersion(lock.key(), currentRow, lock.startTs(), commitTs, lock.value());
-    changelog.appendRecord(lock.key(), lock.startTs(), commitTs, lock.value());
+    changelog.appendRecord(lock, commitTs, timestamps.getClosedTs());
     splitKeyFinder.recordWrite(lock.key(), lock.getLogicalBytes());
   }
 }

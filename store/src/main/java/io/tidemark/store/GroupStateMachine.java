@@ -16,6 +16,7 @@ import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.feed.SnapshotPage;
 import io.tidemark.api.feed.SnapshotSource;
 import io.tidemark.api.feed.Watermark;
+import io.tidemark.api.feed.WatermarkWithLocks;
 import io.tidemark.api.proto.ForgetTransactionRequest;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
@@ -45,9 +46,12 @@ import io.tidemark.store.transaction.LockTable;
 import io.tidemark.store.transaction.LockedTransaction;
 import io.tidemark.store.transaction.OutcomeStore;
 import io.tidemark.store.watermark.Floors;
+import io.tidemark.store.watermark.LockSelection;
+import io.tidemark.store.watermark.WatermarkTracker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -167,6 +171,20 @@ public final class GroupStateMachine implements AutoCloseable {
   /** Returns the watermark, in which no lock holds a region below its transaction's floor. */
   public Watermark readWatermark(Floors floors) {
     return readState(state -> state.watermarks.readWatermark(floors));
+  }
+
+  /** See {@link WatermarkTracker#readWatermarkPastLocks}. */
+  public WatermarkWithLocks readWatermarkPastLocks(
+      Floors floors, KeyRanges taskRanges, Duration lockAge) {
+    return readState(state -> state.watermarks.readWatermarkPastLocks(floors, taskRanges, lockAge));
+  }
+
+  /**
+   * Returns the transactions that need a floor before a task's watermark reaches {@code targetTs}.
+   */
+  public List<LockedTransaction> listUnstoredTransactions(KeyRanges taskRanges, long targetTs) {
+    return readState(
+        state -> LockSelection.selectLocks(state.locks, taskRanges, targetTs).unstored());
   }
 
   /** Answers the floor request of a group that has locks whose primaries are in this one. */

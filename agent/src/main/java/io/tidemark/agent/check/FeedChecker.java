@@ -1,5 +1,6 @@
 package io.tidemark.agent.check;
 
+import com.google.common.collect.Maps;
 import io.tidemark.api.Change;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
@@ -8,6 +9,7 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Limits;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.OpenLock;
 import io.tidemark.api.feed.SnapshotPage;
 import io.tidemark.api.feed.Watermark;
 import java.util.Collections;
@@ -21,7 +23,20 @@ import java.util.Map;
  */
 public final class FeedChecker {
   /** A group's watermark can fall, so the highest one is kept besides the latest. */
-  private record Reported(Watermark latest, Watermark highest) {}
+  private record Reported(Claim latest, Claim highest) {}
+
+  /** A reported watermark, and the open locks that it has passed. */
+  private record Claim(Watermark watermark, Map<Key, OpenLock> locksByKey) {
+    boolean excludesChange(Change change) {
+      if (!coversChange(watermark, change)) {
+        return false;
+      }
+      OpenLock lock = locksByKey.get(change.key());
+      return lock == null
+          || change.commitTs() < lock.minCommitTs()
+          || !lock.toChange(change.commitTs()).equals(change);
+    }
+  }
 
   private final Map<GroupId, Reported> reportedByGroup = new HashMap<>();
 
@@ -29,15 +44,16 @@ public final class FeedChecker {
   private List<Change> unclosedChanges = List.of();
 
   /** Call once every record below the watermark's offset has been checked. */
-  public void addReportedWatermark(Watermark watermark) {
+  public void addReportedWatermark(Watermark watermark, List<OpenLock> locks) {
+    var claim = new Claim(watermark, Maps.uniqueIndex(locks, OpenLock::key));
     reportedByGroup.merge(
         watermark.group(),
-        new Reported(watermark, watermark),
+        new Reported(claim, claim),
         (previous, _) ->
             new Reported(
-                watermark,
-                watermark.getLowestTs() >= previous.highest().getLowestTs()
-                    ? watermark
+                claim,
+                watermark.getLowestTs() >= previous.highest().watermark().getLowestTs()
+                    ? claim
                     : previous.highest()));
   }
 
@@ -46,11 +62,25 @@ public final class FeedChecker {
     checkSize(group, change);
     Reported reported = reportedByGroup.get(group);
     if (reported != null
-        && (coversChange(reported.latest(), change) || coversChange(reported.highest(), change))) {
+        && (reported.latest().excludesChange(change)
+            || reported.highest().excludesChange(change))) {
       throw new FeedViolationException(
           group,
           change,
           "is at or below a reported watermark, so a restore to that time or later lacks it");
+    }
+  }
+
+  /** Checks a lock that {@code watermark} has passed. */
+  public static void checkLock(Watermark watermark, OpenLock lock) {
+    Change change = lock.toChange(lock.minCommitTs());
+    checkSize(watermark.group(), change);
+    if (lock.minCommitTs() < Timestamps.minus(watermark.closedTs(), OpenLock.MAX_AGE)) {
+      throw new FeedViolationException(
+          watermark.group(),
+          change,
+          "is an open lock more than %d s below its watermark, so a restore may lack its decision"
+              .formatted(OpenLock.MAX_AGE.toSeconds()));
     }
   }
 

@@ -15,7 +15,7 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.feed.ChangeFeed;
-import io.tidemark.api.feed.Watermark;
+import io.tidemark.api.feed.WatermarkWithLocks;
 import io.tidemark.api.proto.StreamStatusMessage;
 import io.tidemark.api.proto.UploadFeedback;
 import io.tidemark.coverage.RunUploads;
@@ -109,7 +109,7 @@ public final class FlushLoop implements AutoCloseable {
     TaskSpec spec = currentTask.get().spec();
     schedule = FlushSchedule.createWithRandomPhase(spec.flushInterval());
     idleSchedule = new IdleSchedule(feed, spec.getMaxFlushInterval());
-    collector = new WatermarkCollector(feed, currentTask, executor);
+    collector = new WatermarkCollector(feed, currentTask, executor, config.storedLocks());
     cursorCommitter = new CursorCommitter(feed, spec.incarnation());
     runTask = PeriodicTask.start("flush-" + spec.name(), RETRY_DELAY, this::executeRun);
   }
@@ -224,9 +224,10 @@ public final class FlushLoop implements AutoCloseable {
     streams.forEach(
         (group, stream) ->
             run.resumeStream(group, ledger.limitStoredOffsets(group, stream.storedOffsets())));
-    List<Watermark> watermarks = streams.values().stream().map(ClosedStream::watermark).toList();
-    run.beginFlush(watermarks);
-    idleSchedule.recordFlush(watermarks, Instant.now());
+    List<WatermarkWithLocks> closed = streams.values().stream().map(ClosedStream::closed).toList();
+    run.beginFlushWithLocks(closed);
+    idleSchedule.recordFlush(
+        closed.stream().map(WatermarkWithLocks::watermark).toList(), Instant.now());
     uploadSegments(run, uploads);
     runError = null;
     return Sets.difference(listActiveGroups(), streams.keySet()).immutableCopy();
@@ -257,9 +258,13 @@ public final class FlushLoop implements AutoCloseable {
     }
     byte[] content;
     try (var _ = FlushStage.ENCODE.startTimer()) {
-      content = segment.encodeObject(uploader.createWriter());
+      content = segment.encodeObject(uploader.createWriter(), activeVersion.get());
     }
     AgentCounters.RECORDS.inc(segment.changes().size());
+    AgentCounters.DECISIONS.inc(segment.decisions().size());
+    AgentCounters.STORED_LOCKS.inc(segment.locks().size());
+    AgentCounters.STORED_LOCK_BYTES.inc(
+        segment.locks().stream().mapToLong(lock -> lock.toChange(0).getLogicalBytes()).sum());
     String name = segment.getObjectName(uploader.getLayout());
     UploadLedger runLedger = ledger;
     runLedger.addSegment(segment, uploader.getLayout().toRelativeName(name));

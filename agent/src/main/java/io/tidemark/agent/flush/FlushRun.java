@@ -9,15 +9,19 @@ import io.tidemark.agent.check.FeedViolationException;
 import io.tidemark.api.Change;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
+import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.ChangeBatch;
 import io.tidemark.api.feed.ChangeFeed;
+import io.tidemark.api.feed.Decision;
 import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.api.feed.OpenLock;
 import io.tidemark.api.feed.StreamFlush;
 import io.tidemark.api.feed.Watermark;
+import io.tidemark.api.feed.WatermarkWithLocks;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.coverage.ReportCodec;
@@ -93,6 +97,7 @@ public final class FlushRun {
   private final long runId;
   private final RegionFilter regionFilter;
   private final FeedChecker feedChecker = new FeedChecker();
+  private final StoredLocks storedLocks = new StoredLocks();
 
   /** For each stream, the offsets that are in storage or in a sealed segment. */
   private final Map<GroupId, OffsetRange> sealedOffsets = new HashMap<>();
@@ -102,6 +107,7 @@ public final class FlushRun {
 
   private final Set<Long> acknowledgedSequences = new HashSet<>();
   private List<Watermark> flushWatermarks = List.of();
+  private Map<GroupId, List<OpenLock>> flushLocks = Map.of();
   private @Nullable FlushReport lastFooterReport;
   private int remainingDeltaCount;
   private long chainDeadlineTs;
@@ -138,7 +144,20 @@ public final class FlushRun {
 
   /** Starts a flush up to {@code watermarks}, whose streams must have been resumed. */
   public void beginFlush(List<Watermark> watermarks) {
+    beginFlushWithLocks(watermarks.stream().map(WatermarkWithLocks::new).toList());
+  }
+
+  /** As {@link #beginFlush}, for watermarks that have passed locks. */
+  public void beginFlushWithLocks(List<WatermarkWithLocks> closedGroups) {
     checkState(!isFlushing(), "the flush at closedTs=%s has unsealed records", closedTs);
+    flushLocks = new HashMap<>();
+    for (WatermarkWithLocks closed : closedGroups) {
+      closed.locks().forEach(lock -> FeedChecker.checkLock(closed.watermark(), lock));
+      flushLocks.put(
+          closed.watermark().group(),
+          closed.locks().stream().filter(lock -> settings.ranges().contains(lock.key())).toList());
+    }
+    List<Watermark> watermarks = closedGroups.stream().map(WatermarkWithLocks::watermark).toList();
     // A deposed leader can return a watermark from before the stream was opened.
     flushWatermarks =
         regionFilter.filterWatermarks(watermarks).stream()
@@ -160,6 +179,7 @@ public final class FlushRun {
   public Segment sealSegment(ChangeReader reader) {
     checkState(isFlushing(), "no flush is in progress");
     List<Change> changes = new ArrayList<>();
+    List<Decision> decisions = new ArrayList<>();
     var footer = SegmentFooter.newBuilder();
     Map<GroupId, Long> cursors = new TreeMap<>();
     int remainingBytes = settings.maxSegmentBytes();
@@ -167,7 +187,13 @@ public final class FlushRun {
       long firstOffset = getSealedOffsets(watermark).last();
       while (remainingBytes > 0 && !isSealed(watermark)) {
         remainingBytes -=
-            readBatch(reader, watermark, Math.min(remainingBytes, MAX_READ_BYTES), changes);
+            readBatch(
+                reader,
+                watermark,
+                Math.min(remainingBytes, MAX_READ_BYTES),
+                changes,
+                decisions,
+                footer);
       }
       long lastOffset = getSealedOffsets(watermark).last();
       cursors.put(watermark.group(), lastOffset);
@@ -188,9 +214,19 @@ public final class FlushRun {
           watermark ->
               footer.putLineages(watermark.group().value(), watermark.lineage().toMessage()));
     }
+    List<OpenLock> locks = new ArrayList<>();
     pendingProgress.add(
-        new Progress(cursors, isLastSegment ? Optional.of(finishFlush(footer)) : Optional.empty()));
-    return new Segment(settings.node(), runId, nextSequence++, closedTs, changes, footer.build());
+        new Progress(
+            cursors, isLastSegment ? Optional.of(finishFlush(footer, locks)) : Optional.empty()));
+    return new Segment(
+        settings.node(),
+        runId,
+        nextSequence++,
+        closedTs,
+        changes,
+        locks,
+        decisions,
+        footer.build());
   }
 
   /** Records that a segment is in storage. Returns the progress that this permits, oldest first. */
@@ -210,9 +246,14 @@ public final class FlushRun {
     return permitted;
   }
 
-  /** Appends the task's records of the stream's next batch, and returns their heap size. */
+  /** Appends the task's records and decisions of the stream's next batch. Returns the heap size. */
   private int readBatch(
-      ChangeReader reader, Watermark watermark, int maxBytes, List<Change> changes) {
+      ChangeReader reader,
+      Watermark watermark,
+      int maxBytes,
+      List<Change> changes,
+      List<Decision> decisions,
+      SegmentFooter.Builder footer) {
     OffsetRange sealed = getSealedOffsets(watermark);
     var requested = new OffsetRange(sealed.last(), watermark.offset());
     ChangeBatch batch = reader.readChanges(watermark.group(), requested, maxBytes);
@@ -227,17 +268,28 @@ public final class FlushRun {
         requested);
     int heapBytes = 0;
     for (Change change : batch.changes()) {
-      if (change.commitTs() > settings.startTs() && settings.ranges().contains(change.key())) {
+      if (isInTask(change.key(), change.commitTs())) {
         feedChecker.checkChange(watermark.group(), change);
         changes.add(change);
         heapBytes += change.getLogicalBytes() + RECORD_OVERHEAD_BYTES;
       }
     }
+    if (batch.decisions() != null) {
+      footer.getDecisionsBuilder(); // Present even if there is none.
+      batch.decisions().stream()
+          .filter(decision -> isInTask(decision.key(), decision.commitTs()))
+          .forEach(decisions::add);
+    }
     sealedOffsets.put(watermark.group(), new OffsetRange(sealed.first(), batch.getNextOffset()));
     return heapBytes;
   }
 
-  private FlushReport finishFlush(SegmentFooter.Builder footer) {
+  private boolean isInTask(Key key, long commitTs) {
+    return commitTs > settings.startTs() && settings.ranges().contains(key);
+  }
+
+  /** Adds the report to {@code footer}, and the locks that must accompany it to {@code locks}. */
+  private FlushReport finishFlush(SegmentFooter.Builder footer, List<OpenLock> locks) {
     List<StreamFlush> streams =
         flushWatermarks.stream()
             .map(watermark -> new StreamFlush(getSealedOffsets(watermark).first(), watermark))
@@ -246,12 +298,19 @@ public final class FlushRun {
         new FlushReport(settings.incarnation(), settings.node(), runId, nextSequence, streams);
     boolean isFullReport = remainingDeltaCount-- == 0 || closedTs >= chainDeadlineTs;
     if (isFullReport) {
+      storedLocks.startChain();
       remainingDeltaCount = settings.fullReportInterval() - 1;
       chainDeadlineTs = Timestamps.plus(closedTs, BackupLayout.MAX_REPORT_CHAIN_SPAN);
     }
     footer.setReport(ReportCodec.encodeReport(report, isFullReport ? null : lastFooterReport));
     lastFooterReport = report;
-    flushWatermarks.forEach(feedChecker::addReportedWatermark);
+    List<OpenLock> openLocks = new ArrayList<>();
+    for (Watermark watermark : flushWatermarks) {
+      List<OpenLock> groupLocks = flushLocks.getOrDefault(watermark.group(), List.of());
+      feedChecker.addReportedWatermark(watermark, groupLocks);
+      openLocks.addAll(groupLocks);
+    }
+    locks.addAll(storedLocks.selectNewLocks(openLocks, closedTs, footer));
     flushWatermarks = List.of();
     return report;
   }

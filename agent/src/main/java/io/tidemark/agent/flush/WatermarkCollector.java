@@ -5,7 +5,7 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.feed.ChangeFeed;
 import io.tidemark.api.feed.OffsetRange;
-import io.tidemark.api.feed.Watermark;
+import io.tidemark.api.feed.WatermarkWithLocks;
 import io.tidemark.metadata.task.TaskRecord;
 import java.util.HashMap;
 import java.util.List;
@@ -31,15 +31,21 @@ final class WatermarkCollector {
    *
    * @param storedOffsets what the stream had in storage when it was last opened
    */
-  record ClosedStream(OffsetRange storedOffsets, Watermark watermark) {}
+  record ClosedStream(OffsetRange storedOffsets, WatermarkWithLocks closed) {}
 
   private final ChangeFeed feed;
   private final Supplier<TaskRecord> currentTask;
   private final ExecutorService executor;
+  private final boolean storesLocks;
   private final Map<GroupId, OffsetRange> openStreams = new ConcurrentHashMap<>();
   private final Map<GroupId, String> errors = new ConcurrentHashMap<>();
 
-  WatermarkCollector(ChangeFeed feed, Supplier<TaskRecord> currentTask, ExecutorService executor) {
+  WatermarkCollector(
+      ChangeFeed feed,
+      Supplier<TaskRecord> currentTask,
+      ExecutorService executor,
+      boolean storesLocks) {
+    this.storesLocks = storesLocks;
     this.feed = feed;
     this.currentTask = currentTask;
     this.executor = executor;
@@ -54,7 +60,7 @@ final class WatermarkCollector {
         groups.stream().map(group -> executor.submit(() -> closeStream(group))).toList();
     Map<GroupId, ClosedStream> streams = new HashMap<>();
     for (Future<Optional<ClosedStream>> call : calls) {
-      call.get().ifPresent(stream -> streams.put(stream.watermark().group(), stream));
+      call.get().ifPresent(stream -> streams.put(stream.closed().watermark().group(), stream));
     }
     return streams;
   }
@@ -79,10 +85,16 @@ final class WatermarkCollector {
             feed.openStream(group, task.getIncarnation(), task.registryVersion(), task.holdTs());
         openStreams.put(group, storedOffsets);
       }
-      Watermark watermark = feed.closeTimestamp(group, task.holdTs());
       KeyRanges ranges = task.spec().ranges();
+      WatermarkWithLocks closed =
+          storesLocks
+              ? feed.closeTimestampPastLocks(group, task.holdTs(), ranges)
+              : new WatermarkWithLocks(feed.closeTimestamp(group, task.holdTs()));
       errors.remove(group);
-      return Optional.of(new ClosedStream(storedOffsets, watermark.foldRecentLocks(ranges)));
+      return Optional.of(
+          new ClosedStream(
+              storedOffsets,
+              new WatermarkWithLocks(closed.watermark().foldRecentLocks(ranges), closed.locks())));
     } catch (TidemarkException e) {
       if (errors.put(group, String.valueOf(e.getMessage())) == null) {
         logger.info("Cannot flush group {} of task {}: {}", group, task.getName(), e.getMessage());

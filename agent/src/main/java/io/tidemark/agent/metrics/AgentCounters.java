@@ -8,6 +8,12 @@ public final class AgentCounters {
   public static final Counter SEGMENT_BYTES =
       registerCounter("segment_bytes", "Size of the segments stored");
   public static final Counter RECORDS = registerCounter("records", "Records sealed into segments");
+  public static final Counter DECISIONS =
+      registerCounter("decisions", "Commit decisions sealed into segments");
+  public static final Counter STORED_LOCKS =
+      registerCounter("stored_locks", "Open locks sealed into segments");
+  public static final Counter STORED_LOCK_BYTES =
+      registerCounter("stored_lock_bytes", "Size of the keys and values of the stored locks");
   public static final Counter FAILED_UPLOADS =
       registerCounter("failed_uploads", "Upload attempts that failed and were retried");
   public static final Counter HEDGED_UPLOADS =

@@ -10,7 +10,9 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Limits;
 import io.tidemark.api.RegionSet;
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.FinalWatermark;
+import io.tidemark.api.feed.OpenLock;
 import io.tidemark.api.feed.RegionWatermark;
 import io.tidemark.api.feed.SnapshotPage;
 import io.tidemark.api.feed.Watermark;
@@ -28,7 +30,7 @@ class FeedCheckerTest {
 
   @Test
   void refusesExactlyTheRecordsThatAReportedWatermarkCovers() {
-    checker.addReportedWatermark(createWatermark(100, 50));
+    checker.addReportedWatermark(createWatermark(100, 50), List.of());
 
     assertLowestAcceptedTs("a", 101);
     assertLowestAcceptedTs("b", 51);
@@ -38,9 +40,30 @@ class FeedCheckerTest {
   }
 
   @Test
+  void allowsOnlyTheLateRecordOfAPassedLock() {
+    var lock = new OpenLock(Key.ofUtf8("a"), 10, 20, ByteString.copyFromUtf8("v"));
+    checker.addReportedWatermark(createWatermark(100, 50), List.of(lock));
+
+    assertLowestAcceptedTs("a", 20);
+    assertLowestAcceptedTs("a2", 101);
+    assertViolation(
+        () -> checker.checkChange(GROUP, createPut("a", 30, "other")), "reported watermark");
+  }
+
+  @Test
+  void refusesALockWhoseDecisionAReaderWouldSkip() {
+    var lock = new OpenLock(Key.ofUtf8("a"), 10, 20, null);
+    long lastTs = Timestamps.plus(20, OpenLock.MAX_AGE);
+
+    FeedChecker.checkLock(createWatermark(lastTs, 50), lock);
+    assertViolation(
+        () -> FeedChecker.checkLock(createWatermark(lastTs + 1, 50), lock), "open lock");
+  }
+
+  @Test
   void lowerWatermarkDoesNotRevokeAnEarlierOne() {
-    checker.addReportedWatermark(createWatermark(100, 90));
-    checker.addReportedWatermark(createWatermark(110, 60));
+    checker.addReportedWatermark(createWatermark(100, 90), List.of());
+    checker.addReportedWatermark(createWatermark(110, 60), List.of());
 
     assertLowestAcceptedTs("a", 111);
     assertLowestAcceptedTs("b", 91);

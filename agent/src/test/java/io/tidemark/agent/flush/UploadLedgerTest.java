@@ -72,7 +72,15 @@ class UploadLedgerTest {
     var report = FlushReportMessage.newBuilder().setSequence(sequence);
     footer.setReport(isDelta ? report.setParentSequence(sequence - 1) : report);
     ledger.addSegment(
-        new Segment("node-1", RUN_ID, sequence, /* closedTs= */ 1, List.of(), footer.build()),
+        new Segment(
+            "node-1",
+            RUN_ID,
+            sequence,
+            /* closedTs= */ 1,
+            List.of(),
+            List.of(),
+            List.of(),
+            footer.build()),
         "log/" + sequence);
     return Lists.transform(
         ledger.recordUpload(new FlushRun.Progress(Map.of(), Optional.empty())).segments(),

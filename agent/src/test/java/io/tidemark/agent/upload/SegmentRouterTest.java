@@ -71,7 +71,7 @@ class SegmentRouterTest {
 
     Node(String name) throws IOException {
       this.name = name;
-      var config = new BackupConfig(true, true, false, true, 1);
+      var config = new BackupConfig(true, true, false, true, true, 1);
       var uploader = new Uploader(spec, config, _ -> createInterceptedStore());
       combiner = new SegmentCombiner(name, spec.flushInterval(), uploader);
       var peers =

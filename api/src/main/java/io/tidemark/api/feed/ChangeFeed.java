@@ -2,6 +2,7 @@ package io.tidemark.api.feed;
 
 import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.UnavailableException;
 import java.time.Duration;
 import java.util.Map;
@@ -50,6 +51,23 @@ public interface ChangeFeed {
    */
   default Watermark closeTimestamp(GroupId group, long floorTs) {
     return closeTimestamp(group);
+  }
+
+  /**
+   * As {@link #closeTimestamp(GroupId, long)}, but the watermark may pass open locks, which the
+   * caller then stores with it. A store that overrides this must meet three conditions:
+   *
+   * <ul>
+   *   <li>If a lock's transaction commits, {@link #readChanges} returns its {@link Decision} with a
+   *       record in {@code taskRanges}.
+   *   <li>No lock is more than {@link OpenLock#MAX_AGE} below the watermark.
+   *   <li>The {@code handoffTs} of a predecessor that holds the record of such a lock is above
+   *       every watermark that has passed the lock.
+   * </ul>
+   */
+  default WatermarkWithLocks closeTimestampPastLocks(
+      GroupId group, long floorTs, KeyRanges taskRanges) {
+    return new WatermarkWithLocks(closeTimestamp(group, floorTs));
   }
 
   /**

@@ -1,17 +1,23 @@
 package io.tidemark.archive.format;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import io.tidemark.api.Change;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.KeysetException;
+import io.tidemark.archive.proto.DecisionBlock;
+import io.tidemark.archive.proto.DecisionSummary;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.FileReference;
+import io.tidemark.archive.proto.LockBlock;
+import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.StoredObject;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -37,7 +43,7 @@ public final class BlockFileReader {
   private final FrameCodec codec;
   private final FileMetadata metadata;
 
-  /** The offset of each block, followed by the offset of the footer. */
+  /** The offset of each block, followed by the end of the last. */
   private final long[] blockOffsets;
 
   /** Reads the footer of a file that a manifest lists. */
@@ -143,7 +149,11 @@ public final class BlockFileReader {
       offsets[index + 1] =
           offsets[index] + Integer.toUnsignedLong(footer.getBlocks(index).getStoredBytes());
     }
-    if (offsets[footer.getBlocksCount()] != footerOffset) {
+    SegmentFooter segment = footer.getSegment();
+    if (offsets[footer.getBlocksCount()]
+            + Integer.toUnsignedLong(segment.getLocks().getStoredBytes())
+            + Integer.toUnsignedLong(segment.getDecisions().getStoredBytes())
+        != footerOffset) {
       throw new DamagedObjectException(name, "has a block index that does not end at its footer");
     }
     return offsets;
@@ -188,13 +198,7 @@ public final class BlockFileReader {
     try {
       return decodeBlock(index, frame);
     } catch (DamagedObjectException _) {
-      // Bypasses the prefetched tail, which may be the damaged response.
-      return Rereads.readIntact(
-          () ->
-              decodeBlock(
-                  index,
-                  ByteBuffer.wrap(
-                      fetchRange(store, name, baseOffset + blockOffsets[index], length))));
+      return rereadFrame(blockOffsets[index], length, reread -> decodeBlock(index, reread));
     }
   }
 
@@ -204,6 +208,75 @@ public final class BlockFileReader {
       throw new DamagedObjectException(name, "has a malformed record in block " + index);
     }
     return block;
+  }
+
+  /** Returns the open locks of a segment. */
+  public LockBlock readLocks() {
+    return readMessage(
+        LockBlock.parser(), getLockOffset(), getFooter().getSegment().getLocks().getStoredBytes());
+  }
+
+  /** Returns the decisions of a segment. */
+  public DecisionBlock readDecisions() {
+    DecisionSummary summary = getFooter().getSegment().getDecisions();
+    DecisionBlock block =
+        summary.hasInlineBlock()
+            ? summary.getInlineBlock()
+            : readMessage(DecisionBlock.parser(), getDecisionOffset(), summary.getStoredBytes());
+    if (block.getCommitTsDeltasCount() != block.getDurationsCount()) {
+      throw new DamagedObjectException(name, "has malformed decisions");
+    }
+    return block;
+  }
+
+  /** Checks the checksums of a segment's locks and decisions, without decoding them. */
+  public void checkTransactionFrames() {
+    SegmentFooter segment = getFooter().getSegment();
+    checkFrame(getLockOffset(), segment.getLocks().getStoredBytes());
+    checkFrame(getDecisionOffset(), segment.getDecisions().getStoredBytes());
+  }
+
+  private long getLockOffset() {
+    return blockOffsets[blockOffsets.length - 1];
+  }
+
+  private long getDecisionOffset() {
+    return getLockOffset() + getFooter().getSegment().getLocks().getStoredBytes();
+  }
+
+  private void checkFrame(long offset, int length) {
+    if (length > 0) {
+      var _ = readFrame(offset, length, frame -> codec.checkFrame(name, frame, offset));
+    }
+  }
+
+  private <T> T readMessage(Parser<T> parser, long offset, int length) {
+    try {
+      return parser.parseFrom(
+          length == 0
+              ? new byte[0]
+              : readFrame(
+                  offset,
+                  length,
+                  frame -> codec.decodeFrame(name, frame, offset, MAX_FOOTER_BYTES)));
+    } catch (InvalidProtocolBufferException e) {
+      throw new DamagedObjectException(
+          name, "has a malformed frame at offset %d: %s".formatted(offset, e.getMessage()));
+    }
+  }
+
+  private byte[] readFrame(long offset, int length, Function<ByteBuffer, byte[]> decoder) {
+    try {
+      return decoder.apply(readRange(offset, length));
+    } catch (DamagedObjectException _) {
+      return rereadFrame(offset, length, decoder);
+    }
+  }
+
+  /** Bypasses the prefetched tail, which may be the damaged response. */
+  private byte[] rereadFrame(long offset, int length, Function<ByteBuffer, byte[]> decoder) {
+    return Rereads.readIntact(
+        () -> decoder.apply(ByteBuffer.wrap(fetchRange(store, name, baseOffset + offset, length))));
   }
 
   /** Decodes every record into memory. Bulk readers use {@link #readBlocks} instead. */

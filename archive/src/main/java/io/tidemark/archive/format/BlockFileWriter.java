@@ -3,12 +3,18 @@ package io.tidemark.archive.format;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Bytes;
+import com.google.protobuf.MessageLite;
 import io.tidemark.api.Change;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Limits;
+import io.tidemark.api.ProtocolVersion;
+import io.tidemark.api.feed.Decision;
+import io.tidemark.api.feed.OpenLock;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.proto.BlockSummary;
+import io.tidemark.archive.proto.DecisionBlock;
+import io.tidemark.archive.proto.DecisionSummary;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.SegmentFooter;
@@ -103,6 +109,44 @@ public final class BlockFileWriter {
 
   public SealedFile sealSegment(SegmentFooter segment) {
     return sealFile(FileFooter.newBuilder().setSegment(segment));
+  }
+
+  /**
+   * Seals a segment with a frame for its {@code locks} and one for its {@code decisions}.
+   *
+   * @param version the writer's view of the cluster. Another node may already store locks that
+   *     depend on these decisions, so at V1 they go into the footer, which 0.4.0 can still read.
+   */
+  public SealedFile sealSegment(
+      SegmentFooter footer,
+      List<OpenLock> locks,
+      List<Decision> decisions,
+      ProtocolVersion version) {
+    if (!block.isEmpty()) {
+      finishBlock();
+    }
+    long blockBytes = storedBytes;
+    SegmentFooter.Builder segment = footer.toBuilder();
+    if (!locks.isEmpty()) {
+      segment.getLocksBuilder().setStoredBytes(appendMessage(TransactionBlocks.encodeLocks(locks)));
+    }
+    if (!decisions.isEmpty()) {
+      DecisionSummary.Builder summary = segment.getDecisionsBuilder();
+      DecisionBlock encoded = TransactionBlocks.encodeDecisions(decisions, summary);
+      if (version.isAtLeast(ProtocolVersion.V2)) {
+        summary.setStoredBytes(appendMessage(encoded));
+      } else {
+        summary.setInlineBlock(encoded);
+      }
+    }
+    return sealFile(
+        FileFooter.newBuilder().setSegment(segment),
+        storedBytes > blockBytes ? EXTENDED_VERSION : Trailer.BLOCK_FILE_VERSION);
+  }
+
+  private int appendMessage(MessageLite message) {
+    byte[] content = message.toByteArray();
+    return appendFrame(content, content.length);
   }
 
   public SealedFile sealSnapshotFile(long snapshotTs, KeyRanges coveredRanges) {

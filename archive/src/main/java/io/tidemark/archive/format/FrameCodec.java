@@ -2,6 +2,7 @@ package io.tidemark.archive.format;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.KeysetException;
 import java.nio.ByteBuffer;
@@ -32,17 +33,9 @@ record FrameCodec(long fileId, Encryption encryption) {
    * name} and may expand to at most {@code maxBytes}.
    */
   byte[] decodeFrame(String name, ByteBuffer frame, long fileOffset, int maxBytes) {
-    if (frame.remaining() <= CHECKSUM_BYTES) {
-      throw new DamagedObjectException(name, "has an empty frame at offset " + fileOffset);
-    }
-    byte[] position = encodePosition(fileOffset);
-    byte[] payload = new byte[frame.remaining() - CHECKSUM_BYTES];
-    if (frame.get(payload).order(ByteOrder.LITTLE_ENDIAN).getInt()
-        != computeChecksum(position, payload)) {
-      throw new DamagedObjectException(name, "has a checksum mismatch at offset " + fileOffset);
-    }
+    byte[] payload = checkFrame(name, frame, fileOffset);
     try {
-      byte[] compressed = encryption.decrypt(payload, position);
+      byte[] compressed = encryption.decrypt(payload, encodePosition(fileOffset));
       long contentLength = Zstd.getFrameContentSize(compressed);
       if (contentLength < 0 || contentLength > maxBytes) {
         throw new DamagedObjectException(
@@ -57,6 +50,20 @@ record FrameCodec(long fileId, Encryption encryption) {
       throw new DamagedObjectException(
           name, "cannot be decompressed at offset %d: %s".formatted(fileOffset, e.getMessage()));
     }
+  }
+
+  /** Checks the checksum of {@code frame}, and returns its payload. */
+  @CanIgnoreReturnValue
+  byte[] checkFrame(String name, ByteBuffer frame, long fileOffset) {
+    if (frame.remaining() <= CHECKSUM_BYTES) {
+      throw new DamagedObjectException(name, "has an empty frame at offset " + fileOffset);
+    }
+    byte[] payload = new byte[frame.remaining() - CHECKSUM_BYTES];
+    if (frame.get(payload).order(ByteOrder.LITTLE_ENDIAN).getInt()
+        != computeChecksum(encodePosition(fileOffset), payload)) {
+      throw new DamagedObjectException(name, "has a checksum mismatch at offset " + fileOffset);
+    }
+    return payload;
   }
 
   private byte[] encodePosition(long fileOffset) {

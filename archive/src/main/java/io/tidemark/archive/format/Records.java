@@ -124,6 +124,17 @@ public final class Records {
         getValueLength(data, offset));
   }
 
+  /** Returns a hash of the record's key and commit timestamp. */
+  public static long hashVersion(byte[] data, int offset) {
+    return StateChecksum.hashPair(
+        data,
+        getKeyOffset(offset),
+        getKeyLength(data, offset),
+        data,
+        offset + COMMIT_TS_OFFSET,
+        Long.BYTES);
+  }
+
   /** Returns a copy of the record that does not refer to {@code data}. */
   public static Change decodeChange(byte[] data, int offset) {
     return new Change(

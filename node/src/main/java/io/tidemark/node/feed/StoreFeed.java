@@ -12,6 +12,7 @@ import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.feed.SnapshotPage;
 import io.tidemark.api.feed.SnapshotSource;
 import io.tidemark.api.feed.Watermark;
+import io.tidemark.api.feed.WatermarkWithLocks;
 import io.tidemark.node.batch.Urgency;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
@@ -73,15 +74,24 @@ public final class StoreFeed implements ChangeFeed, SnapshotSource {
 
   @Override
   public Watermark closeTimestamp(GroupId group) {
-    return closer.closeTimestamp(groups.getLedGroup(group));
+    return closer.closeTimestamp(groups.getLedGroup(group), KeyRanges.of()).watermark();
   }
 
   /** Returns the watermark that the group would have if this task were the only one. */
   @Override
   public Watermark closeTimestamp(GroupId group, long floorTs) {
-    Watermark watermark = closeTimestamp(group);
+    return closeTimestampPastLocks(group, floorTs, KeyRanges.of()).watermark();
+  }
+
+  @Override
+  public WatermarkWithLocks closeTimestampPastLocks(
+      GroupId group, long floorTs, KeyRanges taskRanges) {
+    HostedGroup replica = groups.getLedGroup(group);
+    WatermarkWithLocks closed = closer.closeTimestamp(replica, taskRanges);
+    Watermark watermark = closed.watermark();
     long retentionTs = Math.min(floorTs, Timestamps.minus(watermark.closedTs(), historyWindow));
-    return groups.getGroup(group).getStore().raiseRetention(watermark, retentionTs);
+    return new WatermarkWithLocks(
+        replica.getStore().raiseRetention(watermark, retentionTs), closed.locks());
   }
 
   @Override
@@ -120,6 +130,9 @@ public final class StoreFeed implements ChangeFeed, SnapshotSource {
   @Override
   public SnapshotPage scanSnapshot(GroupId group, KeyRanges ranges, long snapshotTs, int maxBytes) {
     HostedGroup replica = groups.getGroup(group);
-    return replica.getStore().scanSnapshot(ranges, snapshotTs, closer.getFloors(replica), maxBytes);
+    return replica
+        .getStore()
+        .scanSnapshot(
+            ranges, snapshotTs, closer.requestSnapshotFloors(replica, snapshotTs), maxBytes);
   }
 }

@@ -8,21 +8,27 @@ import com.google.common.collect.Lists;
 import io.prometheus.metrics.core.datapoints.Timer;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.snapshots.Unit;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
-import io.tidemark.api.feed.Watermark;
+import io.tidemark.api.feed.OpenLock;
+import io.tidemark.api.feed.WatermarkWithLocks;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.node.batch.Urgency;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.runtime.LatencyHistograms;
 import io.tidemark.runtime.config.StoreConfig;
 import io.tidemark.store.proto.Command;
+import io.tidemark.store.transaction.LockedTransaction;
 import io.tidemark.store.watermark.FloorTracker;
 import io.tidemark.store.watermark.Floors;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +43,9 @@ public final class TimestampCloser {
    * this long before the next one.
    */
   private static final Duration OVERDUE_AGE = Duration.ofSeconds(1);
+
+  /** How long after its last flush a task is assumed to need floors. */
+  private static final Duration FLUSH_TIMEOUT = Duration.ofMinutes(1);
 
   /** Keeps an entry far below its size limit. */
   private static final int MAX_COMMANDS_PER_ENTRY = 16_384;
@@ -56,6 +65,17 @@ public final class TimestampCloser {
 
     /** Floors that are true at this replica's applied position, and at every later one. */
     volatile Floors floors = Floors.NONE;
+
+    /** For each recent flush, the primary keys of the locks that it can store. */
+    final Set<KeyRanges> storableRanges =
+        Collections.newSetFromMap(
+            CacheBuilder.newBuilder()
+                .expireAfterWrite(FLUSH_TIMEOUT)
+                .<KeyRanges, Boolean>build()
+                .asMap());
+
+    /** The time of the latest base snapshot, which waits for the locks up to it. */
+    volatile long snapshotTs;
 
     ReplicaState(FloorCollector collector) {
       this.collector = collector;
@@ -122,9 +142,13 @@ public final class TimestampCloser {
     }
   }
 
-  /** Closes a fresh timestamp, and reads the watermark with the floors that are already known. */
-  Watermark closeTimestamp(HostedGroup group) {
+  /**
+   * Closes a fresh timestamp, and reads the watermark with the floors that are already known. It
+   * passes the locks whose primary keys are in {@code storableRanges}.
+   */
+  WatermarkWithLocks closeTimestamp(HostedGroup group, KeyRanges storableRanges) {
     ReplicaState state = states.getUnchecked(group);
+    state.storableRanges.add(storableRanges);
     long currentTs = timeStage("timestamp", client::fetchTimestamp);
     FloorTracker.Close close = state.collector.prepareClose(currentTs);
     try (Timer _ = STAGE_SECONDS.labelValues("replicate").startTimer()) {
@@ -133,17 +157,26 @@ public final class TimestampCloser {
       }
     }
     state.floors = close.floors();
-    Watermark watermark =
-        timeStage("watermark", () -> group.getStore().readWatermark(close.floors()));
+    WatermarkWithLocks result =
+        timeStage(
+            "watermark",
+            () ->
+                group
+                    .getStore()
+                    .readWatermarkPastLocks(close.floors(), storableRanges, config.lockPushAge()));
     LOCK_LAG_SECONDS.observe(
         Unit.millisToSeconds(
-            Timestamps.toMillis(Math.max(0, currentTs - watermark.getLowestTs()))));
-    return watermark;
+            Timestamps.toMillis(Math.max(0, currentTs - result.watermark().getLowestTs()))));
+    return result;
   }
 
-  /** Returns the floors of the latest watermark of {@code group}. */
-  Floors getFloors(HostedGroup group) {
-    return states.getUnchecked(group).floors;
+  /**
+   * Returns the floors of the latest watermark, and asks for those that {@code snapshotTs} needs.
+   */
+  Floors requestSnapshotFloors(HostedGroup group, long snapshotTs) {
+    ReplicaState state = states.getUnchecked(group);
+    state.snapshotTs = snapshotTs;
+    return state.floors;
   }
 
   private void advanceOldLocks(HostedGroup group, long currentTs) {
@@ -159,8 +192,23 @@ public final class TimestampCloser {
     }
     long targetTs = Timestamps.minus(currentTs, config.lockPushAge());
     FloorCollector collector = states.getUnchecked(group).collector;
-    collector.startRound(group.getStore().listUnboundedTransactions(targetTs), targetTs, overdueTs);
+    collector.startRound(listTransactionsNeedingFloors(group, targetTs), targetTs, overdueTs);
     pusher.startPush(group.getId(), () -> collector.listLocksToPush(overdueTs), currentTs);
+  }
+
+  private List<LockedTransaction> listTransactionsNeedingFloors(HostedGroup group, long targetTs) {
+    ReplicaState state = states.getUnchecked(group);
+    // A lock gets its floor shortly before it becomes too old to store.
+    long oldTs = Timestamps.minus(targetTs, OpenLock.MAX_AGE.minus(OVERDUE_AGE));
+    List<LockedTransaction> transactions =
+        new ArrayList<>(
+            group.getStore().listUnboundedTransactions(Math.max(oldTs, state.snapshotTs)));
+    for (KeyRanges ranges : state.storableRanges) {
+      transactions.addAll(group.getStore().listUnstoredTransactions(ranges, targetTs));
+    }
+    Set<Long> startTimestamps = new HashSet<>();
+    transactions.removeIf(transaction -> !startTimestamps.add(transaction.startTs()));
+    return transactions;
   }
 
   private static <T> T timeStage(String stage, Supplier<T> action) {

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.api.feed.OpenLock;
 import io.tidemark.api.feed.Watermark;
+import io.tidemark.api.feed.WatermarkWithLocks;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.PrewriteRequest;
 import io.tidemark.client.CommitResult;
@@ -17,6 +21,8 @@ import io.tidemark.node.InProcessCluster;
 import io.tidemark.node.batch.Urgency;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.store.proto.Command;
+import io.tidemark.store.watermark.Floors;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
@@ -76,6 +82,29 @@ class TimestampCloserTest {
 
     assertThat(cluster.awaitLeaderReplica(GROUP).getStore().listBlockingLocks(Long.MAX_VALUE))
         .anyMatch(lock -> lock.getStartTs() == startTs);
+  }
+
+  @Test
+  void watermarkPassesAStoredLockWithoutAFloor() {
+    Transaction transaction = prepareTransaction(-4);
+    long preparedTs = cluster.getClient().fetchTimestamp();
+    HostedGroup group = cluster.awaitLeaderReplica(GROUP);
+    InProcessCluster.waitUpToTimeout()
+        .until(() -> group.getStore().readWatermark().closedTs() > preparedTs);
+
+    WatermarkWithLocks closed =
+        group.getStore().readWatermarkPastLocks(Floors.NONE, KeyRanges.ALL, Duration.ZERO);
+
+    assertThat(closed.locks()).extracting(OpenLock::key).contains(Key.ofUtf8("a-secondary-4"));
+    assertThat(group.getStore().listUnstoredTransactions(KeyRanges.ALL, preparedTs))
+        .noneMatch(unstored -> unstored.startTs() == transaction.getStartTs());
+    // This task would not hold the decision.
+    assertThat(
+            group
+                .getStore()
+                .listUnstoredTransactions(KeyRanges.of(KeyRange.ofUtf8("a", "b")), preparedTs))
+        .anyMatch(unstored -> unstored.startTs() == transaction.getStartTs());
+    assertThat(transaction.commit()).isInstanceOf(CommitResult.Committed.class);
   }
 
   @Test

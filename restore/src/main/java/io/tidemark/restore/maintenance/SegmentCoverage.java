@@ -45,7 +45,8 @@ final class SegmentCoverage {
 
   /** Returns whether no reader of the log needs the segment's records or its report. */
   boolean coversSegment(String name, SegmentFooter footer) {
-    return footer.getIntervalsList().stream()
+    return footer.getLocks().getExpiryTs() <= untilTs
+        && footer.getIntervalsList().stream()
             .allMatch(
                 interval ->
                     containsOffsets(

@@ -15,6 +15,9 @@ public final class FooterSimplifier {
    */
   public static FileFooter simplifyFooter(FileFooter footer, long targetTs) {
     FileFooter.Builder simplified = footer.toBuilder().clearBlocks();
+    if (footer.getSegment().getDecisions().hasInlineBlock()) {
+      simplified.getSegmentBuilder().getDecisionsBuilder().clearInlineBlock();
+    }
     if (footer.getSegment().hasReport()) {
       simplified.getSegmentBuilder().getReportBuilder().getStreamsBuilderList().stream()
           .filter(stream -> stream.getClosedTs() < targetTs)

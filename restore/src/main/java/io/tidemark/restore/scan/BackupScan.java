@@ -109,7 +109,7 @@ public final class BackupScan {
       scan = new SegmentScan(backup, filter, state, strictness, observer);
       scan.scanAllSegments(pipeline);
     }
-    return scan.finishScan();
+    return scan.finishScan(pipeline);
   }
 
   private ReplayState readReplayState(RecordFilter filter) {

@@ -1,5 +1,6 @@
 package io.tidemark.restore.scan;
 
+import com.google.protobuf.ByteString;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileReader;
@@ -9,6 +10,7 @@ import io.tidemark.archive.format.RecordSummaries;
 import io.tidemark.archive.format.Records;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.RecordSummary;
+import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.restore.proof.FooterSimplifier;
 import io.tidemark.restore.proto.ScanInput;
@@ -77,6 +79,9 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
   @Override
   public ScanResponse scanFiles(ScanRequest request, int partition, BooleanSupplier isCanceled) {
     RecordFilter filter = RecordFilter.fromRequest(request);
+    if (request.getJoinedBlocksCount() > 0) {
+      consumer.accept(request.getJoinedBlocksList().stream().map(ByteString::toByteArray).toList());
+    }
     return ScanResponse.newBuilder()
         .addAllFiles(
             pool.mapAll(
@@ -118,6 +123,10 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
     if (file.getDeferredSampleCount() > 0) {
       FileSampler.sampleFile(reader, filter, file.getDeferredSampleCount(), result);
     } else {
+      SegmentFooter segment = reader.getFooter().getSegment();
+      if ((segment.hasDecisions() || segment.hasLocks()) && !filter.ranges().isEmpty()) {
+        result.setJoinInput(LockJoin.readInput(reader, filter.ranges(), filter.untilTs()));
+      }
       deliverFile(reader, filter, result);
     }
     return result
@@ -164,19 +173,23 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
             blocks -> {
               decodePermits.acquireUninterruptibly(); // No holder waits for storage.
               try {
-                deliverBlocks(blocks, result);
+                deliverBlocks(blocks, filter, result);
               } finally {
                 decodePermits.release();
               }
             });
   }
 
-  private void deliverBlocks(Iterator<byte[]> blocks, ScannedFile.Builder result) {
+  private void deliverBlocks(
+      Iterator<byte[]> blocks, RecordFilter filter, ScannedFile.Builder result) {
     while (blocks.hasNext()) {
       List<byte[]> sequence = new ArrayList<>();
       for (int sequenceBytes = 0; sequenceBytes < MAX_SEQUENCE_BYTES && blocks.hasNext(); ) {
         byte[] block = blocks.next();
         countRecords(block, result);
+        if (result.hasJoinInput()) {
+          LockJoin.addVersionHashes(block, filter.untilTs(), result.getJoinInputBuilder());
+        }
         sequence.add(block);
         sequenceBytes += block.length;
       }

@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Functions;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.restore.proto.ScanInput;
+import io.tidemark.restore.proto.ScanRequest;
 import io.tidemark.restore.proto.ScanResponse;
 import io.tidemark.restore.proto.ScannedFile;
 import io.tidemark.restore.sort.SortResources;
@@ -38,6 +41,7 @@ import java.util.function.ToIntFunction;
  */
 final class ScanPipeline {
   private static final int MAX_BATCH_FILES = 16;
+  private static final int JOINED_BLOCKS_PER_REQUEST = 8;
   private static final long MAX_BATCH_BYTES = 8 << 20;
 
   /** Results are consumed in order, so later rounds keep the scanner busy behind a slow call. */
@@ -148,6 +152,19 @@ final class ScanPipeline {
         filter,
         () -> false,
         result -> consumer.accept(requireNonNull(filesByName.get(result.getName())), result));
+  }
+
+  /** Passes the records that a join has made to the scanner, as if it had read them. */
+  void deliverJoinedRecords(LockJoin.Result joined) {
+    int requestCount = 0;
+    for (List<byte[]> blocks : Lists.partition(joined.blocks(), JOINED_BLOCKS_PER_REQUEST)) {
+      var request = ScanRequest.newBuilder();
+      blocks.forEach(block -> request.addJoinedBlocks(UnsafeByteOperations.unsafeWrap(block)));
+      var _ =
+          scanner.scanFiles(
+              request.build(), requestCount++ % scanner.getPartitionCount(), () -> false);
+    }
+    totals = totals.plus(joined.totals());
   }
 
   /** As {@link #scanFiles}, but selects no records and adds nothing to the totals. */

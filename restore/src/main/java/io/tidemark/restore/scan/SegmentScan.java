@@ -4,9 +4,11 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterators;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.proto.ReplayState;
+import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.coverage.ForkDetector;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.proof.LogProof;
@@ -17,6 +19,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +32,13 @@ final class SegmentScan {
   private final RecordFilter filter;
   private final BackupScan.Strictness strictness;
   private final ScanObserver observer;
+  private final LockJoin join;
   private LogProof proof;
+
+  /** The proof for all keys of the task, if the filter has fewer. A decision can belong to any. */
+  private @Nullable LogProof taskProof;
+
+  private boolean hasMetLocks;
   private String lastCoveredSegment;
 
   /** The state before the first segment that a read after the filter's end may need. */
@@ -46,13 +56,18 @@ final class SegmentScan {
     this.filter = filter;
     this.strictness = strictness;
     this.observer = observer;
-    this.proof =
-        new LogProof(
-            backup.layout().incarnation(),
-            filter.ranges(),
-            filter.afterTs(),
-            backup.getPublication().streams(),
-            state);
+    Function<KeyRanges, LogProof> createProof =
+        ranges ->
+            new LogProof(
+                backup.layout().incarnation(),
+                ranges,
+                filter.afterTs(),
+                backup.getPublication().streams(),
+                state);
+    KeyRanges taskRanges = backup.selectRanges(KeyRanges.ALL);
+    this.proof = createProof.apply(filter.ranges());
+    this.taskProof = taskRanges.equals(filter.ranges()) ? null : createProof.apply(taskRanges);
+    this.join = new LockJoin(filter.afterTs(), filter.untilTs());
     this.lastCoveredSegment = state.getLastSegment();
   }
 
@@ -83,13 +98,18 @@ final class SegmentScan {
   private boolean replayFooters(ScanPipeline pipeline, String startAfter) {
     long previousTs = getProvenTs();
     proof = proof.startNextPass();
+    taskProof = taskProof == null ? null : taskProof.startNextPass();
     pipeline.scanFooters(
         listSegments(startAfter),
         this::isProven,
         object -> {
-          ScanTotals.listBlockFiles(object)
-              .forEach(
-                  segment -> proof.addReport(object.getName(), segment.getFooter().getSegment()));
+          for (ScannedFile segment : ScanTotals.listBlockFiles(object)) {
+            SegmentFooter footer = segment.getFooter().getSegment();
+            // Without this report, the deltas that depend on its locks cannot be decoded either.
+            if (!join.lacksLocks(object.getName(), footer)) {
+              updateProofs(target -> target.addReport(object.getName(), footer));
+            }
+          }
           observer.onLogProgress(getProvenTs());
         });
     return getProvenTs() > previousTs;
@@ -129,7 +149,10 @@ final class SegmentScan {
     }
     for (ScannedFile segment : segments) {
       checkRecordTimes(segment);
-      proof.addSegment(object.getName(), segment.getFooter().getSegment());
+      SegmentFooter footer = segment.getFooter().getSegment();
+      hasMetLocks |= footer.hasLocks();
+      join.addSegment(object.getName(), footer, segment.getJoinInput());
+      updateProofs(target -> target.addSegment(object.getName(), footer));
     }
     if (coveredState == null) {
       lastCoveredSegment = Comparators.max(lastCoveredSegment, object.getName());
@@ -137,11 +160,26 @@ final class SegmentScan {
     observer.onLogProgress(getProvenTs());
   }
 
-  /** A read to an earlier time stops before this segment, and would lack its record. */
+  private void updateProofs(Consumer<LogProof> update) {
+    update.accept(proof);
+    if (taskProof != null) {
+      update.accept(taskProof);
+    }
+  }
+
+  /**
+   * A read to an earlier time stops before this segment, and would lack its record. Where the
+   * source logs decisions, any other record may be the late one of a stored lock.
+   */
   private void checkRecordTimes(ScannedFile segment) {
-    long minCommitTs = segment.getMinSelectedTs();
+    SegmentFooter footer = segment.getFooter().getSegment();
+    long minCommitTs =
+        footer.hasDecisions() ? footer.getDecisions().getMinCommitTs() : segment.getMinSelectedTs();
+    LogProof coveringProof = footer.hasDecisions() && taskProof != null ? taskProof : proof;
     if (segment.hasMinSelectedTs()
-        && proof.isContradictedBy(segment.getFooter().getSegment(), minCommitTs)) {
+        && filter.afterTs() < minCommitTs
+        && minCommitTs <= filter.untilTs()
+        && coveringProof.isContradictedBy(footer, minCommitTs)) {
       throw new UnprovenTimeException(
           filter.untilTs(),
           minCommitTs - 1,
@@ -151,18 +189,28 @@ final class SegmentScan {
     }
   }
 
+  /** Returns the latest time that the segment affects. Later reports depend on unexpired locks. */
   private static long findNewestTs(ScannedFile segment) {
-    return segment.getFooter().getSegment().getReport().getStreamsList().stream()
+    SegmentFooter footer = segment.getFooter().getSegment();
+    return footer.getReport().getStreamsList().stream()
         .mapToLong(stream -> Math.max(stream.getClosedTs(), stream.getRetentionTs()))
-        .reduce(segment.getMaxCommitTs(), Math::max);
+        .reduce(Math.max(segment.getMaxCommitTs(), footer.getLocks().getExpiryTs()), Math::max);
+  }
+
+  /** Returns the proof that limits the read. A time before the filter's end may need any lock. */
+  private LogProof getLimitingProof() {
+    boolean needsDecisions = proof.getProvenTs() < filter.untilTs() ? hasMetLocks : join.hasLocks();
+    return taskProof != null && needsDecisions && taskProof.getProvenTs() < proof.getProvenTs()
+        ? taskProof
+        : proof;
   }
 
   private long getProvenTs() {
-    return Math.min(proof.getProvenTs(), filter.untilTs());
+    return Math.min(getLimitingProof().getProvenTs(), filter.untilTs());
   }
 
   private boolean isProven() {
-    return proof.getProvenTs() >= filter.untilTs();
+    return getProvenTs() == filter.untilTs();
   }
 
   boolean hasOpenGap() {
@@ -177,10 +225,14 @@ final class SegmentScan {
         && !(needsPublishedOffsets && proof.findMissingPublishedOffsets().isPresent());
   }
 
-  /** Returns the replay state for the end of the filter, or throws if the pass found damage. */
-  Supplier<ReplayState> finishScan() {
+  /**
+   * Delivers the records of stored locks, and returns the replay state for the end of the filter.
+   * Throws if the pass found damage.
+   */
+  Supplier<ReplayState> finishScan(ScanPipeline pipeline) {
     if (isComplete()
         && (firstDamage == null || strictness == BackupScan.Strictness.NEEDED_OBJECTS)) {
+      pipeline.deliverJoinedRecords(join.joinLocks());
       return Objects.requireNonNull(coveredState);
     }
     String cause =
@@ -195,6 +247,9 @@ final class SegmentScan {
               .formatted(cause, Timestamps.format(filter.untilTs())));
     }
     throw new UnprovenTimeException(
-        filter.untilTs(), getProvenTs(), proof.findLimitingRange().orElse(KeyRange.ALL), cause);
+        filter.untilTs(),
+        getProvenTs(),
+        getLimitingProof().findLimitingRange().orElse(KeyRange.ALL),
+        cause);
   }
 }

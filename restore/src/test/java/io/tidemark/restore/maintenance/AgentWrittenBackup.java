@@ -3,6 +3,7 @@ package io.tidemark.restore.maintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.tidemark.agent.flush.FlushRun;
 import io.tidemark.agent.flush.Segment;
@@ -12,12 +13,16 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.RegionSet;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.ChangeBatch;
+import io.tidemark.api.feed.Decision;
 import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.api.feed.OpenLock;
 import io.tidemark.api.feed.Watermark;
+import io.tidemark.api.feed.WatermarkWithLocks;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointCodec;
@@ -42,9 +47,11 @@ import io.tidemark.runtime.config.MaintenanceConfig;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -65,6 +72,8 @@ final class AgentWrittenBackup {
     private final GroupId id;
     private final FlushRun run;
     private final List<Change> changelog = new ArrayList<>();
+    private final Map<Change, Decision> decisionsByChange = new HashMap<>();
+    private final List<OpenLock> openLocks = new ArrayList<>();
     RegionSet regions;
 
     private Group(int number, RegionSet regions) {
@@ -97,26 +106,61 @@ final class AgentWrittenBackup {
       history.add(change);
     }
 
+    /** Prewrites a secondary key, which every later watermark passes. A null value is a delete. */
+    @CanIgnoreReturnValue
+    OpenLock lockKey(String key, ByteString value) {
+      logsDecisions = true;
+      long startTs = ++nowTs;
+      var lock = new OpenLock(Key.ofUtf8(key), startTs, ++nowTs, value);
+      openLocks.add(lock);
+      return lock;
+    }
+
+    /** Commits the transaction of {@code secondary} at its primary key. Returns the timestamp. */
+    @CanIgnoreReturnValue
+    long commitPrimary(String key, OpenLock secondary) {
+      commitWrite(key, ByteString.copyFromUtf8("primary"));
+      Change change = changelog.getLast();
+      decisionsByChange.put(change, new Decision(change.key(), secondary.startTs(), nowTs));
+      history.add(secondary.toChange(nowTs));
+      history.sort(Comparator.comparingLong(Change::commitTs).thenComparing(Change::key));
+      return nowTs;
+    }
+
+    void commitLock(OpenLock lock, long commitTs) {
+      openLocks.remove(lock);
+      changelog.add(lock.toChange(commitTs));
+    }
+
+    private ChangeBatch readChanges(OffsetRange offsets) {
+      List<Change> changes = changelog.subList((int) offsets.first(), (int) offsets.last());
+      return new ChangeBatch(
+          offsets.first(),
+          changes,
+          logsDecisions
+              ? changes.stream().map(decisionsByChange::get).filter(Objects::nonNull).toList()
+              : null);
+    }
+
     Upload sealSegment() {
-      run.beginFlush(
+      run.beginFlushWithLocks(
           List.of(
-              new Watermark(
-                  id,
-                  changelog.size(),
-                  nowTs,
-                  START_TS,
-                  regions,
-                  List.of(),
-                  List.of(),
-                  List.of())));
-      Segment segment =
-          run.sealSegment(
-              (_, offsets, _) ->
-                  new ChangeBatch(
-                      offsets.first(),
-                      changelog.subList((int) offsets.first(), (int) offsets.last())));
+              new WatermarkWithLocks(
+                  new Watermark(
+                      id,
+                      changelog.size(),
+                      nowTs,
+                      START_TS,
+                      regions,
+                      List.of(),
+                      List.of(),
+                      List.of()),
+                  openLocks)));
+      Segment segment = run.sealSegment((_, offsets, _) -> readChanges(offsets));
       return new Upload(
-          segment.getObjectName(layout), segment.encodeObject(createWriter()), segment.closedTs());
+          segment.getObjectName(layout),
+          segment.encodeObject(createWriter(), ProtocolVersion.V2),
+          segment.closedTs());
     }
   }
 
@@ -132,6 +176,7 @@ final class AgentWrittenBackup {
   private final Random random = new Random(1);
   private final Map<GroupId, OffsetRange> publishedStreams = new HashMap<>();
   private long nowTs = START_TS;
+  private boolean logsDecisions;
 
   AgentWrittenBackup(ObjectStore store, Encryption encryption, Optional<Duration> retention) {
     this.store = store;

@@ -15,6 +15,9 @@ import io.tidemark.runtime.text.InputChecks;
  *     of the interval. If false, all nodes flush together, which lowers the median lag, but the
  *     burst of PUTs raises the p99 of a large cluster. See journal/early-flush.md.
  * @param hedgedUploads whether an unusually slow segment PUT is sent a second time in parallel
+ * @param storedLocks whether a flush stores old open locks, so that its watermark can pass them. If
+ *     false, the leader asks other groups for floors: the log is smaller, and the lag and the
+ *     number of requests are higher. See journal/decision-log.md.
  * @param snapshotBytesPerSecond the rate at which one node scans keys and values for base snapshots
  */
 public record BackupConfig(
@@ -22,6 +25,7 @@ public record BackupConfig(
     boolean combinedUploads,
     boolean staggeredFlushes,
     boolean hedgedUploads,
+    boolean storedLocks,
     long snapshotBytesPerSecond) {
   public BackupConfig {
     InputChecks.checkPositive("snapshot_bytes_per_second", snapshotBytesPerSecond);

@@ -4,9 +4,10 @@ import io.tidemark.agent.flush.FlushRun;
 import io.tidemark.agent.flush.Segment;
 import io.tidemark.agent.flush.UploadLedger;
 import io.tidemark.api.GroupId;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.feed.OffsetRange;
-import io.tidemark.api.feed.Watermark;
+import io.tidemark.api.feed.WatermarkWithLocks;
 import io.tidemark.api.proto.UploadFeedback;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.metadata.task.TaskRecord;
@@ -18,6 +19,7 @@ import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.CommandResult;
 import io.tidemark.store.proto.CommitCursor;
 import io.tidemark.store.proto.OpenStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +31,8 @@ import java.util.function.Consumer;
 
 /** The I/O around one {@link FlushRun}, until its process crashes or its task ends. */
 final class AgentRun {
+  private static final int MAX_LOCK_AGE_MILLIS = 300;
+
   private final Environment environment;
   private final Cluster cluster;
   private final Agent agent;
@@ -37,7 +41,10 @@ final class AgentRun {
   private final UploadLedger ledger;
   private final Set<GroupId> openGroups = new HashSet<>();
   private final Map<GroupId, Replica> replicas = new HashMap<>();
-  private final List<Watermark> watermarks = new ArrayList<>();
+  private final List<WatermarkWithLocks> watermarks = new ArrayList<>();
+
+  /** Some runs use floors alone, as a node does that has not stored locks enabled. */
+  private final boolean storesLocks;
 
   /** The groups and uploads that the current flush waits for. Flushes do not overlap. */
   private int pendingCount;
@@ -51,6 +58,7 @@ final class AgentRun {
     this.cluster = cluster;
     this.agent = agent;
     this.backup = backup;
+    storesLocks = environment.drawChance(0.7);
     TaskSpec spec = backup.getSpec();
     int maxSegmentBytes = 200 << environment.drawInt(5);
     int fullReportInterval = 1 + environment.drawInt(10);
@@ -135,12 +143,21 @@ final class AgentRun {
         replica,
         Command.newBuilder().setCloseTimestamp(environment.issueTimestamp()),
         _ -> {
-          watermarks.add(
+          KeyRanges ranges = backup.getSpec().ranges();
+          WatermarkWithLocks closed =
               replica
                   .getMachine()
-                  .raiseRetention(
-                      replica.getMachine().readWatermark(replica.getFloors()), task.holdTs())
-                  .foldRecentLocks(backup.getSpec().ranges()));
+                  .readWatermarkPastLocks(
+                      replica.getFloors(),
+                      storesLocks ? ranges : KeyRanges.of(),
+                      Duration.ofMillis(environment.drawInt(MAX_LOCK_AGE_MILLIS)));
+          watermarks.add(
+              new WatermarkWithLocks(
+                  replica
+                      .getMachine()
+                      .raiseRetention(closed.watermark(), task.holdTs())
+                      .foldRecentLocks(ranges),
+                  closed.locks()));
           finishGroup();
         });
   }
@@ -166,7 +183,7 @@ final class AgentRun {
     if (--pendingCount > 0) {
       return;
     }
-    run.beginFlush(watermarks);
+    run.beginFlushWithLocks(watermarks);
     while (run.isFlushing()) {
       pendingCount++;
       Segment segment =

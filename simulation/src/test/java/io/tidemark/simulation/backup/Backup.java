@@ -11,11 +11,14 @@ import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.simulation.check.BackupChecker;
 import io.tidemark.simulation.check.CommitHistory;
 import io.tidemark.simulation.environment.Environment;
+import java.util.List;
 import java.util.Optional;
 
 /** The stored objects of one incarnation. Every write passes through its checker. */
 public final class Backup {
   static final String CLUSTER_ID = "simulated";
+
+  private static final int MAX_RESTORE_AGE_MILLIS = 30_000;
 
   private final Environment environment;
   private final TaskSpec spec;
@@ -94,6 +97,21 @@ public final class Backup {
   }
 
   public void checkRestorable() {
-    checkpoint.publication().ifPresent(checker::checkRestorable);
+    checkpoint
+        .publication()
+        .ifPresent(
+            publication -> {
+              checker.checkRestorable(publication);
+              long earlierTs =
+                  Math.clamp(
+                      environment.drawPastTimestamp(MAX_RESTORE_AGE_MILLIS),
+                      spec.startTs(),
+                      publication.checkpointTs());
+              for (long timestamp : List.of(earlierTs, publication.checkpointTs())) {
+                if (checker.checkRestoredWrites(publication, timestamp) > 0) {
+                  environment.incrementCounter("restores that needed a join");
+                }
+              }
+            });
   }
 }

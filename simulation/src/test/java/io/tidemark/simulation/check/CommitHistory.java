@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -36,6 +37,14 @@ public final class CommitHistory {
   private final Map<Key, NavigableMap<Long, Change>> versionsByKey =
       Maps.toMap(KEYS, _ -> new TreeMap<>());
   private final Map<Key, Long> sealedTsByKey = new HashMap<>();
+
+  /**
+   * For each timestamp at which a key was sealed with exceptions, the transactions that may commit.
+   */
+  private final Map<Key, NavigableMap<Long, Set<Long>>> exceptionsByKey =
+      Maps.toMap(KEYS, _ -> new TreeMap<>());
+
+  private final Map<Change, Long> startTsByChange = new HashMap<>();
 
   public void recordTransaction(long startTs, List<Mutation> mutations) {
     mutationsByStartTs.put(startTs, mutations);
@@ -80,6 +89,16 @@ public final class CommitHistory {
     return versionsByKey.get(key).headMap(timestamp, true);
   }
 
+  /** As {@link #sealKey}, but the transactions {@code startTimestamps} may still commit. */
+  NavigableMap<Long, Change> sealKeyExcept(Key key, long timestamp, Set<Long> startTimestamps) {
+    exceptionsByKey.get(key).putIfAbsent(timestamp, startTimestamps);
+    return versionsByKey.get(key).headMap(timestamp, true);
+  }
+
+  long getStartTs(Change committedChange) {
+    return startTsByChange.get(committedChange);
+  }
+
   boolean isCommitted(Change change) {
     return change.equals(versionsByKey.get(change.key()).get(change.commitTs()));
   }
@@ -93,13 +112,21 @@ public final class CommitHistory {
         key,
         commitTs,
         sealedTs);
+    checkProperty(
+        exceptionsByKey.get(key).tailMap(commitTs).values().stream()
+            .allMatch(exceptions -> exceptions.contains(startTs)),
+        "key %s committed at %d, below a watermark that passed no lock of transaction %d",
+        key,
+        commitTs,
+        startTs);
     NavigableMap<Long, Change> versions = versionsByKey.get(key);
     checkProperty(
         versions.higherKey(startTs) == null,
         "transaction %d overwrote a concurrent write to key %s",
         startTs,
         key);
-    versions.put(
-        commitTs, new Change(key, commitTs, mutation.hasValue() ? mutation.getValue() : null));
+    var change = new Change(key, commitTs, mutation.hasValue() ? mutation.getValue() : null);
+    versions.put(commitTs, change);
+    startTsByChange.put(change, startTs);
   }
 }

@@ -8,6 +8,7 @@ import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.ChangeBatch;
+import io.tidemark.api.feed.Decision;
 import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.store.proto.ChangelogChunk;
@@ -18,9 +19,9 @@ import io.tidemark.store.storage.PreparedRead;
 import io.tidemark.store.storage.RowIterator;
 import io.tidemark.store.storage.Storage;
 import io.tidemark.store.storage.Table;
+import io.tidemark.store.transaction.Lock;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The committed writes of a group at consecutive offsets, identical on every replica. The writes of
@@ -51,16 +52,19 @@ public final class Changelog {
     return new OffsetRange(firstOffset, endOffset);
   }
 
-  /** Returns the largest commit timestamp ever appended. Records are not in timestamp order. */
+  /** Returns a bound on all commit timestamps ever appended, which are not in order. */
   public long getMaxCommitTs() {
     return maxCommitTs;
   }
 
-  public void appendRecord(Key key, long startTs, long commitTs, @Nullable ByteString value) {
+  /** Appends the write of {@code lock}, while the group's closed timestamp is {@code closedTs}. */
+  public void appendRecord(Lock lock, long commitTs, long closedTs) {
+    ByteString value = lock.value();
     var builder =
         ChangelogRecord.newBuilder()
-            .setKey(key.toByteString())
-            .setStartTs(startTs)
+            .setKey(lock.key().toByteString())
+            .setStartTs(lock.startTs())
+            .setIsSecondary(lock.isStorable())
             .setCommitTs(commitTs);
     if (value != null) {
       builder.setValue(value);
@@ -70,6 +74,10 @@ public final class Changelog {
     openChunkBytes += record.getSerializedSize();
     endOffset++;
     maxCommitTs = Math.max(maxCommitTs, commitTs);
+    if (lock.isStorable()) {
+      // A watermark may have passed the lock. No checkpoint up to it makes this record needless.
+      maxCommitTs = Math.max(maxCommitTs, closedTs + 1);
+    }
     if (openChunkBytes >= MAX_CHUNK_BYTES) {
       sealChunk();
     }
@@ -137,15 +145,20 @@ public final class Changelog {
     }
     return snapshot -> {
       List<Change> changes = new ArrayList<>();
+      List<Decision> decisions = new ArrayList<>();
       long byteCount = 0;
       try (var records = new ChangelogIterator(snapshot, offsets)) {
         while (records.hasNext() && (changes.isEmpty() || byteCount < maxBytes)) {
-          Change change = toChange(records.next());
+          ChangelogRecord record = records.next();
+          Change change = toChange(record);
+          if (!record.getIsSecondary()) {
+            decisions.add(new Decision(change.key(), record.getStartTs(), change.commitTs()));
+          }
           changes.add(change);
           byteCount += change.getLogicalBytes();
         }
       }
-      return new ChangeBatch(offsets.first(), changes);
+      return new ChangeBatch(offsets.first(), changes, decisions);
     };
   }
 

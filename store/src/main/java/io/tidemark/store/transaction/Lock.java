@@ -62,6 +62,11 @@ public record Lock(
         .build();
   }
 
+  /** Returns whether a backup may store this lock instead of waiting for it. */
+  public boolean isStorable() {
+    return allowsLaterCommit && !isPrimary();
+  }
+
   boolean isPrimary() {
     return key.equals(primaryKey);
   }

@@ -61,7 +61,7 @@ public final class LockTable {
   }
 
   /** Returns a transaction's locks on held keys, in key order so that all replicas agree. */
-  List<Lock> listTransactionLocks(long startTs) {
+  public List<Lock> listTransactionLocks(long startTs) {
     TransactionLocks transaction = transactionsByStartTs.get(startTs);
     return transaction == null
         ? List.of()
@@ -173,6 +173,10 @@ public final class LockTable {
 
   public void eraseRange(KeyRange range) {
     List.copyOf(findLocks(range)).forEach(this::removeLock);
+  }
+
+  public int countLocks(long startTs) {
+    return getTransaction(startTs).getLocksByKey().size();
   }
 
   public int getLockCount() {

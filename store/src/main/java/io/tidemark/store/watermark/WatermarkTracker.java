@@ -11,6 +11,7 @@ import io.tidemark.api.feed.FinalWatermark;
 import io.tidemark.api.feed.Predecessor;
 import io.tidemark.api.feed.RegionWatermark;
 import io.tidemark.api.feed.Watermark;
+import io.tidemark.api.feed.WatermarkWithLocks;
 import io.tidemark.store.changelog.Changelog;
 import io.tidemark.store.mvcc.GroupTimestamps;
 import io.tidemark.store.proto.GroupSnapshot;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -106,10 +108,31 @@ public final class WatermarkTracker {
    * the transactions that pile up in an overloaded cluster.
    */
   public Watermark readWatermark(Floors floors) {
-    long closedTs = timestamps.getClosedTs();
+    return readWatermark(floors, timestamps.getClosedTs(), Set.of());
+  }
+
+  /**
+   * Returns a watermark that no storable lock holds more than {@code lockAge} below the closed
+   * timestamp. Younger locks still hold it, because most of them end before it would pass them.
+   */
+  public WatermarkWithLocks readWatermarkPastLocks(
+      Floors floors, KeyRanges taskRanges, Duration lockAge) {
+    long targetTs = Timestamps.minus(timestamps.getClosedTs(), lockAge);
+    LockSelection selection = LockSelection.selectLocks(locks, taskRanges, targetTs);
+    Set<Long> stored = selection.storedStartTimestamps();
+    return new WatermarkWithLocks(
+        readWatermark(floors, stored.isEmpty() ? timestamps.getClosedTs() : targetTs, stored),
+        selection.locks());
+  }
+
+  private Watermark readWatermark(Floors floors, long maxTs, Set<Long> storedStartTimestamps) {
+    long closedTs = maxTs;
     Map<KeyRange, Long> resolvedTsByRange = new HashMap<>();
     for (LockedTransaction transaction : locks.listUnboundedTransactions(closedTs)) {
       long startTs = transaction.startTs();
+      if (storedStartTimestamps.contains(startTs)) {
+        continue;
+      }
       long boundTs = floors.computeBound(startTs, transaction.minCommitTs());
       if (floors.hasReachedTarget(transaction.minCommitTs(), boundTs)) {
         closedTs = Math.min(closedTs, boundTs);
