@@ -5,6 +5,7 @@ import static io.tidemark.archive.storage.S3Failures.BRIEF_RETRIES;
 import static io.tidemark.archive.storage.S3Failures.BULK_RETRIES;
 import static io.tidemark.archive.storage.S3Failures.hasErrorCode;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
@@ -24,6 +25,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -123,7 +126,9 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public WriteResult replaceObject(String name, byte[] content, String expectedEtag) {
-    return upload(name, content, PutObjectRequest.builder().ifMatch(expectedEtag));
+    // Ceph RGW rejects every quoted ETag. Amazon S3 and MinIO accept both forms.
+    String unquotedEtag = CharMatcher.is('"').trimFrom(expectedEtag);
+    return upload(name, content, PutObjectRequest.builder().ifMatch(unquotedEtag));
   }
 
   private WriteResult upload(String name, byte[] content, PutObjectRequest.Builder request) {
@@ -233,9 +238,17 @@ final class S3ObjectStore implements ObjectStore {
       String message =
           "cannot delete s3://%s/%s: %s".formatted(bucket, error.key(), error.message());
       throw TRANSIENT_DELETE_ERROR_CODES.contains(error.code())
-          ? new UnavailableException(message)
+          ? new UnavailableException(message, toException(error))
           : new StorageAccessException(message, null);
     }
+  }
+
+  /** The retry policy recognizes throttling by the cause of a failure. */
+  private static AwsServiceException toException(S3Error error) {
+    return S3Exception.builder()
+        .awsErrorDetails(
+            AwsErrorDetails.builder().errorCode(error.code()).errorMessage(error.message()).build())
+        .build();
   }
 
   private <T> T sendRequest(String operation, String name, Supplier<T> request) {

@@ -145,6 +145,23 @@ class AmazonS3BehaviorTest {
   }
 
   @Test
+  void deleteOutlastsThrottlingOfOneKey() {
+    enqueueRepeatedly(8, createDeleteResult("SlowDown"));
+    server.enqueueResponses(ofSuccess("<DeleteResult/>"));
+    store.deleteObjects(List.of("a", "b"));
+    assertThat(server.getRequests()).hasSize(9);
+  }
+
+  /** Ceph RGW rejects the quoted form that it has returned. */
+  @Test
+  void sendsEtagWithoutQuotes() {
+    server.enqueueResponses(ofSuccess(""));
+    assertThat(store.replaceObject("a", CONTENT, "\"old\""))
+        .isInstanceOf(WriteResult.Accepted.class);
+    assertThat(server.getRequests().getFirst().headers().get("If-Match")).containsExactly("old");
+  }
+
+  @Test
   void refusedDeleteNamesObject() {
     server.enqueueResponses(createDeleteResult("AccessDenied"));
     assertThatThrownBy(() -> store.deleteObjects(List.of("a", "b")))

@@ -19,14 +19,31 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.services.s3.S3Client;
 
-/** Runs the contract against a MinIO process, which {@code bin/test} puts on the path. */
+/**
+ * Runs the contract against a MinIO process, which {@code bin/test} puts on the path. With {@code
+ * -Dtidemark.externalS3=true}, it uses the server that the four standard AWS variables name.
+ */
 class S3ObjectStoreTest extends ObjectStoreContract {
   @TempDir private static Path directory;
   private static Process server;
   private static S3Settings settings;
 
   @BeforeAll
-  static void startServer() throws IOException {
+  static void createBucket() throws IOException {
+    if (Boolean.getBoolean("tidemark.externalS3")) {
+      settings = S3Settings.fromEnvironment(System.getenv());
+    } else {
+      startMinio();
+    }
+    try (S3Client client = S3Clients.createClient(settings)) {
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .ignoreExceptions()
+          .untilAsserted(() -> client.createBucket(request -> request.bucket("backups")));
+    }
+  }
+
+  private static void startMinio() throws IOException {
     String address;
     try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       address = "127.0.0.1:" + socket.getLocalPort();
@@ -54,12 +71,6 @@ class S3ObjectStoreTest extends ObjectStoreContract {
           command.redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.DISCARD).start();
     } catch (IOException e) {
       Assumptions.abort("minio is not installed: " + e.getMessage());
-    }
-    try (S3Client client = S3Clients.createClient(settings)) {
-      await()
-          .atMost(Duration.ofMinutes(2))
-          .ignoreExceptions()
-          .untilAsserted(() -> client.createBucket(request -> request.bucket("backups")));
     }
   }
 
