@@ -59,19 +59,25 @@ final class BackupChangesCommand extends BaseCommand {
   protected void execute() {
     KeyRanges ranges = rangeOptions.getRanges();
     try (ObjectStore store = backupOptions.openStore()) {
-      var point =
-          RecoveryPoint.resolveTarget(
-              store,
-              backupOptions.selectLocation(store, OptionalLong.of(fromTs), target.findTimestamp()),
-              target,
-              ranges);
-      printProgress(
-          "Listing the writes of incarnation %s up to %s"
-              .formatted(
-                  point.backup().layout().incarnation(), Timestamps.format(point.timestamp())));
-      new BackupReader(point.backup(), temporaryDirectory.getResources())
-          .exportChanges(fromTs, point.timestamp(), point.ranges(), this::printChange);
+      RecoveryPoint.readTarget(
+          store,
+          backupOptions.selectLocation(store, OptionalLong.of(fromTs), target.findTimestamp()),
+          target,
+          ranges,
+          point -> {
+            exportChanges(point);
+            return point;
+          });
     }
+  }
+
+  private void exportChanges(RecoveryPoint point) {
+    printProgress(
+        "Listing the writes of incarnation %s up to %s"
+            .formatted(
+                point.backup().layout().incarnation(), Timestamps.format(point.timestamp())));
+    new BackupReader(point.backup(), temporaryDirectory.getResources())
+        .exportChanges(fromTs, point.timestamp(), point.ranges(), this::printChange);
   }
 
   private void printChange(Change change) {

@@ -3,6 +3,7 @@ package io.tidemark.cli.backup;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.api.Change;
+import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.storage.ObjectStore;
@@ -15,6 +16,7 @@ import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.runtime.text.Json;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,24 +46,40 @@ public final class ExportCommand extends BaseCommand {
   @Override
   protected void execute() {
     KeyRanges ranges = rangeOptions.getRanges();
-    Encoding encoding = rangeOptions.getEncoding();
     try (ObjectStore store = backupOptions.openStore()) {
-      var point =
-          RecoveryPoint.resolveTarget(
-              store, backupOptions.selectLocation(store, target.findTimestamp()), target, ranges);
-      printProgress(
-          "Exporting the state at %s from incarnation %s"
-              .formatted(
-                  Timestamps.format(point.timestamp()), point.backup().layout().incarnation()));
+      RecoveryPoint.readTarget(
+          store,
+          backupOptions.selectLocation(store, target.findTimestamp()),
+          target,
+          ranges,
+          point -> {
+            exportState(point);
+            return point;
+          });
+    }
+  }
+
+  private void exportState(RecoveryPoint point) {
+    Encoding encoding = rangeOptions.getEncoding();
+    printProgress(
+        "Exporting the state at %s from incarnation %s"
+            .formatted(
+                Timestamps.format(point.timestamp()), point.backup().layout().incarnation()));
+    var hasOutput = new AtomicBoolean();
+    try {
       new BackupReader(point.backup(), temporaryDirectory.getResources())
           .exportState(
               point.timestamp(),
               point.ranges(),
               page -> formatLines(page, encoding),
               lines -> {
+                hasOutput.set(true);
                 getOut().write(lines);
                 checkOutput();
               });
+    } catch (DamagedBackupException e) {
+      // This type prevents a second read, which would append to the output.
+      throw hasOutput.get() ? new DamagedBackupException(requireNonNull(e.getMessage())) : e;
     }
   }
 

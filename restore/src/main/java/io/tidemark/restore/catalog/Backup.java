@@ -34,14 +34,26 @@ import java.util.function.Predicate;
 /**
  * One published incarnation in storage, as of one read of its checkpoint and window. It needs only
  * Get and List permission. Thread-safe; the caller owns {@code store}.
+ *
+ * @param isWindowPinned whether {@code window} avoids damage that the stored window leads to
  */
 public record Backup(
     ObjectStore store,
     BackupLayout layout,
     Encryption encryption,
     Checkpoint checkpoint,
-    Window window) {
+    Window window,
+    boolean isWindowPinned) {
   private static final int MAX_WINDOW_READS = 3;
+
+  public Backup(
+      ObjectStore store,
+      BackupLayout layout,
+      Encryption encryption,
+      Checkpoint checkpoint,
+      Window window) {
+    this(store, layout, encryption, checkpoint, window, /* isWindowPinned= */ false);
+  }
 
   /**
    * Reads the checkpoint and the window of an incarnation.
@@ -93,6 +105,11 @@ public record Backup(
 
   public Backup withWindow(Window newWindow) {
     return new Backup(store, layout, encryption, checkpoint, newWindow);
+  }
+
+  /** As {@link #withWindow}, but {@link #readWithCurrentWindow} never replaces that window. */
+  public Backup pinWindow(Window newWindow) {
+    return new Backup(store, layout, encryption, checkpoint, newWindow, /* isWindowPinned= */ true);
   }
 
   public Publication getPublication() {
@@ -251,6 +268,9 @@ public record Backup(
       try {
         return read.apply(backup);
       } catch (DamagedBackupException e) {
+        if (isWindowPinned) {
+          throw e;
+        }
         Window current =
             StoredWindow.readWindow(store, layout)
                 .map(StoredWindow::window)

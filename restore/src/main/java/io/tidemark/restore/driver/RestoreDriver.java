@@ -78,7 +78,27 @@ public final class RestoreDriver implements AutoCloseable {
     }
     RecoveryTarget target =
         resumed.map(restore -> restore.pinTarget(request.target())).orElse(request.target());
-    var point = RecoveryPoint.resolveTarget(store, request.location(), target, request.ranges());
+    UnfinishedRestore loaded =
+        RecoveryPoint.readTarget(
+            store,
+            request.location(),
+            target,
+            request.ranges(),
+            // Damage at an earlier point may have aborted the resumed restore.
+            point -> loadPoint(point, request, resumed.filter(this::isUnfinished), listener));
+    return commitRestore(loaded, listener);
+  }
+
+  private boolean isUnfinished(UnfinishedRestore restore) {
+    return registry.listUnfinishedRestores().stream()
+        .anyMatch(other -> other.reservation().id().equals(restore.reservation().id()));
+  }
+
+  private UnfinishedRestore loadPoint(
+      RecoveryPoint point,
+      RestoreRequest request,
+      Optional<UnfinishedRestore> resumed,
+      RestoreListener listener) {
     RestoreReservation restore =
         resumed.map(UnfinishedRestore::reservation).orElseGet(() -> planRestore(point));
     if (resumed.isEmpty()) {
@@ -99,7 +119,7 @@ public final class RestoreDriver implements AutoCloseable {
       abortFailedRestore(restore, resumed.isPresent(), e);
       throw e;
     }
-    return commitRestore(new UnfinishedRestore(restore, state), listener);
+    return new UnfinishedRestore(restore, state);
   }
 
   /**
@@ -124,8 +144,16 @@ public final class RestoreDriver implements AutoCloseable {
   /** Checks, reads and merges exactly as a new restore would, but changes nothing in the target. */
   public RestoreResult runDryRun(
       ObjectStore store, RestoreRequest request, RestoreListener listener) {
-    var point =
-        RecoveryPoint.resolveTarget(store, request.location(), request.target(), request.ranges());
+    return RecoveryPoint.readTarget(
+        store,
+        request.location(),
+        request.target(),
+        request.ranges(),
+        point -> runDryRun(point, request, listener));
+  }
+
+  private RestoreResult runDryRun(
+      RecoveryPoint point, RestoreRequest request, RestoreListener listener) {
     KeyRanges ranges = planRestore(point).ranges();
     return retryRead(
         point,
