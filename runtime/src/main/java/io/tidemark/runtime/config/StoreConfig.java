@@ -56,7 +56,7 @@ public record StoreConfig(
     InputChecks.checkPositive("batch_interval", batchInterval);
     InputChecks.checkPositive("groups_per_node", groupsPerNode);
     InputChecks.checkPositive("max_region_bytes", maxRegionBytes);
-    InputChecks.checkRange("file_move_bytes", fileMoveBytes, 16 << 10, Long.MAX_VALUE);
+    InputChecks.checkRange("file_move_bytes", fileMoveBytes, 4 << 10, Long.MAX_VALUE);
     InputChecks.checkPositive("max_backlog_bytes", maxBacklogBytes);
     InputChecks.checkPositive("lock_push_age", lockPushAge);
     InputChecks.checkPositive("lock_push_timeout", lockPushTimeout);

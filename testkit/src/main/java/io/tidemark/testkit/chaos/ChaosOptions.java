@@ -27,7 +27,7 @@ public record ChaosOptions(
   public static final ImmutableMap<String, String> SCALED_DOWN_CONFIG =
       ImmutableMap.of(
           "store.file_move_bytes",
-          "32768",
+          "4096",
           "store.history_window",
           "30s",
           "maintenance.compaction_interval",
