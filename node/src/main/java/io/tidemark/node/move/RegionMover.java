@@ -38,7 +38,7 @@ public final class RegionMover implements AutoCloseable {
   private static final int MAX_RUNNING_MOVES = 32;
 
   /** Bounds the CPU that builds files. Other large moves wait, and their regions still serve. */
-  private static final int MAX_FILE_MOVES = 2;
+  private static final int MAX_FILE_MOVES_PER_GROUP = 3;
 
   private static final Duration MOVE_TIMEOUT = Duration.ofMinutes(10);
 
@@ -48,7 +48,7 @@ public final class RegionMover implements AutoCloseable {
   private final LongSupplier timestampSource;
   private final Supplier<ProtocolVersion> versionSource;
   private final long fileMoveBytes;
-  private final Semaphore fileMovePermits = new Semaphore(MAX_FILE_MOVES, /* fair= */ true);
+  private final Map<GroupId, Semaphore> fileMovePermits = new ConcurrentHashMap<>();
   private final Map<MoveId, CompletableFuture<Void>> runningMoves = new ConcurrentHashMap<>();
   private final ExecutorService executor =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("move-", 0).factory());
@@ -129,14 +129,16 @@ public final class RegionMover implements AutoCloseable {
 
   private void runDriver(
       MoveId id, HostedGroup source, OutgoingMove move, CompletableFuture<Void> installation) {
+    Semaphore permits =
+        fileMovePermits.computeIfAbsent(
+            source.getId(), _ -> new Semaphore(MAX_FILE_MOVES_PER_GROUP, /* fair= */ true));
     try {
       new MoveDriver(
               source,
               targetClient,
               timestampSource,
               versionSource.get(),
-              fileMovePermits,
-              fileMoveBytes)
+              permits, fileMoveBytes)
           .completeMove(move, () -> installation.complete(null));
     } catch (RuntimeException e) {
       if (source.isLeader()) {
