@@ -102,7 +102,6 @@ public final class StoreResources implements AutoCloseable {
       options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.02);
     }
     if (table == Table.LATEST) {
-      options.setLevelCompactionDynamicLevelBytes(!System.getenv().getOrDefault("MOVES_X", "").contains("static"));
       // The first two levels are small and are rewritten constantly. The others hold the data.
       options.setCompressionPerLevel(
           List.of(

@@ -134,11 +134,7 @@ public final class RegionMover implements AutoCloseable {
             source.getId(), _ -> new Semaphore(MAX_FILE_MOVES_PER_GROUP, /* fair= */ true));
     try {
       new MoveDriver(
-              source,
-              targetClient,
-              timestampSource,
-              versionSource.get(),
-              permits, fileMoveBytes)
+              source, targetClient, timestampSource, versionSource.get(), permits, fileMoveBytes)
           .completeMove(move, () -> installation.complete(null));
     } catch (RuntimeException e) {
       if (source.isLeader()) {

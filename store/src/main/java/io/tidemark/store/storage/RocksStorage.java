@@ -53,7 +53,6 @@ public final class RocksStorage implements Storage {
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final ManualCompactor compactor = new ManualCompactor();
   private final WriteBatch batch = new WriteBatch();
-  private final ErasedRanges erasedRanges = new ErasedRanges();
   private Set<Key> batchKeys = new HashSet<>();
   private long batchBytes;
   private long acceptedFileCount;
@@ -106,7 +105,6 @@ public final class RocksStorage implements Storage {
     checkOpen();
     Snapshot snapshot = database.getSnapshot();
     lifecycleLock.readLock().lock();
-    erasedRanges.addSnapshot();
     return new StorageSnapshot() {
       @Override
       public RowIterator openIterator(Table table, List<KeyRange> ranges) {
@@ -116,7 +114,6 @@ public final class RocksStorage implements Storage {
       @Override
       public void close() {
         database.releaseSnapshot(snapshot);
-        erasedRanges.removeSnapshot();
         lifecycleLock.readLock().unlock();
       }
     };
@@ -138,9 +135,6 @@ public final class RocksStorage implements Storage {
   @Override
   public void putRow(Table table, Key key, byte[] value) {
     runUnchecked(() -> batch.put(prepareAccess(table, key, key), key.getBytes(), value));
-    if (table == Table.LATEST) {
-      erasedRanges.recordWrite(key);
-    }
     recordWrite(key, value.length);
   }
 
@@ -166,9 +160,6 @@ public final class RocksStorage implements Storage {
       byte[] start = range.startKey().getBytes();
       runUnchecked(() -> batch.deleteRange(getColumnFamily(table), start, getEndBytes(range)));
     }
-    if (table == Table.LATEST && System.getenv().getOrDefault("MOVES_X", "").contains("drop")) {
-      erasedRanges.addRanges(ranges);
-    }
     writeBatch();
   }
 
@@ -192,9 +183,6 @@ public final class RocksStorage implements Storage {
       Table table, KeyRanges ranges, ByteString contents, Optional<Path> existingFile) {
     checkOpen();
     commitWrites();
-    if (table == Table.LATEST) {
-      ranges.forEach(erasedRanges::recordWrite);
-    }
     // The next file replaces a rejected one.
     Path path = directory.resolve("ingest-" + acceptedFileCount + ".tmp");
     getIngestionQueue(table)
@@ -249,7 +237,6 @@ public final class RocksStorage implements Storage {
     lifecycleLock.writeLock().lock();
     try {
       compactor.setCanceled(false);
-      erasedRanges.clearRanges();
       closeDatabase();
       clearDirectory();
       RocksFiles.copyCheckpoint(checkpointDirectory, directory);
@@ -284,19 +271,10 @@ public final class RocksStorage implements Storage {
   }
 
   private void writeBatch() {
-    erasedRanges.takeRanges().forEach(this::deleteErasedFiles);
     runUnchecked(() -> database.write(writeOptions, batch));
     batch.clear();
     batchKeys = HashSet.newHashSet(batchKeys.size());
     batchBytes = 0;
-  }
-
-  /** A deleted file may hold the tombstone for rows of other files, so the batch gets a new one. */
-  private void deleteErasedFiles(KeyRange range) {
-    ColumnFamilyHandle columnFamily = getColumnFamily(Table.LATEST);
-    List<byte[]> bounds = List.of(range.startKey().getBytes(), getEndBytes(range));
-    runUnchecked(() -> database.deleteFilesInRanges(columnFamily, bounds, /* includeEnd= */ false));
-    runUnchecked(() -> batch.deleteRange(columnFamily, bounds.getFirst(), bounds.getLast()));
   }
 
   private void runWhileOpen(RocksCalls.Call call) {
