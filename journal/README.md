@@ -46,6 +46,7 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [Taking lock age out of the lag](early-flush.md)
 - [The backup starved commits](later-commit.md)
 - [Floors instead of pushes](lock-floors.md)
+- [Stored locks and a decision log](decision-log.md)
 - [Combined uploads, and a flush every 250 ms](combined-uploads.md)
 - [An overloaded group stalled the checkpoint](hot-group-overload.md)
 - [Running at full size](full-scale-runs.md)

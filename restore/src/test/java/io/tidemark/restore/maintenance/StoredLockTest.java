@@ -2,17 +2,29 @@ package io.tidemark.restore.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import io.tidemark.api.Change;
 import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.TaskName;
 import io.tidemark.api.feed.OpenLock;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.restore.maintenance.AgentWrittenBackup.Upload;
 import io.tidemark.restore.proof.UnprovenTimeException;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.scan.ScanTotals;
 import io.tidemark.restore.sort.SortResources;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -141,6 +153,30 @@ class StoredLockTest extends MaintenanceFixture {
       overwriteObject(name, content);
     }
     assertThat(exportKeys(commitTs, KeyRanges.ALL)).contains("a", "n");
+  }
+
+  /**
+   * In the fixture, a put and a delete exist only as locks and decisions, and one lock is
+   * undecided.
+   */
+  @Test
+  void restoresTheFixture() {
+    try (ObjectStore fixture =
+        ObjectStores.open(Path.of("src/test/resources/fixtures/v2-locks").toUri().toString())) {
+      BackupLayout layout =
+          Iterables.getOnlyElement(
+              new BackupCatalog(fixture).listIncarnations(new TaskName("ledger")));
+      Backup backup = Backup.open(fixture, layout, Encryption.NONE);
+      List<Change> state = new ArrayList<>();
+      new BackupReader(backup, new SortResources(directory, 16 << 20, 1))
+          .exportState(backup.getCheckpointTs(), LOW_RANGE, state::add);
+
+      assertThat(state)
+          .extracting(Change::key, Change::value)
+          .containsExactly(
+              tuple(Key.ofUtf8("a"), VALUE),
+              tuple(Key.ofUtf8("before-the-task"), ByteString.EMPTY));
+    }
   }
 
   private void flushGroups() {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxBacklogBytes the size of one group's changelog above which the task that holds it fails
  * @param diskReserveBytes the free disk space that backlogs and restores leave to commits; null for
  *     a quarter of the disk, up to 4 GiB
- * @param lockPushAge the age from which a leader asks a lock's primary for a floor
+ * @param lockPushAge the age from which a flush stores a lock, or else a leader asks for its floor
  * @param lockPushTimeout how long it waits for one replica's answer
  * @param blockCacheBytes the read cache of a node; null for a quarter of its maximum heap size
  * @param writeBufferBytes the write buffers of a node; null for a quarter of its maximum heap size

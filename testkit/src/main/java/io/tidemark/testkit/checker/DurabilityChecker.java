@@ -9,15 +9,18 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.tidemark.api.Change;
 import io.tidemark.api.Timestamps;
+import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.testkit.recording.LifecycleEvent.Task;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 
 /**
  * Replays one incarnation's storage writes, and requires after each that the objects existing at
@@ -31,6 +34,11 @@ final class DurabilityChecker {
   private final Queue<Change> unpublishedVersions;
   private final Map<String, List<Change>> versionsByObject = new HashMap<>();
   private final Multiset<Change> storedVersions = HashMultiset.create();
+  private final StoredTransactions transactions = new StoredTransactions();
+
+  /** The published versions that were last found only as a lock and a decision. */
+  private final Set<Change> joinedVersions = new HashSet<>();
+
   private long earliestTs;
   private long checkpointTs;
 
@@ -45,6 +53,11 @@ final class DurabilityChecker {
                 .sorted(comparingLong(Change::commitTs))
                 .toList());
     this.earliestTs = task.startTs();
+  }
+
+  /** Adds the open locks and the decisions of an object. */
+  void putTransactions(String name, List<BlockFileReader> files) {
+    transactions.putObject(name, files);
   }
 
   void putObject(String name, List<Change> records) {
@@ -74,6 +87,8 @@ final class DurabilityChecker {
   }
 
   void deleteObject(String name) {
+    transactions.deleteObject(name);
+    recheckJoinedVersions("the deletion of " + name);
     for (Change version : requireNonNullElse(versionsByObject.remove(name), List.<Change>of())) {
       storedVersions.remove(version);
       checkStored(version, "the deletion of " + name);
@@ -82,6 +97,7 @@ final class DurabilityChecker {
 
   void publishCheckpoint(long newCheckpointTs) {
     checkpointTs = newCheckpointTs;
+    recheckJoinedVersions("a later publish");
     while (!unpublishedVersions.isEmpty()
         && unpublishedVersions.element().commitTs() <= checkpointTs) {
       checkStored(unpublishedVersions.remove(), "its publish");
@@ -103,12 +119,23 @@ final class DurabilityChecker {
     earliestTs = newEarliestTs;
   }
 
+  private void recheckJoinedVersions(String moment) {
+    List<Change> versions = List.copyOf(joinedVersions);
+    joinedVersions.clear();
+    versions.forEach(version -> checkStored(version, moment));
+  }
+
   private void checkStored(Change version, String moment) {
     if (version.commitTs() <= checkpointTs
         && (version.commitTs() > earliestTs || model.isVisible(version, earliestTs))) {
+      boolean isJoined =
+          !storedVersions.contains(version) && transactions.canJoin(version, checkpointTs);
+      if (isJoined) {
+        joinedVersions.add(version);
+      }
       findings.checkCondition(
           DURABLE_CHECKPOINT,
-          storedVersions.contains(version),
+          isJoined || storedVersions.contains(version),
           "%s: the write of %s at %d is not in storage under checkpoint %d at %s",
           task.toDirectory(),
           version.key(),

@@ -124,6 +124,7 @@ public final class HistoryChecker {
             openBody(event, Encryption.NONE).getFirst().getFooter().getWindow().getEarliestTs());
       } else if (putsData(event)) {
         durabilityChecker.putObject(event.objectName(), readChanges(event));
+        durabilityChecker.putTransactions(event.objectName(), openBody(event, encryption));
       } else {
         durabilityChecker.deleteObject(event.objectName());
       }
