@@ -44,8 +44,8 @@ final class RetentionCommand extends BaseCommand {
   @Option(
       names = "--duration",
       paramLabel = "DURATION",
-      description = "The simulated time. Default: 60d.")
-  private Duration duration = Duration.ofDays(60);
+      description = "The simulated time. Default: 58d.")
+  private Duration duration = Duration.ofDays(58);
 
   @Option(
       names = "--snapshot-rate",

@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
  * the elected one compacts logs and deletes objects. The election only avoids duplicate work:
  * maintenance is safe with any number of concurrent writers.
  *
- * <p>Logs, snapshots, the deletion of segments, that of snapshots, and removed tasks have a thread
- * each, so compaction goes on during a snapshot that takes hours.
+ * <p>Each {@link MaintenanceStep} has a thread, because one that reads or writes a whole snapshot
+ * takes hours.
  */
 public final class CompactorServer implements ElectionListener {
   private static final Logger logger = LoggerFactory.getLogger(CompactorServer.class);
@@ -98,10 +98,10 @@ public final class CompactorServer implements ElectionListener {
         PeriodicTask.start(
             "delete-snapshots",
             pollInterval,
-            () -> {
-              maintainBackups(MaintenanceStep.DIRECTORY_DELETION);
-              maintainBackups(MaintenanceStep.THINNING);
-            }));
+            () -> maintainBackups(MaintenanceStep.DIRECTORY_DELETION)));
+    termTasks.add(
+        PeriodicTask.start(
+            "thin-snapshots", pollInterval, () -> maintainBackups(MaintenanceStep.THINNING)));
     var cleaner = new RemovedTaskCleaner(schedule);
     termTasks.add(
         PeriodicTask.start(

@@ -33,7 +33,7 @@ import java.util.stream.Stream;
 /** One run of a {@link RetentionSimulation}, with the threads of a compactor. */
 final class SimulatedCompactor {
   private static final long START_TS = Timestamps.fromInstant(TickClock.START_TIME);
-  private static final int THREAD_COUNT = 3;
+  private static final int THREAD_COUNT = 4;
 
   // The list prices of S3 Standard in us-east-1, between 50 and 500 TB.
   private static final double DOLLARS_PER_BYTE_MONTH = 0.022 / (1 << 30);
@@ -74,7 +74,8 @@ final class SimulatedCompactor {
     operations.writeBaseSnapshot(writer.getLayout(), START_TS);
     writer.writeCheckpoint(START_TS, Optional.of(simulation.retention()));
     MaintenanceSchedule schedule = createSchedule(operations);
-    MaintenanceSchedule timed = createSchedule(operations.withTimedChecks());
+    MaintenanceSchedule deletion = createSchedule(operations.withTimedChecks());
+    MaintenanceSchedule thinning = createSchedule(operations.withTimedChecks());
     List<Runnable> steps =
         List.of(
             () -> writeAndCompactLog(schedule),
@@ -82,7 +83,10 @@ final class SimulatedCompactor {
               var _ = schedule.runSnapshotStep(openBackup());
             },
             () -> {
-              var _ = timed.runThinningStep(timed.runDirectoryDeletionStep(openBackup()));
+              var _ = deletion.runDirectoryDeletionStep(openBackup());
+            },
+            () -> {
+              var _ = thinning.runThinningStep(openBackup());
             });
     try (var pool = new ThreadPool("simulate-compactor", THREAD_COUNT)) {
       pool.mapAll(
