@@ -8,6 +8,9 @@ import java.util.Arrays;
  * thread-safe.
  */
 public final class PackedKeys {
+  /** This object, its two array headers and one owning object, such as a leaf or a chunk. */
+  private static final int HEADER_BYTES = 128;
+
   /** The offset of each key in {@code bytes}, followed by the end of the last one. */
   private final int[] offsets;
 
@@ -28,6 +31,11 @@ public final class PackedKeys {
 
   public int size() {
     return size;
+  }
+
+  /** Returns the allocated bytes, which include unused capacity. */
+  public long countHeapBytes() {
+    return HEADER_BYTES + bytes.length + (long) Integer.BYTES * offsets.length;
   }
 
   public Key getKey(int index) {

@@ -59,6 +59,10 @@ final class PackedRanges extends AbstractList<KeyRange> implements RandomAccess 
     return lowIndex > 0 && get(lowIndex - 1).contains(key);
   }
 
+  long countHeapBytes() {
+    return bounds.countHeapBytes();
+  }
+
   boolean hasEqualRange(int index, PackedRanges other, int otherIndex) {
     return bounds.hasEqualKey(2 * index, other.bounds, 2 * otherIndex)
         && bounds.hasEqualKey(2 * index + 1, other.bounds, 2 * otherIndex + 1);

@@ -155,6 +155,11 @@ public final class RegionSet implements Iterable<KeyRange> {
     return size;
   }
 
+  /** Returns the allocated bytes of all chunks, shared or not. */
+  public long countHeapBytes() {
+    return chunks.stream().mapToLong(chunk -> chunk.regions().countHeapBytes()).sum();
+  }
+
   public boolean isEmpty() {
     return size == 0;
   }

@@ -140,6 +140,14 @@ public final class Advancer {
     return List.copyOf(latestReports.values());
   }
 
+  /** Returns the bytes that the map and each group's latest report have allocated for regions. */
+  public long countHeapBytes() {
+    return map.countHeapBytes()
+        + latestReports.values().stream()
+            .mapToLong(report -> report.getWatermark().regions().countHeapBytes())
+            .sum();
+  }
+
   /** Streams the coverage of {@code range}. The advancer must not change meanwhile. */
   public Stream<Span> streamSpans(KeyRange range) {
     return map.streamSpans(range);

@@ -101,6 +101,10 @@ public final class CoverageMap {
     return new Span(entry.getKey(), getTimestamp(entry.getValue()));
   }
 
+  long countHeapBytes() {
+    return keyIndex.countHeapBytes();
+  }
+
   SharedTimestamp createSharedTimestamp(long timestamp) {
     return valueIndex.createSharedTimestamp(timestamp);
   }

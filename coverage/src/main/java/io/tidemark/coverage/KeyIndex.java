@@ -102,6 +102,10 @@ final class KeyIndex {
     };
   }
 
+  long countHeapBytes() {
+    return leaves.values().stream().mapToLong(SpanLeaf::countHeapBytes).sum();
+  }
+
   /** Reduces the tracked spans to at most {@code maxSliceCount} slices. */
   List<Map.Entry<KeyRange, SpanValue>> reduceSpans(
       int maxSliceCount, BinaryOperator<SpanValue> reducer) {

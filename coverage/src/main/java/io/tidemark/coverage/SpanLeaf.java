@@ -27,6 +27,11 @@ final class SpanLeaf {
     return startKeys.size();
   }
 
+  /** A compressed reference has the size of an int. */
+  long countHeapBytes() {
+    return startKeys.countHeapBytes() + (long) Integer.BYTES * values.length + firstKey.size();
+  }
+
   Key getStartKey(int index) {
     return startKeys.getKey(index);
   }

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Long region bounds make each task over all keys need 35 MiB of a coordinator's 256 MiB heap. */
+/** Long region bounds make each task over all keys need 32 MiB of a coordinator's 256 MiB heap. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class TaskLimitIT {
   private static final int REGION_COUNT = 2000;
@@ -81,9 +81,12 @@ class TaskLimitIT {
   void suspendsOneTaskWhileSplitRegionsExceedTheHeap() {
     List<TaskName> names =
         fixture.tasks.listTasks().stream().map(task -> new TaskName(task.getName())).toList();
-    var _ =
-        ConcurrentCalls.mapAll(
-            createSplitKeys(REGION_COUNT * 3 / 4, "y"), 16, fixture.client.getAdmin()::splitRegion);
+    // Both halves of a region share a span, so only the reports grow.
+    for (String padding : List.of("y", "z")) {
+      var _ =
+          ConcurrentCalls.mapAll(
+              createSplitKeys(REGION_COUNT, padding), 16, fixture.client.getAdmin()::splitRegion);
+    }
 
     TaskFaultFixture.waitUntil(
         "the suspension of " + names.getLast(),

@@ -4,18 +4,13 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.tidemark.api.GroupId;
-import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
-import io.tidemark.api.KeyRanges;
-import io.tidemark.api.RegionSet;
 import io.tidemark.api.feed.FlushReport;
-import io.tidemark.api.feed.StreamFlush;
-import io.tidemark.api.feed.Watermark;
 import io.tidemark.api.proto.FlushReportMessage;
 import io.tidemark.api.proto.ProbeDutiesRequest;
 import io.tidemark.coordinator.context.CoordinatorContext;
+import io.tidemark.coordinator.heap.SyntheticCoverage;
 import io.tidemark.coverage.Advancer;
 import io.tidemark.coverage.ReportCodec;
 import io.tidemark.metadata.topology.Member;
@@ -24,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Prepares this process for a fast failover. It keeps no coverage: a term still starts empty. Not
@@ -38,7 +34,6 @@ public final class StandbyWarmUp implements PeriodicTask.Action {
   private static final int GROUP_COUNT = 200;
   private static final int REGION_COUNT = 400_000;
   private static final int BATCH_SIZE = 40;
-  private static final IncarnationId INCARNATION = new IncarnationId("warm-up");
 
   private final CoordinatorContext context;
   private boolean isWarmedUp;
@@ -65,37 +60,18 @@ public final class StandbyWarmUp implements PeriodicTask.Action {
   /** Decodes and merges generated full states. */
   private static void runSyntheticRebuild() throws InvalidProtocolBufferException {
     List<FlushReport> reports = new ArrayList<>();
-    for (int groupIndex = 0; groupIndex < GROUP_COUNT; groupIndex++) {
-      byte[] encoded = ReportCodec.encodeReport(generateReport(groupIndex), null).toByteArray();
+    List<KeyRange> regions =
+        IntStream.range(0, REGION_COUNT)
+            .mapToObj(index -> KeyRange.ofBounds(generateBound(index), generateBound(index + 1)))
+            .toList();
+    for (FlushReport report : SyntheticCoverage.createReports(regions, GROUP_COUNT)) {
+      byte[] encoded = ReportCodec.encodeReport(report, null).toByteArray();
       reports.add(ReportCodec.decodeReport(FlushReportMessage.parseFrom(encoded), null));
     }
     Collections.shuffle(reports);
-    var advancer = new Advancer(INCARNATION, KeyRanges.ALL, /* floorTs= */ 0);
+    Advancer advancer = SyntheticCoverage.createAdvancer();
     Lists.partition(reports, BATCH_SIZE).forEach(advancer::mergeReports);
     checkState(advancer.findMinimumTs().isPresent(), "the generated regions leave a gap");
-  }
-
-  private static FlushReport generateReport(int groupIndex) {
-    List<KeyRange> regions = new ArrayList<>();
-    for (int index = groupIndex; index < REGION_COUNT; index += GROUP_COUNT) {
-      regions.add(KeyRange.ofBounds(generateBound(index), generateBound(index + 1)));
-    }
-    var watermark =
-        new Watermark(
-            new GroupId(groupIndex + 1),
-            /* offset= */ 0,
-            /* closedTs= */ groupIndex + 1,
-            /* retentionTs= */ 0,
-            RegionSet.copyOf(regions),
-            List.of(),
-            List.of(),
-            List.of());
-    return new FlushReport(
-        INCARNATION,
-        "node",
-        /* runId= */ 1,
-        /* sequence= */ 1,
-        List.of(new StreamFlush(0, watermark)));
   }
 
   /** The first and the last bound are empty, so that the regions cover all keys. */

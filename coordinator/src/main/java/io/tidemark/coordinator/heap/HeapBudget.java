@@ -1,15 +1,20 @@
 package io.tidemark.coordinator.heap;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Functions;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.proto.RegionSample;
 import io.tidemark.coordinator.context.CoordinatorContext;
+import io.tidemark.coverage.Advancer;
 import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskIntent;
 import io.tidemark.metadata.task.TaskRecord;
@@ -18,26 +23,39 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
- * Estimates the heap that tasks need on an owner. The constants are measured in
+ * Decides which tasks fit in an owner's heap, from the bytes that their coverage has allocated. A
+ * task without coverage is counted on a sample of its regions. Thread-safe. See
  * journal/task-memory.md.
- *
- * @param sampleWeight the number of regions that each of {@code sampledRegions} stands for
  */
-public record HeapBudget(
-    long maxHeapBytes, int nodeCount, List<KeyRange> sampledRegions, double sampleWeight) {
+public final class HeapBudget {
+  /** Measured, because these bytes are mostly gRPC's. */
   private static final long BYTES_PER_SUBSCRIPTION = 16 << 10;
-  private static final double BYTES_PER_REGION = 40;
-
-  /** Reports hold both bounds of a region, and the coverage map one, in half-empty leaves. */
-  private static final double BYTES_PER_BOUND_BYTE = 2.25;
 
   /** The rest of the heap is for garbage and rebuilds. */
   private static final double SUSPENSION_RATIO = 0.65;
 
   /** Lower, so that the error of a sample does not suspend and resume a task repeatedly. */
   private static final double RESUMPTION_RATIO = 0.6;
+
+  private final long maxHeapBytes;
+  private final int nodeCount;
+  private final List<KeyRange> sampledRegions;
+  private final double sampleWeight;
+  private final Map<KeyRanges, Long> projectedBytes = new ConcurrentHashMap<>();
+
+  /**
+   * {@code sampleWeight} is the number of regions that each of {@code sampledRegions} stands for.
+   */
+  HeapBudget(long maxHeapBytes, int nodeCount, List<KeyRange> sampledRegions, double sampleWeight) {
+    this.maxHeapBytes = maxHeapBytes;
+    this.nodeCount = nodeCount;
+    this.sampledRegions = sampledRegions;
+    this.sampleWeight = sampleWeight;
+  }
 
   public static HeapBudget create(CoordinatorContext context, RegionSample sample) {
     return new HeapBudget(
@@ -52,7 +70,7 @@ public record HeapBudget(
    * heap, which would leave too little for later splits.
    */
   public void checkTasks(RegistryState registry) {
-    long requiredBytes = estimateBytes(registry);
+    long requiredBytes = countBytes(registry, Map.of(), Set.of());
     if (requiredBytes > maxHeapBytes / 2) {
       throw new InvalidInputException(
           "with this task, the cluster's %d tasks would need about %d MiB of coordinator heap; the limit is %d MiB, half of the heap. Remove a task, back up fewer keys, or raise -Xmx on every coordinator"
@@ -63,19 +81,28 @@ public record HeapBudget(
     }
   }
 
-  long estimateBytes(RegistryState registry) {
-    return registry.tasks().stream().mapToLong(this::estimateTaskBytes).sum();
+  /** Returns the share of the heap that all tasks need. See {@link #selectSuspendedTasks}. */
+  double computeHeapRatio(
+      RegistryState registry,
+      Map<IncarnationId, Long> countedBytes,
+      Set<IncarnationId> suspendedTasks) {
+    return (double) countBytes(registry, countedBytes, suspendedTasks) / maxHeapBytes;
   }
 
   /**
    * Returns the tasks whose coverage the owner must not keep. It prefers to keep running tasks to
    * paused ones and those to failed ones, then those outside {@code suspendedTasks}, then small
-   * ones, then old ones. It keeps one live task of any size, because the estimate can be twice the
-   * real use, and no running task would gain from that suspension.
+   * ones, then old ones. It keeps one live task of any size, because no running task would gain
+   * from that suspension.
+   *
+   * @param countedBytes the last count of each task that has had complete coverage in this term
    */
   public Set<IncarnationId> selectSuspendedTasks(
-      RegistryState registry, Set<IncarnationId> suspendedTasks) {
-    Map<TaskRecord, Long> bytesByTask = Maps.toMap(registry.tasks(), this::estimateTaskBytes);
+      RegistryState registry,
+      Map<IncarnationId, Long> countedBytes,
+      Set<IncarnationId> suspendedTasks) {
+    Map<TaskRecord, Long> bytesByTask =
+        Maps.toMap(registry.tasks(), task -> countTaskBytes(task, countedBytes, suspendedTasks));
     Comparator<TaskRecord> preference =
         Comparator.comparing((TaskRecord task) -> !task.isLive())
             .thenComparing(task -> task.intent() != TaskIntent.RUN)
@@ -97,13 +124,44 @@ public record HeapBudget(
     return selectedTasks;
   }
 
-  private long estimateTaskBytes(TaskRecord task) {
-    double sampledBytes =
+  private long countBytes(
+      RegistryState registry,
+      Map<IncarnationId, Long> countedBytes,
+      Set<IncarnationId> suspendedTasks) {
+    return registry.tasks().stream()
+        .mapToLong(task -> countTaskBytes(task, countedBytes, suspendedTasks))
+        .sum();
+  }
+
+  /** The count of a suspended task is old, so the sample reveals whether it has shrunk. */
+  private long countTaskBytes(
+      TaskRecord task, Map<IncarnationId, Long> countedBytes, Set<IncarnationId> suspendedTasks) {
+    Long bytes = countedBytes.get(task.getIncarnation());
+    if (bytes == null || suspendedTasks.contains(task.getIncarnation())) {
+      long projected = projectedBytes.computeIfAbsent(task.spec().ranges(), this::projectBytes);
+      bytes = Math.min(projected, requireNonNullElse(bytes, projected));
+    }
+    return nodeCount * BYTES_PER_SUBSCRIPTION + bytes;
+  }
+
+  /** Extends each sampled region to the next one, because real regions leave no gaps either. */
+  private long projectBytes(KeyRanges ranges) {
+    List<Key> bounds =
         sampledRegions.stream()
-            .filter(task.spec().ranges()::overlaps)
-            .mapToInt(region -> region.startKey().size() + region.endKey().size())
-            .mapToDouble(boundBytes -> BYTES_PER_REGION + BYTES_PER_BOUND_BYTE * boundBytes)
-            .sum();
-    return nodeCount * BYTES_PER_SUBSCRIPTION + Math.round(sampleWeight * sampledBytes);
+            .filter(ranges::overlaps)
+            .map(KeyRange::startKey)
+            .sorted()
+            .distinct()
+            .toList();
+    List<KeyRange> regions =
+        Streams.zip(
+                bounds.stream(),
+                Stream.concat(bounds.stream().skip(1), Stream.of(Key.MAXIMUM)),
+                KeyRange::new)
+            .toList();
+    Advancer advancer = SyntheticCoverage.createAdvancer();
+    long emptyBytes = advancer.countHeapBytes();
+    advancer.mergeReports(SyntheticCoverage.createReports(regions, /* groupCount= */ 2));
+    return Math.round(sampleWeight * (advancer.countHeapBytes() - emptyBytes));
   }
 }

@@ -2,15 +2,20 @@ package io.tidemark.coordinator.heap;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.prometheus.metrics.core.metrics.Gauge;
+import io.tidemark.api.IncarnationId;
 import io.tidemark.api.proto.RegionSample;
 import io.tidemark.coordinator.context.CoordinatorContext;
+import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 
 /**
- * Keeps a recent sample of the regions. A standby does too, so that its term starts without a call
- * to placement. Thread-safe.
+ * Keeps a recent sample of the regions, and the counted bytes of the owner's tasks. A standby
+ * samples too, so that its term starts without a call to placement. Thread-safe.
  */
 public final class HeapMonitor implements AutoCloseable {
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(10);
@@ -20,25 +25,44 @@ public final class HeapMonitor implements AutoCloseable {
       Gauge.builder()
           .name("tidemark_coordinator_task_heap_ratio")
           .help(
-              "The estimated share of this coordinator's heap that all tasks need if it is the owner")
+              "The share of this coordinator's heap that all tasks need: counted on the owner, projected on a standby")
           .register();
 
   private final CoordinatorContext context;
   private final CountDownLatch firstSample = new CountDownLatch(1);
   private final PeriodicTask samplingTask;
-  private volatile RegionSample sample = RegionSample.getDefaultInstance();
+  private final Map<IncarnationId, Long> countedBytes = new ConcurrentHashMap<>();
+  private volatile Set<IncarnationId> suspendedTasks = Set.of();
+  private volatile HeapBudget budget;
 
   public HeapMonitor(CoordinatorContext context) {
     this.context = context;
+    budget = HeapBudget.create(context, RegionSample.getDefaultInstance());
     samplingTask = PeriodicTask.start("sample-regions", SAMPLE_INTERVAL, this::sampleRegions);
   }
 
-  /** Waits once for the first sample. If placement is down, the budget counts no regions. */
-  public HeapBudget awaitBudget() {
+  /** Records the bytes of a task's complete coverage. */
+  public void recordBytes(IncarnationId incarnation, long bytes) {
+    countedBytes.put(incarnation, bytes);
+  }
+
+  /**
+   * Returns the tasks whose coverage the owner must not keep. Waits once for the first sample; if
+   * placement is down, a task without coverage counts no regions.
+   */
+  public Set<IncarnationId> selectSuspendedTasks(RegistryState registry) {
     if (!Uninterruptibles.awaitUninterruptibly(firstSample, FIRST_SAMPLE_TIMEOUT)) {
       firstSample.countDown();
     }
-    return HeapBudget.create(context, sample);
+    countedBytes.keySet().removeIf(incarnation -> registry.findTask(incarnation).isEmpty());
+    suspendedTasks = budget.selectSuspendedTasks(registry, countedBytes, suspendedTasks);
+    return suspendedTasks;
+  }
+
+  /** Forgets the counts and suspensions of a term that has ended. */
+  public void clearTasks() {
+    countedBytes.clear();
+    suspendedTasks = Set.of();
   }
 
   @Override
@@ -48,11 +72,10 @@ public final class HeapMonitor implements AutoCloseable {
   }
 
   private void sampleRegions() {
-    sample = context.sourceStore().sampleRegions();
+    budget = HeapBudget.create(context, context.sourceStore().sampleRegions());
     firstSample.countDown();
-    HeapBudget budget = HeapBudget.create(context, sample);
     HEAP_RATIO.set(
-        (double) budget.estimateBytes(context.getRegistry().getCachedState())
-            / budget.maxHeapBytes());
+        budget.computeHeapRatio(
+            context.getRegistry().getCachedState(), countedBytes, suspendedTasks));
   }
 }

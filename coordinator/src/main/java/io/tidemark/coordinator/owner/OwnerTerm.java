@@ -3,13 +3,11 @@ package io.tidemark.coordinator.owner;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.proto.ProbeDutiesRequest;
 import io.tidemark.coordinator.context.CoordinatorContext;
-import io.tidemark.coordinator.heap.HeapBudget;
 import io.tidemark.coordinator.heap.HeapMonitor;
 import io.tidemark.metadata.election.Term;
 import io.tidemark.metadata.task.RegistryState;
@@ -40,6 +38,7 @@ final class OwnerTerm implements AutoCloseable {
   /** Each raise costs a notification to every node and a Raft entry in every group. */
   private static final Duration MAX_RETENTION_INTERVAL = Duration.ofSeconds(5);
 
+  private static final Duration HEAP_COUNT_INTERVAL = Duration.ofSeconds(10);
   private static final Duration WATCHDOG_INTERVAL = Duration.ofMillis(500);
 
   private final CoordinatorContext context;
@@ -49,6 +48,7 @@ final class OwnerTerm implements AutoCloseable {
   private final Map<IncarnationId, TaskDriver> drivers = new ConcurrentHashMap<>();
   private final PeriodicTask taskReconciler;
   private final PeriodicTask nodeReconciler;
+  private final PeriodicTask heapCounter;
   private final PeriodicTask retentionTask;
   private final PeriodicTask progressChecker;
   private final Runnable changeListener;
@@ -64,6 +64,7 @@ final class OwnerTerm implements AutoCloseable {
         PeriodicTask.start("reconcile-tasks", TASK_RECONCILE_INTERVAL, this::reconcileTasks);
     nodeReconciler =
         PeriodicTask.start("reconcile-nodes", NODE_RECONCILE_INTERVAL, this::reconcileNodes);
+    heapCounter = PeriodicTask.start("count-heap", HEAP_COUNT_INTERVAL, this::countHeapBytes);
     Duration historyWindow = context.config().store().historyWindow();
     retentionTask =
         PeriodicTask.start(
@@ -86,19 +87,17 @@ final class OwnerTerm implements AutoCloseable {
     context.metadata().getMembership().removeListener(changeListener);
     progressChecker.close();
     retentionTask.close();
+    heapCounter.close();
     nodeReconciler.close();
     taskReconciler.close();
     drivers.values().forEach(TaskDriver::close);
+    heapMonitor.clearTasks();
   }
 
   private void reconcileTasks() {
     RegistryState registry = context.getRegistry().readState();
     Set<Member> nodes = Sets.union(Set.copyOf(context.getNodes()), listedNodes).immutableCopy();
-    HeapBudget budget = heapMonitor.awaitBudget();
-
-    Set<IncarnationId> suspendedTasks =
-        budget.selectSuspendedTasks(
-            registry, Maps.filterValues(drivers, TaskDriver::isSuspended).keySet());
+    Set<IncarnationId> suspendedTasks = heapMonitor.selectSuspendedTasks(registry);
     drivers.forEach(
         (incarnation, driver) -> {
           if (registry.findTask(incarnation).isEmpty()
@@ -120,6 +119,14 @@ final class OwnerTerm implements AutoCloseable {
 
   private void reconcileNodes() {
     listedNodes = Set.copyOf(context.metadata().getMembership().readMembers(MemberRole.NODE));
+  }
+
+  private void countHeapBytes() {
+    drivers.forEach(
+        (incarnation, driver) ->
+            driver
+                .countHeapBytes()
+                .ifPresent(bytes -> heapMonitor.recordBytes(incarnation, bytes)));
   }
 
   private void checkProgress() {

@@ -184,6 +184,17 @@ final class TaskDriver implements AutoCloseable {
         .filter(missing -> names.size() > missing.getFoundLeaderCount());
   }
 
+  /** Returns empty until the coverage is complete, because its size is unknown before that. */
+  OptionalLong countHeapBytes() {
+    return machine
+        .getCoverage()
+        .queryAdvancer(
+            advancer ->
+                advancer.findMinimumTs().isPresent()
+                    ? OptionalLong.of(advancer.countHeapBytes())
+                    : OptionalLong.empty());
+  }
+
   boolean isSuspended() {
     return isSuspended;
   }

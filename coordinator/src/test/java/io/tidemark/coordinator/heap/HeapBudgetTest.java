@@ -15,6 +15,7 @@ import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskIntent;
 import io.tidemark.metadata.task.TaskSpec;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -24,10 +25,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HeapBudgetTest {
   @ParameterizedTest
   @CsvSource({
-    "300, 600000, 10, '', 38",
+    "300, 600000, 10, '', 45",
     "300, 600000, 100, '', 7",
-    "300, 600000, 10, 1250, 121",
-    "3000, 6000000, 10, '', 3"
+    "300, 600000, 10, 1250, 143",
+    "3000, 6000000, 10, '', 4"
   })
   void admitsTasksUpToHalfOfTheHeap(
       int nodeCount, int regionCount, int keyBytes, String taskEndKey, int expectedTaskCount) {
@@ -49,13 +50,34 @@ class HeapBudgetTest {
     Set<IncarnationId> secondTask = Set.of(new IncarnationId("task-1"));
 
     // 55%, 63% and 71% of the heap.
-    assertThat(createBudget(3, 14_000_000, 10).selectSuspendedTasks(registry, secondTask))
+    assertThat(createBudget(3, 16_800_000, 10).selectSuspendedTasks(registry, Map.of(), secondTask))
         .isEmpty();
-    HeapBudget nearlyFull = createBudget(3, 16_000_000, 10);
-    assertThat(nearlyFull.selectSuspendedTasks(registry, Set.of())).isEmpty();
-    assertThat(nearlyFull.selectSuspendedTasks(registry, secondTask)).isEqualTo(secondTask);
-    assertThat(createBudget(3, 18_000_000, 10).selectSuspendedTasks(registry, Set.of()))
+    HeapBudget nearlyFull = createBudget(3, 19_200_000, 10);
+    assertThat(nearlyFull.selectSuspendedTasks(registry, Map.of(), Set.of())).isEmpty();
+    assertThat(nearlyFull.selectSuspendedTasks(registry, Map.of(), secondTask))
         .isEqualTo(secondTask);
+    assertThat(createBudget(3, 21_600_000, 10).selectSuspendedTasks(registry, Map.of(), Set.of()))
+        .isEqualTo(secondTask);
+  }
+
+  @Test
+  void countedBytesOverrideTheSampleInBothDirections() {
+    RegistryState registry = createRegistry(nCopies(2, KeyRanges.ALL));
+    var firstTask = new IncarnationId("task-0");
+    var secondTask = new IncarnationId("task-1");
+    Map<IncarnationId, Long> smallCounts = Map.of(firstTask, 1L << 30, secondTask, 1L << 30);
+    Map<IncarnationId, Long> largeCounts = Map.of(firstTask, 2L << 30, secondTask, 1L << 30);
+    HeapBudget largeSample = createBudget(3, 43_200_000, 10);
+    HeapBudget smallSample = createBudget(3, 1000, 10);
+
+    assertThat(largeSample.selectSuspendedTasks(registry, smallCounts, Set.of())).isEmpty();
+    assertThat(smallSample.selectSuspendedTasks(registry, largeCounts, Set.of()))
+        .containsExactly(firstTask);
+    assertThat(largeSample.selectSuspendedTasks(registry, largeCounts, Set.of(firstTask)))
+        .containsExactly(firstTask);
+    assertThat(smallSample.selectSuspendedTasks(registry, largeCounts, Set.of(firstTask)))
+        .as("after the suspended task's regions have merged")
+        .isEmpty();
   }
 
   @Test
@@ -64,7 +86,7 @@ class HeapBudgetTest {
     RegistryState registry =
         createRegistry(nCopies(2, KeyRanges.ALL)).failTask(firstTask, "backlog limit");
 
-    assertThat(createBudget(3, 18_000_000, 10).selectSuspendedTasks(registry, Set.of()))
+    assertThat(createBudget(3, 21_600_000, 10).selectSuspendedTasks(registry, Map.of(), Set.of()))
         .containsExactly(firstTask);
   }
 
@@ -73,23 +95,26 @@ class HeapBudgetTest {
     var pausedTask = new IncarnationId("task-0");
     RegistryState registry =
         createRegistry(nCopies(2, KeyRanges.ALL)).setIntent(pausedTask, TaskIntent.PAUSE);
-    HeapBudget budget = createBudget(3, 18_000_000, 10);
+    HeapBudget budget = createBudget(3, 21_600_000, 10);
 
-    assertThat(budget.selectSuspendedTasks(registry, Set.of())).containsExactly(pausedTask);
-    assertThat(budget.selectSuspendedTasks(registry, Set.of(new IncarnationId("task-1"))))
+    assertThat(budget.selectSuspendedTasks(registry, Map.of(), Set.of()))
+        .containsExactly(pausedTask);
+    assertThat(budget.selectSuspendedTasks(registry, Map.of(), Set.of(new IncarnationId("task-1"))))
         .containsExactly(pausedTask);
   }
 
   @Test
   void neverSuspendsTheLastRunningTask() {
     // Each task needs 71% of the heap.
-    HeapBudget budget = createBudget(3, 36_000_000, 10);
+    HeapBudget budget = createBudget(3, 43_200_000, 10);
     RegistryState singleTask = createRegistry(List.of(KeyRanges.ALL));
 
-    assertThat(budget.selectSuspendedTasks(singleTask, Set.of())).isEmpty();
-    assertThat(budget.selectSuspendedTasks(singleTask, singleTask.listLiveIncarnations()))
+    assertThat(budget.selectSuspendedTasks(singleTask, Map.of(), Set.of())).isEmpty();
+    assertThat(budget.selectSuspendedTasks(singleTask, Map.of(), singleTask.listLiveIncarnations()))
         .isEmpty();
-    assertThat(budget.selectSuspendedTasks(createRegistry(nCopies(2, KeyRanges.ALL)), Set.of()))
+    assertThat(
+            budget.selectSuspendedTasks(
+                createRegistry(nCopies(2, KeyRanges.ALL)), Map.of(), Set.of()))
         .containsExactly(new IncarnationId("task-1"));
   }
 
