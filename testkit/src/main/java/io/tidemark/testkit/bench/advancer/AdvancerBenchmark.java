@@ -120,6 +120,10 @@ public final class AdvancerBenchmark {
             name ->
                 new SyntheticAgent(
                     name, layout.incarnation(), options.deltaReports(), snapshotFile));
+        fleet.storeObjects(
+            storage,
+            layout,
+            options.duration().plus(MAX_WARM_UP).dividedBy(AdvancerOptions.FLUSH_INTERVAL));
         try (var _ = PeriodicTask.start("heartbeats", HEARTBEAT_INTERVAL, fleet::sendHeartbeats)) {
           return new AdvancerBenchmark(
                   options,

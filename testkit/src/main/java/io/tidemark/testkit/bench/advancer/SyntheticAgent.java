@@ -1,5 +1,6 @@
 package io.tidemark.testkit.bench.advancer;
 
+import com.google.common.base.Stopwatch;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.IncarnationId;
@@ -7,27 +8,40 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.feed.StreamFlush;
 import io.tidemark.api.feed.Watermark;
+import io.tidemark.api.proto.AcknowledgeUploadsResponse;
 import io.tidemark.api.proto.AgentGrpc;
 import io.tidemark.api.proto.AgentUpdate;
+import io.tidemark.api.proto.SegmentReference;
 import io.tidemark.api.proto.SnapshotRangesRequest;
 import io.tidemark.api.proto.SnapshotRangesResponse;
 import io.tidemark.api.proto.SubscribeRequest;
-import io.tidemark.coverage.ReportCodec;
+import io.tidemark.api.proto.UploadFeedback;
+import io.tidemark.coverage.RunUploads;
+import io.tidemark.coverage.UploadCodec;
 import io.tidemark.runtime.rpc.RpcErrors;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Serves the agent protocol for one task from given watermarks, and uploads no log. Thread-safe.
- */
+/** Serves the agent protocol for one task from given watermarks. Thread-safe. */
 final class SyntheticAgent extends AgentGrpc.AgentImplBase {
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+
+  /** The mean number of segments that a real report relies on, at the default interval. */
+  private static final int LISTED_SEGMENT_COUNT = 60;
+
+  private final Deque<SegmentReference> segments = new ArrayDeque<>();
+  private final Stopwatch silence = Stopwatch.createStarted();
   private final String name;
   private final IncarnationId incarnation;
   private final boolean deltaReports;
   private final SnapshotRangesResponse snapshotFile;
   private @Nullable ServerCallStreamObserver<AgentUpdate> subscriber;
-  private @Nullable FlushReport latestReport;
-  private @Nullable FlushReport sentReport;
+  private @Nullable RunUploads latestUploads;
+  private @Nullable RunUploads sentUploads;
   private long sequence;
 
   /** Creates an agent that answers every snapshot request with the stored {@code snapshotFile}. */
@@ -42,34 +56,58 @@ final class SyntheticAgent extends AgentGrpc.AgentImplBase {
     this.snapshotFile = snapshotFile;
   }
 
-  synchronized void reportFlush(Watermark watermark) {
-    latestReport =
-        new FlushReport(
-            incarnation,
+  /** Reports a segment that ends at {@code watermark} and is in the stored {@code objectName}. */
+  synchronized void reportFlush(Watermark watermark, String objectName) {
+    var segment = SegmentReference.newBuilder().setSequence(++sequence).setObjectName(objectName);
+    segment
+        .addIntervalsBuilder()
+        .setGroup(watermark.group().value())
+        .setLastOffset(watermark.offset());
+    segments.add(segment.build());
+    if (segments.size() > LISTED_SEGMENT_COUNT) {
+      segments.remove();
+    }
+    var stream = new StreamFlush(0, watermark.foldRecentLocks(KeyRanges.ALL));
+    var report = new FlushReport(incarnation, name, /* runId= */ 1, sequence, List.of(stream));
+    latestUploads =
+        new RunUploads(
             name,
-            /* runId= */ 1,
-            ++sequence,
-            List.of(new StreamFlush(0, watermark.foldRecentLocks(KeyRanges.ALL))));
+            report.runId(),
+            List.copyOf(segments),
+            Optional.of(report),
+            /* hasUncheckedCursors= */ false);
     sendUpdate();
   }
 
+  /** Like a real agent, sends nothing after a recent report. */
+  synchronized void sendHeartbeat() {
+    if (silence.elapsed().compareTo(HEARTBEAT_INTERVAL) >= 0) {
+      sendUpdate();
+    }
+  }
+
   /** Sends the latest report, or a heartbeat if the subscriber has it. */
-  synchronized void sendUpdate() {
+  private void sendUpdate() {
     if (subscriber == null) {
       return;
     }
     var update = AgentUpdate.newBuilder();
-    if (latestReport != null) {
+    if (latestUploads != null) {
+      update = UploadCodec.encodeUploads(latestUploads, sentUploads, deltaReports);
       update
           .getStatusBuilder()
           .addStreamsBuilder()
-          .setGroup(latestReport.streams().getFirst().getGroup().value());
-      if (sentReport == null || sentReport.sequence() < sequence) {
-        update.setReport(ReportCodec.encodeReport(latestReport, deltaReports ? sentReport : null));
-        sentReport = latestReport;
-      }
+          .setGroup(segments.getLast().getIntervals(0).getGroup());
     }
+    sentUploads = latestUploads;
+    silence.reset().start();
     subscriber.onNext(update.build());
+  }
+
+  @Override
+  public void acknowledgeUploads(
+      UploadFeedback feedback, StreamObserver<AcknowledgeUploadsResponse> observer) {
+    RpcErrors.respond(observer, AcknowledgeUploadsResponse::getDefaultInstance);
   }
 
   /** Replaces the previous subscriber, which is a deposed owner or a failed stream. */
@@ -79,7 +117,7 @@ final class SyntheticAgent extends AgentGrpc.AgentImplBase {
     subscriber = (ServerCallStreamObserver<AgentUpdate>) observer;
     // With a handler, a send to a canceled call is ignored instead of throwing.
     subscriber.setOnCancelHandler(() -> {});
-    sentReport = null;
+    sentUploads = null;
     sendUpdate();
   }
 

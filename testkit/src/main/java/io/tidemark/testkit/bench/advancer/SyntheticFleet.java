@@ -1,10 +1,13 @@
 package io.tidemark.testkit.bench.advancer;
 
 import io.tidemark.api.feed.Watermark;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
+import io.tidemark.runtime.concurrent.ConcurrentCalls;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ProcessIdentity;
 import io.tidemark.runtime.rpc.Role;
@@ -22,12 +25,18 @@ import java.util.stream.IntStream;
 /** Synthetic nodes in this process, each a registered member with its own port. Not thread-safe. */
 final class SyntheticFleet implements AutoCloseable {
   private static final int MAX_CONCURRENT_REGISTRATIONS = 64;
+  private static final int NODES_PER_OBJECT = 16;
+
+  /** The objects are reused in rotation. There are more than the owner remembers as found. */
+  private static final int MAX_OBJECT_COUNT = 5000;
 
   private record Node(String name, SyntheticAgent agent, RpcServer server) {}
 
   private final List<Node> nodes = new ArrayList<>();
   private final List<Membership.Registration> registrations = new ArrayList<>();
   private final MetadataClient metadata;
+  private final List<String> objectNames = new ArrayList<>();
+  private int flushCount;
 
   SyntheticFleet(ClusterConfig config) {
     metadata = MetadataClient.connect(config);
@@ -60,19 +69,39 @@ final class SyntheticFleet implements AutoCloseable {
         .forEach(registrations::add);
   }
 
+  /** Stores the empty log objects that {@code flushCount} flushes refer to. */
+  void storeObjects(ObjectStore storage, BackupLayout layout, long flushCount) {
+    for (int index = 0; index < Math.min(MAX_OBJECT_COUNT, flushCount * countTeams()); index++) {
+      objectNames.add("log/synthetic-" + index);
+    }
+    ConcurrentCalls.runAll(
+        objectNames,
+        MAX_CONCURRENT_REGISTRATIONS,
+        name -> storage.putImmutable(layout.getRootDirectory() + name, new byte[1]));
+  }
+
   /** Reports each watermark from the node with the same index, all in one burst. */
   void reportFlush(List<Watermark> watermarks) {
+    flushCount++;
     IntStream.range(0, watermarks.size())
         .parallel()
         .forEach(index -> reportWatermark(index, watermarks.get(index)));
   }
 
   void reportWatermark(int nodeIndex, Watermark watermark) {
-    nodes.get(nodeIndex).agent().reportFlush(watermark);
+    int objectIndex = flushCount * countTeams() + nodeIndex / NODES_PER_OBJECT;
+    nodes
+        .get(nodeIndex)
+        .agent()
+        .reportFlush(watermark, objectNames.get(objectIndex % objectNames.size()));
+  }
+
+  private int countTeams() {
+    return Math.ceilDiv(nodes.size(), NODES_PER_OBJECT);
   }
 
   void sendHeartbeats() {
-    nodes.forEach(node -> node.agent().sendUpdate());
+    nodes.forEach(node -> node.agent().sendHeartbeat());
   }
 
   @Override
