@@ -75,7 +75,7 @@ public final class Coordinator implements AutoCloseable {
         new TaskQueryService(context, statusReader),
         Role.READER,
         Map.of(TaskQueryGrpc.getPollCheckpointMethod(), Role.CLIENT));
-    warmUpTask = PeriodicTask.start("warm-up", WARM_UP_INTERVAL, new StandbyWarmUp(context));
+    warmUpTask = PeriodicTask.start("warm-up", WARM_UP_INTERVAL, new StandbyWarmUp(context, heapMonitor));
     candidate = metadata.joinElection(server, MemberRole.COORDINATOR, ownerService);
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.failover;
 
+import io.tidemark.coordinator.heap.HeapMonitor;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
@@ -26,9 +27,9 @@ import java.util.stream.IntStream;
  * thread-safe.
  */
 public final class StandbyWarmUp implements PeriodicTask.Action {
-  /**
-   * A synthetic rebuild costs seconds of CPU, which is more than the rebuild of a smaller cluster.
-   */
+  /** A synthetic rebuild costs seconds of CPU, which is more than the rebuild of smaller tasks. */
+  private static final long MIN_TASK_BYTES = 16 << 20;
+
   private static final int MIN_NODE_COUNT = 32;
 
   private static final int GROUP_COUNT = 200;
@@ -36,9 +37,11 @@ public final class StandbyWarmUp implements PeriodicTask.Action {
   private static final int BATCH_SIZE = 40;
 
   private final CoordinatorContext context;
+  private final HeapMonitor heapMonitor;
   private boolean isWarmedUp;
 
-  public StandbyWarmUp(CoordinatorContext context) {
+  public StandbyWarmUp(CoordinatorContext context, HeapMonitor heapMonitor) {
+    this.heapMonitor = heapMonitor;
     this.context = context;
   }
 
@@ -48,7 +51,7 @@ public final class StandbyWarmUp implements PeriodicTask.Action {
     List<Member> nodes = context.getNodes();
     nodes.forEach(node -> context.channels().requestConnection(node.address()));
     if (!isWarmedUp
-        && nodes.size() >= MIN_NODE_COUNT
+        && (nodes.size() >= MIN_NODE_COUNT || heapMonitor.countBytes() >= MIN_TASK_BYTES)
         && !context.getRegistry().getCachedState().tasks().isEmpty()) {
       isWarmedUp = true;
       // Uses the code path of a claim.

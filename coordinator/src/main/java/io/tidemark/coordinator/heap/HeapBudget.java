@@ -81,14 +81,6 @@ public final class HeapBudget {
     }
   }
 
-  /** Returns the share of the heap that all tasks need. See {@link #selectSuspendedTasks}. */
-  double computeHeapRatio(
-      RegistryState registry,
-      Map<IncarnationId, Long> countedBytes,
-      Set<IncarnationId> suspendedTasks) {
-    return (double) countBytes(registry, countedBytes, suspendedTasks) / maxHeapBytes;
-  }
-
   /**
    * Returns the tasks whose coverage the owner must not keep. It prefers to keep running tasks to
    * paused ones and those to failed ones, then those outside {@code suspendedTasks}, then small
@@ -124,7 +116,7 @@ public final class HeapBudget {
     return selectedTasks;
   }
 
-  private long countBytes(
+  long countBytes(
       RegistryState registry,
       Map<IncarnationId, Long> countedBytes,
       Set<IncarnationId> suspendedTasks) {

@@ -59,6 +59,11 @@ public final class HeapMonitor implements AutoCloseable {
     return suspendedTasks;
   }
 
+  /** Returns the bytes that all tasks need, or would need if this process were the owner. */
+  public long countBytes() {
+    return budget.countBytes(context.getRegistry().getCachedState(), countedBytes, suspendedTasks);
+  }
+
   /** Forgets the counts and suspensions of a term that has ended. */
   public void clearTasks() {
     countedBytes.clear();
@@ -74,8 +79,6 @@ public final class HeapMonitor implements AutoCloseable {
   private void sampleRegions() {
     budget = HeapBudget.create(context, context.sourceStore().sampleRegions());
     firstSample.countDown();
-    HEAP_RATIO.set(
-        budget.computeHeapRatio(
-            context.getRegistry().getCachedState(), countedBytes, suspendedTasks));
+    HEAP_RATIO.set((double) countBytes() / Runtime.getRuntime().maxMemory());
   }
 }

@@ -52,9 +52,10 @@ import org.slf4j.LoggerFactory;
  * Runs the {@link TaskStateMachine} of one term, incarnation and storage handle. It is never
  * reused, so no report, found object or write can pass from one of those to another. Thread-safe.
  *
- * <p>The thread that produces an event runs the machine, which saves a handoff in each stage of the
- * lag. Tasks share only the event loops, which never block, so a fault in one task's storage does
- * not delay another task.
+ * <p>The machine runs on platform threads. A rebuild takes seconds of CPU time, and on virtual
+ * threads several of them would keep the owner from its storage requests until it resigned. Tasks
+ * share only the event loops, which never block, so a fault in one task's storage does not delay
+ * another task.
  */
 final class TaskDriver implements AutoCloseable {
   private static final Duration HANDLE_CHECK_INTERVAL = Duration.ofSeconds(1);
@@ -110,9 +111,14 @@ final class TaskDriver implements AutoCloseable {
     progressReporter =
         new ProgressReporter(
             spec, machine.getCoverage(), context.config().store().maxBacklogBytes());
-    ticker =
-        PeriodicTask.start(
-            "checkpoint-" + spec.name(), TaskStateMachine.TICK_INTERVAL, this::runMachine);
+    // The first run must wait for the assignment, because the results of its effects use the field.
+    synchronized (machine) {
+      ticker =
+          PeriodicTask.start(
+              Thread.ofPlatform().name("checkpoint-" + spec.name()).daemon(),
+              TaskStateMachine.TICK_INTERVAL,
+              this::runMachine);
+    }
     // It has its own thread, because a hung mount blocks it.
     handleChecker = PeriodicTask.start("check-handle", HANDLE_CHECK_INTERVAL, this::checkHandle);
     keyRecorder =
@@ -126,8 +132,7 @@ final class TaskDriver implements AutoCloseable {
   void updateTask(TaskRecord newTask, Set<Member> nodes) {
     task = newTask;
     Set<String> names = nodes.stream().map(Member::name).collect(toSet());
-    pendingEvents.add(new TaskEvent.TaskUpdated(newTask, names));
-    ticker.requestRun();
+    handleEvent(new TaskEvent.TaskUpdated(newTask, names));
     subscriptions.setNodes(newTask.isLive() && !isSuspended ? nodes : Set.of());
   }
 
@@ -277,7 +282,7 @@ final class TaskDriver implements AutoCloseable {
 
   private void handleEvent(TaskEvent event) {
     pendingEvents.add(event);
-    runMachine();
+    ticker.requestRun();
   }
 
   /** Passes on all pending events, so those that arrive during one call form the next batch. */
