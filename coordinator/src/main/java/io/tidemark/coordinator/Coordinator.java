@@ -57,6 +57,7 @@ public final class Coordinator implements AutoCloseable {
             MemberRole.COORDINATOR,
             context.channels(),
             new OwnerDuties(context)::probeDuties,
+            OwnerDuties.TIMEOUT,
             Ticker.systemTicker());
     var ownerService = new OwnerService(context, watchdog, heapMonitor);
     var statusReader =
@@ -75,7 +76,8 @@ public final class Coordinator implements AutoCloseable {
         new TaskQueryService(context, statusReader),
         Role.READER,
         Map.of(TaskQueryGrpc.getPollCheckpointMethod(), Role.CLIENT));
-    warmUpTask = PeriodicTask.start("warm-up", WARM_UP_INTERVAL, new StandbyWarmUp(context, heapMonitor));
+    warmUpTask =
+        PeriodicTask.start("warm-up", WARM_UP_INTERVAL, new StandbyWarmUp(context, heapMonitor));
     candidate = metadata.joinElection(server, MemberRole.COORDINATOR, ownerService);
   }
 

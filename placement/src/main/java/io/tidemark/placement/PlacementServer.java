@@ -12,6 +12,7 @@ import io.tidemark.metadata.election.Term;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
+import io.tidemark.metadata.watchdog.NodeSample;
 import io.tidemark.metadata.watchdog.TermWatchdog;
 import io.tidemark.placement.routing.RoutingTable;
 import io.tidemark.placement.timestamp.BoundCopy;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The placement role of a process: a candidate in the election that serves while it leads. */
 public final class PlacementServer implements AutoCloseable {
-  private static final Duration PROGRESS_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration PROGRESS_CHECK_INTERVAL = Duration.ofMillis(500);
   private static final Duration INDEX_CHECK_INTERVAL = Duration.ofMillis(200);
 
   /** Leaves about half of the time of the routing table's lock to lookups and heartbeats. */
@@ -59,6 +60,7 @@ public final class PlacementServer implements AutoCloseable {
             MemberRole.PLACEMENT,
             context.getChannelPool(),
             _ -> duties.probeDuties(),
+            NodeSample.TIMEOUT,
             Ticker.systemTicker());
     context.getRpcServer().addService(watchdog, Role.NODE);
     progressCheck =

@@ -29,7 +29,7 @@ public record OwnerDuties(CoordinatorContext context) {
   /** One reachable node suffices, because it relays the calls to the others. */
   public static final String REPORT_DUTY = "reach a node";
 
-  private static final Duration TIMEOUT = Duration.ofMillis(1500);
+  public static final Duration TIMEOUT = Duration.ofMillis(1500);
   private static final int CONCURRENT_LOOKUP_COUNT = 64;
   private static final ExecutorService EXECUTOR = Executors.newVirtualThreadPerTaskExecutor();
 

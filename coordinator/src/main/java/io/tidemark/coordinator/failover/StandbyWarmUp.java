@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.failover;
 
-import io.tidemark.coordinator.heap.HeapMonitor;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
@@ -11,6 +10,7 @@ import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.proto.FlushReportMessage;
 import io.tidemark.api.proto.ProbeDutiesRequest;
 import io.tidemark.coordinator.context.CoordinatorContext;
+import io.tidemark.coordinator.heap.HeapMonitor;
 import io.tidemark.coordinator.heap.SyntheticCoverage;
 import io.tidemark.coverage.Advancer;
 import io.tidemark.coverage.ReportCodec;

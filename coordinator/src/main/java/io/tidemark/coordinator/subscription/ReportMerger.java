@@ -38,7 +38,11 @@ final class ReportMerger implements AutoCloseable {
   ReportMerger(ReportValidator validator, Consumer<List<RunUploads>> batchConsumer) {
     this.validator = validator;
     this.batchConsumer = batchConsumer;
-    mergeTask = PeriodicTask.start(Thread.ofPlatform().name("merge-reports").daemon(), IDLE_INTERVAL, this::mergePendingReports);
+    mergeTask =
+        PeriodicTask.start(
+            Thread.ofPlatform().name("merge-reports").daemon(),
+            IDLE_INTERVAL,
+            this::mergePendingReports);
   }
 
   /** Never blocks. */

@@ -15,7 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Calls a few nodes that stand for all. Every server chooses the same ones. */
 public final class NodeSample {
   private static final int SAMPLE_SIZE = 9;
-  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  public static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   private NodeSample() {}
 

@@ -13,6 +13,7 @@ import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.election.Term;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.runtime.concurrent.ConcurrentCalls;
+import io.tidemark.runtime.concurrent.Futures;
 import io.tidemark.runtime.leadership.ProgressRule;
 import io.tidemark.runtime.rpc.ChannelPool;
 import io.tidemark.runtime.rpc.RpcErrors;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -38,9 +40,6 @@ public final class TermWatchdog extends DutyProbeGrpc.DutyProbeImplBase {
   private static final Logger logger = LoggerFactory.getLogger(TermWatchdog.class);
   private static final String CONNECTION_DUTY = "open connections";
   private static final int MAX_CONCURRENT_PROBES = 8;
-
-  /** Twice the time that a standby's own probes may take. */
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
   /**
    * An overloaded leader can fail its probes, and so would each successor. Within this interval the
@@ -58,16 +57,22 @@ public final class TermWatchdog extends DutyProbeGrpc.DutyProbeImplBase {
   private final MemberRole role;
   private final ChannelPool channels;
   private final Function<ProbeDutiesRequest, Map<String, String>> dutyProbe;
+  private final Duration callTimeout;
   private final Ticker ticker;
   private volatile long earliestResignationNanos;
 
-  /** {@code dutyProbe} returns the error of each duty that this server cannot perform. */
+  /**
+   * {@code dutyProbe} returns the error of each duty that this server cannot perform, within {@code
+   * probeTimeout}.
+   */
   public TermWatchdog(
       MetadataClient metadata,
       MemberRole role,
       ChannelPool channels,
       Function<ProbeDutiesRequest, Map<String, String>> dutyProbe,
+      Duration probeTimeout,
       Ticker ticker) {
+    callTimeout = probeTimeout.multipliedBy(2);
     this.metadata = metadata;
     this.role = role;
     this.channels = channels;
@@ -93,6 +98,9 @@ public final class TermWatchdog extends DutyProbeGrpc.DutyProbeImplBase {
     }
     List<String> standbys =
         metadata.getElection(role).readCandidateNames().stream().skip(1).toList();
+    // Runs during the wait for silent standbys, so that a leader that is cut off resigns sooner.
+    var earlyProbe = new FutureTask<>(() -> runProbes(request));
+    Thread.startVirtualThread(earlyProbe);
     Map<String, Set<String>> answers = new ConcurrentHashMap<>();
     ConcurrentCalls.runAll(
         standbys,
@@ -111,7 +119,7 @@ public final class TermWatchdog extends DutyProbeGrpc.DutyProbeImplBase {
 
           @Override
           public Map<String, String> probeLeader() {
-            return runProbes(request);
+            return isCutOff ? Futures.awaitResult(earlyProbe) : runProbes(request);
           }
 
           @Override
@@ -135,7 +143,7 @@ public final class TermWatchdog extends DutyProbeGrpc.DutyProbeImplBase {
           .getMembership()
           .findCachedMember(standby)
           .map(member -> channels.getChannel(standby, member.address()))
-          .map(channel -> DutyProbeGrpc.newBlockingStub(channel).withDeadlineAfter(CALL_TIMEOUT))
+          .map(channel -> DutyProbeGrpc.newBlockingStub(channel).withDeadlineAfter(callTimeout))
           .map(stub -> stub.probeDuties(request).getErrorsMap().keySet());
     } catch (StatusRuntimeException e) {
       logger.info("{} did not answer a probe: {}", standby, e.getMessage());

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The leader of these tests cannot write. Its standby resigns every term at once. */
 class TermWatchdogTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(1500);
   private static final MemberRole ROLE = MemberRole.COORDINATOR;
   private static final Map<String, String> WRITE_ERROR = Map.of("write", "timed out");
 
@@ -71,12 +72,22 @@ class TermWatchdogTest {
     ServerContext leader = startServer("leader", config, startedTerms::add);
     watchdog =
         new TermWatchdog(
-            metadata, ROLE, leader.getChannelPool(), _ -> WRITE_ERROR, new ManualTicker());
+            metadata,
+            ROLE,
+            leader.getChannelPool(),
+            _ -> WRITE_ERROR,
+            PROBE_TIMEOUT,
+            new ManualTicker());
     await().atMost(TIMEOUT).until(() -> !startedTerms.isEmpty());
     standby = startServer("standby", config, Term::resignLeadership);
     var service =
         new TermWatchdog(
-            metadata, ROLE, standby.getChannelPool(), _ -> standbyErrors, Ticker.systemTicker());
+            metadata,
+            ROLE,
+            standby.getChannelPool(),
+            _ -> standbyErrors,
+            PROBE_TIMEOUT,
+            Ticker.systemTicker());
     standby.getRpcServer().addService(service, Role.NODE);
     metadata.getClusterVersion().activateLatestVersion();
     await()

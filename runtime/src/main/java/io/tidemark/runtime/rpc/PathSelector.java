@@ -26,13 +26,16 @@ record PathSelector(
   /** How long the callers of a link wait for any response before its path is tested. */
   static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(1);
 
-  /** The current path is tested alone for this long, so that a slow call costs a single probe. */
+  /**
+   * A path that has not failed is tested alone for this long, so that a slow call costs a single
+   * probe.
+   */
   private static final Duration COMPARISON_DELAY = Duration.ofMillis(400);
 
   private static final Duration CANDIDATE_TIMEOUT = Duration.ofMillis(800);
 
   /** Ends last, so that a server that resumes from a pause can still answer the current path. */
-  private static final Duration CURRENT_PATH_TIMEOUT = Duration.ofMillis(1500);
+  private static final Duration CURRENT_PATH_TIMEOUT = Duration.ofSeconds(1);
 
   private static final Logger logger = LoggerFactory.getLogger(PathSelector.class);
 
@@ -52,8 +55,9 @@ record PathSelector(
 
   /** Tests the path of a link whose callers are waiting. Blocks for up to two seconds. */
   void repairLink(Link link) throws InterruptedException {
-    var current = new PathProbe(link.getPathChannel(), CURRENT_PATH_TIMEOUT);
-    Thread.sleep(COMPARISON_DELAY);
+    Duration delay = link.hasFailedProbe() ? Duration.ZERO : COMPARISON_DELAY;
+    var current = new PathProbe(link.getPathChannel(), delay.plus(CURRENT_PATH_TIMEOUT));
+    Thread.sleep(delay);
     if (!current.hasSucceeded() && link.hasWaitedFor(RESPONSE_TIMEOUT)) {
       comparePaths(link, current);
     }
