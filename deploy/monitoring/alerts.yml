@@ -78,11 +78,11 @@ groups:
           runbook: "docs/runbook.md#backlog"
 
       - alert: TidemarkOwnerHeapNearLimit
-        expr: max(tidemark_coordinator_task_heap_ratio) > 0.55
+        expr: max(tidemark_coordinator_task_heap_ratio) > 0.47
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "Tasks need {{ $value | humanizePercentage }} of a coordinator's heap; at 65% some are suspended."
+          summary: "Tasks need {{ $value | humanizePercentage }} of a coordinator's heap; at 55% some are suspended."
           runbook: "docs/runbook.md#owner_heap"
 
       - alert: TidemarkReportsRejected

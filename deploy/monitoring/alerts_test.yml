@@ -99,7 +99,7 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'tidemark_coordinator_task_heap_ratio{instance="a"}', values: 0.5x9 0.6x200}
+      - {series: 'tidemark_coordinator_task_heap_ratio{instance="a"}', values: 0.45x9 0.5x200}
     alert_rule_test:
       - {alertname: TidemarkOwnerHeapNearLimit, eval_time: 9m}
     promql_expr_test:

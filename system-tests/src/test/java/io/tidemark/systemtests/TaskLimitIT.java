@@ -16,6 +16,7 @@ import io.tidemark.runtime.concurrent.ConcurrentCalls;
 import io.tidemark.systemtests.fixture.TaskFaultFixture;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -82,11 +83,9 @@ class TaskLimitIT {
     List<TaskName> names =
         fixture.tasks.listTasks().stream().map(task -> new TaskName(task.getName())).toList();
     // Both halves of a region share a span, so only the reports grow.
-    for (String padding : List.of("y", "z")) {
-      var _ =
-          ConcurrentCalls.mapAll(
-              createSplitKeys(REGION_COUNT, padding), 16, fixture.client.getAdmin()::splitRegion);
-    }
+    List<Key> splitKeys = new ArrayList<>(createSplitKeys(REGION_COUNT, "y"));
+    splitKeys.addAll(createSplitKeys(REGION_COUNT / 4, "z"));
+    var _ = ConcurrentCalls.mapAll(splitKeys, 16, fixture.client.getAdmin()::splitRegion);
 
     TaskFaultFixture.waitUntil(
         "the suspension of " + names.getLast(),

@@ -35,11 +35,14 @@ public final class HeapBudget {
   /** Measured, because these bytes are mostly gRPC's. */
   private static final long BYTES_PER_SUBSCRIPTION = 16 << 10;
 
+  /** Leaves room for later splits. */
+  private static final int ADMISSION_PERCENT = 45;
+
   /** The rest of the heap is for garbage and rebuilds. */
-  private static final double SUSPENSION_RATIO = 0.65;
+  private static final double SUSPENSION_RATIO = 0.55;
 
   /** Lower, so that the error of a sample does not suspend and resume a task repeatedly. */
-  private static final double RESUMPTION_RATIO = 0.6;
+  private static final double RESUMPTION_RATIO = 0.5;
 
   private final long maxHeapBytes;
   private final int nodeCount;
@@ -65,19 +68,18 @@ public final class HeapBudget {
         sample.getWeight());
   }
 
-  /**
-   * Throws {@link InvalidInputException} if the tasks of {@code registry} need over half of the
-   * heap, which would leave too little for later splits.
-   */
+  /** Throws {@link InvalidInputException} if the tasks of {@code registry} need too much heap. */
   public void checkTasks(RegistryState registry) {
     long requiredBytes = countBytes(registry, Map.of(), Set.of());
-    if (requiredBytes > maxHeapBytes / 2) {
+    long limitBytes = maxHeapBytes / 100 * ADMISSION_PERCENT;
+    if (requiredBytes > limitBytes) {
       throw new InvalidInputException(
-          "with this task, the cluster's %d tasks would need about %d MiB of coordinator heap; the limit is %d MiB, half of the heap. Remove a task, back up fewer keys, or raise -Xmx on every coordinator"
+          "with this task, the cluster's %d tasks would need about %d MiB of coordinator heap; the limit is %d MiB, %d%% of the heap. Remove a task, back up fewer keys, or raise -Xmx on every coordinator"
               .formatted(
                   registry.tasks().size(),
                   Math.ceilDiv(requiredBytes, 1 << 20),
-                  (maxHeapBytes / 2) >> 20));
+                  limitBytes >> 20,
+                  ADMISSION_PERCENT));
     }
   }
 

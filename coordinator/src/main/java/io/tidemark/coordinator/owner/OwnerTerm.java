@@ -38,7 +38,7 @@ final class OwnerTerm implements AutoCloseable {
   /** Each raise costs a notification to every node and a Raft entry in every group. */
   private static final Duration MAX_RETENTION_INTERVAL = Duration.ofSeconds(5);
 
-  private static final Duration HEAP_COUNT_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration HEAP_COUNT_INTERVAL = Duration.ofSeconds(2);
   private static final Duration WATCHDOG_INTERVAL = Duration.ofMillis(500);
 
   private final CoordinatorContext context;

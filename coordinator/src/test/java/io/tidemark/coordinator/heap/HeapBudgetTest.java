@@ -25,12 +25,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HeapBudgetTest {
   @ParameterizedTest
   @CsvSource({
-    "300, 600000, 10, '', 45",
+    "300, 600000, 10, '', 40",
     "300, 600000, 100, '', 7",
-    "300, 600000, 10, 1250, 143",
+    "300, 600000, 10, 1250, 129",
     "3000, 6000000, 10, '', 4"
   })
-  void admitsTasksUpToHalfOfTheHeap(
+  void admitsTasksUpToTheLimit(
       int nodeCount, int regionCount, int keyBytes, String taskEndKey, int expectedTaskCount) {
     HeapBudget budget = createBudget(nodeCount, regionCount, keyBytes);
     var ranges = KeyRanges.of(KeyRange.ofUtf8("", taskEndKey));
@@ -40,7 +40,7 @@ class HeapBudgetTest {
     assertThatThrownBy(
             () -> budget.checkTasks(createRegistry(nCopies(expectedTaskCount + 1, ranges))))
         .isInstanceOf(InvalidInputException.class)
-        .hasMessageContainingAll((expectedTaskCount + 1) + " tasks", "2048 MiB", "-Xmx");
+        .hasMessageContainingAll((expectedTaskCount + 1) + " tasks", "1843 MiB", "-Xmx");
   }
 
   @Test
@@ -49,14 +49,14 @@ class HeapBudgetTest {
     RegistryState registry = createRegistry(List.of(KeyRanges.ALL, KeyRanges.ALL, smallRanges));
     Set<IncarnationId> secondTask = Set.of(new IncarnationId("task-1"));
 
-    // 55%, 63% and 71% of the heap.
-    assertThat(createBudget(3, 16_800_000, 10).selectSuspendedTasks(registry, Map.of(), secondTask))
+    // 45%, 53% and 60% of the heap.
+    assertThat(createBudget(3, 13_800_000, 10).selectSuspendedTasks(registry, Map.of(), secondTask))
         .isEmpty();
-    HeapBudget nearlyFull = createBudget(3, 19_200_000, 10);
+    HeapBudget nearlyFull = createBudget(3, 16_000_000, 10);
     assertThat(nearlyFull.selectSuspendedTasks(registry, Map.of(), Set.of())).isEmpty();
     assertThat(nearlyFull.selectSuspendedTasks(registry, Map.of(), secondTask))
         .isEqualTo(secondTask);
-    assertThat(createBudget(3, 21_600_000, 10).selectSuspendedTasks(registry, Map.of(), Set.of()))
+    assertThat(createBudget(3, 18_200_000, 10).selectSuspendedTasks(registry, Map.of(), Set.of()))
         .isEqualTo(secondTask);
   }
 
@@ -86,7 +86,7 @@ class HeapBudgetTest {
     RegistryState registry =
         createRegistry(nCopies(2, KeyRanges.ALL)).failTask(firstTask, "backlog limit");
 
-    assertThat(createBudget(3, 21_600_000, 10).selectSuspendedTasks(registry, Map.of(), Set.of()))
+    assertThat(createBudget(3, 18_200_000, 10).selectSuspendedTasks(registry, Map.of(), Set.of()))
         .containsExactly(firstTask);
   }
 
@@ -95,7 +95,7 @@ class HeapBudgetTest {
     var pausedTask = new IncarnationId("task-0");
     RegistryState registry =
         createRegistry(nCopies(2, KeyRanges.ALL)).setIntent(pausedTask, TaskIntent.PAUSE);
-    HeapBudget budget = createBudget(3, 21_600_000, 10);
+    HeapBudget budget = createBudget(3, 18_200_000, 10);
 
     assertThat(budget.selectSuspendedTasks(registry, Map.of(), Set.of()))
         .containsExactly(pausedTask);
