@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
@@ -25,6 +26,7 @@ final class ObjectChecks {
 
   private final SequencedSet<String> foundNames = new LinkedHashSet<>();
   private final SequencedMap<String, Check> checks = new LinkedHashMap<>();
+  private OptionalLong lastResultNanos = OptionalLong.empty();
 
   /** Tells {@code listener} whether the object exists, at once if it has been found before. */
   void requestCheck(String objectName, Consumer<Boolean> listener) {
@@ -49,7 +51,8 @@ final class ObjectChecks {
     }
   }
 
-  void recordResult(String objectName, boolean isFound) {
+  void recordResult(String objectName, boolean isFound, long nowNanos) {
+    lastResultNanos = OptionalLong.of(nowNanos);
     if (isFound && foundNames.add(objectName) && foundNames.size() > MAX_FOUND_NAME_COUNT) {
       foundNames.removeFirst();
     }
@@ -60,6 +63,12 @@ final class ObjectChecks {
 
   void recordFailure(String objectName, String error, long nowNanos) {
     requireNonNull(checks.get(objectName)).operation().recordFailure(error, nowNanos);
+  }
+
+  /** Among many concurrent checks some are always slow, so only the lack of any result counts. */
+  boolean isStalled(Duration timeout, long nowNanos) {
+    return findStall(timeout, nowNanos).isPresent()
+        && lastResultNanos.stream().allMatch(nanos -> nowNanos - nanos > timeout.toNanos());
   }
 
   /** Describes the oldest check, if it has been failing or pending for over {@code timeout}. */

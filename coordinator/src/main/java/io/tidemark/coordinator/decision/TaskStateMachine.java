@@ -143,7 +143,7 @@ public final class TaskStateMachine {
   public boolean isStorageStalled(long nowNanos) {
     return write.getAge(nowNanos).compareTo(STORAGE_STALL_TIMEOUT) > 0
         || recovery.getAge(nowNanos).compareTo(STORAGE_STALL_TIMEOUT) > 0
-        || objectChecks.findStall(STORAGE_STALL_TIMEOUT, nowNanos).isPresent();
+        || objectChecks.isStalled(STORAGE_STALL_TIMEOUT, nowNanos);
   }
 
   /** Returns the barrier that a publish must pass, once it has been read. */
@@ -165,7 +165,7 @@ public final class TaskStateMachine {
       }
       case TaskEvent.UploadsReported(RunUploads uploads) -> addUploads(uploads);
       case TaskEvent.ObjectChecked(String objectName, boolean isFound) ->
-          objectChecks.recordResult(objectName, isFound);
+          objectChecks.recordResult(objectName, isFound, nowNanos);
       case TaskEvent.ObjectCheckFailed(String objectName, String error) ->
           objectChecks.recordFailure(objectName, error, nowNanos);
       case TaskEvent.WriteCompleted(Checkpoint checkpoint) -> recordStoredCheckpoint(checkpoint);

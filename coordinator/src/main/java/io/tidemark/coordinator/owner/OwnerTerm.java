@@ -3,6 +3,7 @@ package io.tidemark.coordinator.owner;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Timestamps;

@@ -110,6 +110,7 @@ public final class TermWatchdog extends DutyProbeGrpc.DutyProbeImplBase {
     boolean isCutOff =
         answers.isEmpty()
             && metadata.getClusterVersion().getActiveVersion().isAtLeast(ProtocolVersion.V2);
+    Set<String> answeringStandbys = Set.copyOf(answers.keySet());
     var duties =
         new ProgressRule.Duties() {
           @Override
@@ -124,7 +125,13 @@ public final class TermWatchdog extends DutyProbeGrpc.DutyProbeImplBase {
 
           @Override
           public Optional<Set<String>> probeCandidate(String standby) {
-            return Optional.ofNullable(isCutOff ? Set.of() : answers.get(standby));
+            if (isCutOff) {
+              return Optional.of(Set.of());
+            }
+            return answeringStandbys.contains(standby)
+                ? Optional.ofNullable(answers.remove(standby))
+                    .or(() -> callStandby(standby, request))
+                : Optional.empty();
           }
         };
     ProgressRule.findHandoff(duties, standbys).ifPresent(handoff -> resignTerm(term, handoff));

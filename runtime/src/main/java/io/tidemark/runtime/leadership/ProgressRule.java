@@ -1,18 +1,27 @@
 package io.tidemark.runtime.leadership;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /**
  * Decides whether a group leader, a placement leader or an owner hands off its leadership. It does
  * so if one of its duties has stalled, and a candidate passes the probe of that duty and of every
- * duty that the leader passes. A fault that affects all candidates therefore moves nothing.
+ * duty that the leader passes. That must hold in several rounds in a row, so a fault that affects
+ * all candidates moves nothing, even if it delays requests at random.
  *
  * <p>The class has no threads, clock or I/O of its own. See journal/partial-failures.md.
  */
 public final class ProgressRule {
+  private static final int ROUND_COUNT = 3;
+
+  /** A passed probe is fast, so it is cheaper evidence than one that times out on the leader. */
+  private static final int CANDIDATE_PROBES_PER_ROUND = 3;
+
   /** A leader's view of its work. A duty is identified by its description. */
   public interface Duties {
     /** Returns the duties whose pending work is overdue. */
@@ -32,33 +41,38 @@ public final class ProgressRule {
 
   /** Returns the handoff to the first of {@code candidates} that qualifies. */
   public static Optional<Handoff> findHandoff(Duties duties, List<String> candidates) {
-    // The leader is probed after a candidate, so that the end of a shared fault is no difference.
-    for (String candidate : candidates) {
-      Set<String> stalledDuties = duties.listStalledDuties();
-      Optional<String> cause =
-          stalledDuties.isEmpty()
-              ? Optional.empty()
-              : duties
-                  .probeCandidate(candidate)
-                  .filter(failedDuties -> !failedDuties.containsAll(stalledDuties))
-                  .flatMap(failedDuties -> findGainedDuty(duties, failedDuties));
-      if (cause.isPresent()) {
-        return Optional.of(new Handoff(candidate, cause.get()));
-      }
-    }
-    return Optional.empty();
+    return candidates.stream()
+        .flatMap(candidate -> compareWithCandidate(duties, candidate).stream())
+        .findFirst();
   }
 
-  private static Optional<String> findGainedDuty(Duties duties, Set<String> candidateFailures) {
-    Map<String, String> leaderErrors = duties.probeLeader();
-    if (!leaderErrors.keySet().containsAll(candidateFailures)) {
+  private static Optional<Handoff> compareWithCandidate(Duties duties, String candidate) {
+    SortedSet<String> gainedDuties = new TreeSet<>(duties.listStalledDuties());
+    Map<String, String> leaderErrors = Map.of();
+    for (int round = 0; round < ROUND_COUNT && !gainedDuties.isEmpty(); round++) {
+      Set<String> candidateFailures = new HashSet<>();
+      for (int probe = 0; probe < CANDIDATE_PROBES_PER_ROUND; probe++) {
+        Optional<Set<String>> failures = duties.probeCandidate(candidate);
+        failures.ifPresent(candidateFailures::addAll);
+        gainedDuties.removeAll(candidateFailures);
+        if (failures.isEmpty() || gainedDuties.isEmpty()) {
+          return Optional.empty();
+        }
+      }
+      // The leader is probed second, so that the end of a shared fault is no difference.
+      leaderErrors = duties.probeLeader();
+      if (!leaderErrors.keySet().containsAll(candidateFailures)) {
+        return Optional.empty();
+      }
+      gainedDuties.retainAll(leaderErrors.keySet());
+      // Work that has completed during the probes, as under random errors, is no longer stalled.
+      gainedDuties.retainAll(duties.listStalledDuties());
+    }
+    if (gainedDuties.isEmpty()) {
       return Optional.empty();
     }
-    // Work that has completed during the probes, as under random errors, is no longer stalled.
-    return duties.listStalledDuties().stream()
-        .filter(duty -> leaderErrors.containsKey(duty) && !candidateFailures.contains(duty))
-        .sorted()
-        .findFirst()
-        .map(duty -> "it cannot %s: %s".formatted(duty, leaderErrors.get(duty)));
+    String duty = gainedDuties.first();
+    return Optional.of(
+        new Handoff(candidate, "it cannot %s: %s".formatted(duty, leaderErrors.get(duty))));
   }
 }

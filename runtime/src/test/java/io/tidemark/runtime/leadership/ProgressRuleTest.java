@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -60,6 +61,60 @@ class ProgressRuleTest implements ProgressRule.Duties {
     failuresByCandidate.put("a", Set.of());
     probeListener = stalledDuties::clear;
     assertThat(findHandoff()).isEmpty();
+  }
+
+  @Test
+  void keepsTheLeaderForAnHourOfHeavyTailedLatencyOnAllCandidates() {
+    var storage = new SlowStorage();
+    int handoffCount = 0;
+    for (; storage.nowSeconds < 3600; storage.nowSeconds += 0.5) {
+      handoffCount += ProgressRule.findHandoff(storage, List.of("a", "b")).isPresent() ? 1 : 0;
+    }
+    assertThat(storage.probeCount).isGreaterThan(500);
+    assertThat(handoffCount).isZero();
+  }
+
+  /** Serial writes and probes in simulated time. A third of all requests take from 1.5 to 6 s. */
+  private static final class SlowStorage implements ProgressRule.Duties {
+    private static final double TIMEOUT_SECONDS = 1.5;
+
+    private final Random random = new Random(1);
+    private double writeStartSeconds;
+    private double writeEndSeconds;
+    double nowSeconds;
+    int probeCount;
+
+    @Override
+    public Set<String> listStalledDuties() {
+      while (writeEndSeconds <= nowSeconds) {
+        writeStartSeconds = writeEndSeconds;
+        writeEndSeconds += drawLatency();
+      }
+      return nowSeconds - writeStartSeconds > TIMEOUT_SECONDS ? Set.of("write") : Set.of();
+    }
+
+    @Override
+    public Map<String, String> probeLeader() {
+      return Maps.toMap(runProbe(), _ -> "timed out");
+    }
+
+    @Override
+    public Optional<Set<String>> probeCandidate(String candidate) {
+      return Optional.of(runProbe());
+    }
+
+    private Set<String> runProbe() {
+      double latency = drawLatency();
+      probeCount++;
+      nowSeconds += Math.min(latency, TIMEOUT_SECONDS);
+      return latency > TIMEOUT_SECONDS ? Set.of("write") : Set.of();
+    }
+
+    private double drawLatency() {
+      return random.nextInt(3) == 0
+          ? random.nextDouble(TIMEOUT_SECONDS, 6)
+          : random.nextDouble(0.5);
+    }
   }
 
   private Optional<Handoff> findHandoff() {
