@@ -317,6 +317,11 @@ public final class GroupStateMachine implements AutoCloseable {
    * every replica calls it periodically, at times of its own.
    */
   public void collectGarbage() {
+    collectGarbage(() -> {});
+  }
+
+  /** As {@link #collectGarbage()}. {@code afterPage} runs without a lock, so it may pause. */
+  public void collectGarbage(Runnable afterPage) {
     storage.discardRange(Table.CHANGELOG, readState(state -> state.changelog.getTruncatedRows()));
     for (Table table : GarbageCollector.TABLES) {
       Optional<KeyRange> remainingRows = Optional.of(KeyRange.ALL);
@@ -325,6 +330,7 @@ public final class GroupStateMachine implements AutoCloseable {
         var garbage = readInBulk(state -> state.garbageCollector.prepareSearch(table, rows));
         updateState(state -> state.garbageCollector.deleteGarbage(garbage));
         remainingRows = garbage.remainingRows();
+        afterPage.run();
       }
     }
   }

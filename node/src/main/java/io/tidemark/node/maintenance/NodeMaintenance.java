@@ -17,6 +17,8 @@ import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.file.DiskReserve;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.SplitRegions;
+import com.google.common.base.Stopwatch;
+import io.tidemark.runtime.concurrent.Deadlines;
 import java.time.Duration;
 import java.util.List;
 
@@ -26,6 +28,12 @@ public final class NodeMaintenance implements AutoCloseable {
   private static final Duration MIN_CLOSE_INTERVAL = Duration.ofMillis(25);
   private static final Duration SHORT_INTERVAL = Duration.ofSeconds(2);
   private static final Duration LONG_INTERVAL = Duration.ofSeconds(30);
+
+  /**
+   * Limits garbage collection to a tenth of a core. Nodes that started together collect together,
+   * and at full speed each would take a core and its groups' locks. See journal/write-path-cost.md.
+   */
+  private static final int GARBAGE_PAUSE_FACTOR = 9;
 
   private final HostedGroups groups;
   private final MetadataClient metadata;
@@ -143,7 +151,19 @@ public final class NodeMaintenance implements AutoCloseable {
   }
 
   private void collectGarbage() {
-    groups.listGroups().forEach(group -> group.getStore().collectGarbage());
+    Stopwatch pageTime = Stopwatch.createStarted();
+    for (HostedGroup group : groups.listGroups()) {
+      group.getStore().collectGarbage(() -> pauseAfterPage(pageTime));
+    }
+  }
+
+  private static void pauseAfterPage(Stopwatch pageTime) {
+    try {
+      Thread.sleep(pageTime.elapsed().multipliedBy(GARBAGE_PAUSE_FACTOR));
+    } catch (InterruptedException e) {
+      throw Deadlines.propagateInterrupt(e);
+    }
+    pageTime.reset().start();
   }
 
   /** Watches are hints. A read also updates the cached value, in case a notification was lost. */
