@@ -25,6 +25,15 @@ One run each at 20deb93, on a shared machine at load averages of 70 to 120. Ever
 | The same | 84,000 | 18,800 | 4.6 s, 4.8 s; 1.35 s after the first 10 s | 191 |
 | 4 nodes, `--burst 15s --shared-keys 10` | 6,000 and the burst | All, the last after 12.7 s | 0.64 s, 0.87 s | 0 |
 
+Five nodes on one 8-core VM then took the load of 14 clients on other VMs, with a task. These are three consecutive runs at 9582e84, so the later ones had warmer nodes and more accounts.
+The VM was 90% busy in all of them.
+
+| Offered writes/s | Committed | Conflicts/s | Lag p99 |
+|---|---|---|---|
+| 24,000 | 24,300 | 350 | 1.0 s |
+| 50,000 | 31,900 | 590 | 1.9 s |
+| 175,000 | 36,300 | 330 | 1.0 s |
+
 ## Large transactions
 A group's 128 MiB of lock memory fits four transactions of 100,000 keys. Twelve at once each locked a part, and all but the oldest aborted and started again. They now take turns, through the
 [reservation queue](hot-keys.md) with the group's lock memory as its key. A closed timestamp also goes ahead of queued client work. The two changes were measured together, one run each on the shared machine:

@@ -51,5 +51,41 @@ ones. These are three alternating runs on a quiet 32-core EPYC VM. The later com
 At 300 nodes, the entry rate fell to 17,000-19,000 a second, and 97-98% of the offered writes committed. But a shared key reached only 4.6 and 6.6 of its 15 commits a second in two runs, so its other payments
 timed out. On those busy machines a timestamp took 20 ms and an entry 15 ms, and one cycle needs two of each and four more round trips.
 
+## Shortening the cycle
+Timers in the client showed where a cycle goes. The cluster had 30 nodes on six 8-core VMs, at the full size's 1,333 writes/s a node, with 8 default clients, 20 shared keys and
+round trips of 3 ms. The steps were a start timestamp (7 ms), the reads (15 ms), the prewrites (15 ms), a commit timestamp (7 ms), and a round trip from the commit to the next grant.
+
+The prewrite and the commit of one writer are each a Raft round, and the next writer's read needs that commit. The floor is therefore two rounds of 6 ms, a timestamp and two
+round trips, which is 21 ms on idle clients.
+
+| Change | Why it helps |
+|---|---|
+| The holder passes the key on when its prewrites are answered | The successor's timestamp and read overlap the commit timestamp and the commit. |
+| An urgent timestamp has its own RPC | It no longer waits for the RPC in progress: 5 ms instead of 9. The commit timestamp must also beat the successor's start timestamp, which it did in all but a few of 1,000 cycles. |
+| A read of a locked hot key waits at the leader | The successor's read can now arrive before the commit. A push would cost it two more entries. `LOCKED` answers fell by 60%. |
+| An urgent attempt resolves locks and rolls back without pacing | A chance conflict on its other key had held the queue for two paced entries. |
+| An urgent read takes a round of heartbeats instead of an entry | It waits for no disk and no queued command. |
+
+Each row below is one run with the keys saturated. The first four changes depend on each other, and were not measured separately. Node CPU varied more between runs than between versions.
+
+| Store VMs | Version | Commits/s of a key | Read; prewrite, ms | Entries and barriers/s | Node cores |
+|---|---|---|---|---|---|
+| 6, 60% busy | 339aa57 | 19.6 | 16; 15 | 2,940 | 20.6 |
+| | The first four changes | 24.8 | 14; 14 | 3,360 | 22.5 |
+| | All five | 23.9 | 13; 15 | 3,310 | 19.7 |
+| 4, 77% busy | 339aa57 | 18.8 | 19; 18 | 2,730 | 18.0 |
+| | All five (9582e84) | 25.8 | 12; 14 | 3,380 | 17.7 |
+
+The rates include the warm-up. The fifth change made reads 3 ms faster relative to prewrites, which the rate of one run does not resolve. It stays because entries are slower at full size.
+
+These alternatives were not built:
+
+- **Handing a start timestamp to the successor.** It saves the same round trip, but that timestamp is older than the call that begins the attempt. It also fails whenever a closed timestamp raises the commit timestamp.
+- **Reading or prewriting the other keys before the grant.** Their values can depend on the hot key's, and a read at an earlier timestamp would show the application an inconsistent snapshot.
+- **A read lease.** The successor's read waits for the commit anyway, so it would save about 3 ms. A lease that needs no clock makes every new leader wait.
+- **Fetching the commit timestamp while the prewrites replicate.** Every read would then have to wait for the prewrites in flight.
+
+Any client can mark an operation as urgent. Such reads and prewrites are now refused at three times a group's limit, and at most two entries and two barriers in flight skip the pacing.
+
 ## What remains
 A transaction reserves one key. One that writes several hot keys relies on its age for the others. A commit on a busy group without a hot key still waits for two paced entries.

@@ -44,7 +44,32 @@ load average 78. The total was 326 µs a write.
 Two planned changes were dropped on this evidence: reusing the leader's parsed commands (a third of 1.7%), and
 forwarding operations as raw bytes (part of 2.4%).
 
+## On separate machines, in 0.5.0
+async-profiler ran on five nodes that shared an 8-core VM, among 30 nodes at 1,333 writes/s each. A write cost 470-530 µs, and the profile is flat: applying entries 24%, the server's event
+loop 23%, the Raft log 10%, the compiler 4-9%, and the other Raft threads 16%. Two costs were cut.
+
+- Checking a key's region copied a range at each step of its search. Searching the packed bounds took the check at admission from 2.4% to 1.7%, and gained nothing on the replicas (1.3%, then 1.6%).
+- Garbage collection scans the whole history every 30 s, for 2-3% of the CPU. Nodes that had started together scanned together, each with a whole core. It now pauses after each page.
+  Without a task, the commit p99 of 10 s periods was 0.18-0.21 s, against 0.22-0.39 s in an earlier run. Other commits lie between those runs.
+
+A task was started and removed three times under that load, with stored locks. The nodes used 20.4, 20.7 and 21.3 cores with it, and 18.6 and 18.9 in the periods between: **11% more**.
+The commit p99 was 0.20-0.22 s with it and 0.18-0.20 s without, and 0.26-0.28 s during a base snapshot. No part of that cost is large:
+
+| Part of a task | Share of the node's CPU |
+|---|---|
+| Reading the changelog, sorting and compressing | 1.2% |
+| Waking virtual threads | 1.2% |
+| The S3 client | 0.8% |
+| Flush loop; combined uploads; reports | 0.7%; 0.5%; 0.4% |
+| Watermarks and timestamps | 0.5% |
+| 3% more Raft entries, by calculation | 1% |
+
+The other 4-5% were not attributed. Candidates are the event loops' share of the task's RPCs, compilation, and five nodes that flush at the same instant. Most of these costs are per flush, so
+a longer flush interval is the control.
+
 ## What failed
+Huge pages for RocksDB's memtables (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) left the skip lists' share of the profile about the same.
+
 Measuring the task's cost by pausing and resuming it, in ten pairs of 12 s. The differences ran from -70 to +104 µs a
 write, with a mean of +7 µs (1.7%) and a standard error of 19 µs. Other work on the machine moved the cost of a write
 between 270 and 560 µs. Only the profile resolves a share this small.

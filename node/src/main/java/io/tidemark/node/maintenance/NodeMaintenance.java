@@ -1,5 +1,6 @@
 package io.tidemark.node.maintenance;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Key;
@@ -13,12 +14,11 @@ import io.tidemark.node.feed.TimestampCloser;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
 import io.tidemark.runtime.ServerContext;
+import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.file.DiskReserve;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.SplitRegions;
-import com.google.common.base.Stopwatch;
-import io.tidemark.runtime.concurrent.Deadlines;
 import java.time.Duration;
 import java.util.List;
 
