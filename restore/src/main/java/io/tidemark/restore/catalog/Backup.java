@@ -43,7 +43,8 @@ public record Backup(
     Encryption encryption,
     Checkpoint checkpoint,
     Window window,
-    boolean isWindowPinned) {
+    boolean isWindowPinned,
+    ManifestCache manifests) {
   private static final int MAX_WINDOW_READS = 3;
 
   public Backup(
@@ -52,7 +53,14 @@ public record Backup(
       Encryption encryption,
       Checkpoint checkpoint,
       Window window) {
-    this(store, layout, encryption, checkpoint, window, /* isWindowPinned= */ false);
+    this(
+        store,
+        layout,
+        encryption,
+        checkpoint,
+        window,
+        /* isWindowPinned= */ false,
+        ManifestCache.NONE);
   }
 
   /**
@@ -104,12 +112,20 @@ public record Backup(
   }
 
   public Backup withWindow(Window newWindow) {
-    return new Backup(store, layout, encryption, checkpoint, newWindow);
+    return new Backup(
+        store, layout, encryption, checkpoint, newWindow, /* isWindowPinned= */ false, manifests);
+  }
+
+  /** Returns a view for one read, which downloads each manifest once. */
+  public Backup withManifestCache() {
+    return new Backup(
+        store, layout, encryption, checkpoint, window, isWindowPinned, new ManifestCache());
   }
 
   /** As {@link #withWindow}, but {@link #readWithCurrentWindow} never replaces that window. */
   public Backup pinWindow(Window newWindow) {
-    return new Backup(store, layout, encryption, checkpoint, newWindow, /* isWindowPinned= */ true);
+    return new Backup(
+        store, layout, encryption, checkpoint, newWindow, /* isWindowPinned= */ true, manifests);
   }
 
   public Publication getPublication() {
@@ -183,6 +199,10 @@ public record Backup(
   }
 
   public StoredManifest readSnapshotManifest(SnapshotEntry entry) {
+    return manifests.getSnapshot(entry, this::fetchSnapshotManifest);
+  }
+
+  private StoredManifest fetchSnapshotManifest(SnapshotEntry entry) {
     SnapshotManifest manifest =
         readManifest(
                 entry.getManifestName(),
@@ -214,6 +234,10 @@ public record Backup(
   }
 
   public CompactedManifest readCompactedManifest(CompactedLogEntry entry) {
+    return manifests.getLog(entry, this::fetchCompactedManifest);
+  }
+
+  private CompactedManifest fetchCompactedManifest(CompactedLogEntry entry) {
     CompactedManifest manifest =
         readManifest(
                 entry.getManifestName(),
@@ -224,16 +248,25 @@ public record Backup(
                         && (!entry.hasManifestFileId()
                             || file.fileId() == entry.getManifestFileId()))
             .getCompactedManifest();
-    return manifest.toBuilder()
-        .clearFiles()
-        .addAllFiles(Lists.transform(manifest.getFilesList(), layout::relocateFile))
-        .build();
+    CompactedManifest.Builder relocated =
+        manifest.toBuilder()
+            .clearFiles()
+            .addAllFiles(Lists.transform(manifest.getFilesList(), layout::relocateFile));
+    if (manifest.hasReplayStateFile()) {
+      relocated.setReplayStateFile(layout.relocateFile(manifest.getReplayStateFile()));
+    }
+    return relocated.build();
   }
 
   /** Reads the state from which the proof of a time after {@code entry} resumes. */
   public ReplayState readReplayState(CompactedLogEntry entry) {
     try {
-      ReplayState state = ReplayState.parseFrom(readCompactedManifest(entry).getReplayState());
+      CompactedManifest manifest = readCompactedManifest(entry);
+      ReplayState state =
+          ReplayState.parseFrom(
+              manifest.hasReplayStateFile()
+                  ? openFile(manifest.getReplayStateFile()).getFooter().getReplayState()
+                  : manifest.getReplayState());
       return state.getLastSegment().isEmpty()
           ? state
           : state.toBuilder().setLastSegment(layout.relocateName(state.getLastSegment())).build();

@@ -4,9 +4,11 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.manifest.StoredManifest;
 import io.tidemark.archive.proto.CompactedLogEntry;
+import io.tidemark.archive.proto.CompactedManifest;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.storage.ObjectSummary;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,8 +33,12 @@ public final class Inventory {
   }
 
   public static void checkLog(Backup backup, CompactedLogEntry log) {
-    var _ =
-        checkFiles(backup, log.getManifestName(), backup.readCompactedManifest(log).getFilesList());
+    CompactedManifest manifest = backup.readCompactedManifest(log);
+    List<FileReference> files = new ArrayList<>(manifest.getFilesList());
+    if (manifest.hasReplayStateFile()) {
+      files.add(manifest.getReplayStateFile());
+    }
+    var _ = checkFiles(backup, log.getManifestName(), files);
   }
 
   private static List<ObjectSummary> checkFiles(

@@ -12,6 +12,7 @@ import io.tidemark.archive.format.SealedFile;
 import io.tidemark.archive.keys.WriteKeySelector;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.FileReference;
+import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
 import io.tidemark.archive.storage.ObjectStore;
@@ -41,6 +42,15 @@ final class BackupWrites {
           .build();
 
   private BackupWrites() {}
+
+  /**
+   * Returns whether a backup whose log has reached {@code state} may have objects of {@link
+   * BlockFileWriter#EXTENDED_VERSION}. A combined object shows that its cluster is fully upgraded,
+   * even to a command that has only the storage.
+   */
+  static boolean permitsExtendedVersion(ReplayState state) {
+    return BackupLayout.isCombinedName(state.getLastSegment());
+  }
 
   static BlockFileWriter createWriter(Backup backup) {
     return new WriteKeySelector(backup::store, backup.layout(), backup.encryption()).createWriter();

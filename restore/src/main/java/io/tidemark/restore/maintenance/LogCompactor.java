@@ -1,10 +1,12 @@
 package io.tidemark.restore.maintenance;
 
 import io.tidemark.api.Timestamps;
+import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.CompactedManifest;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.FileReference;
+import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.Usage;
 import java.time.Duration;
@@ -17,6 +19,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LogCompactor {
   private static final Logger logger = LoggerFactory.getLogger(LogCompactor.class);
+  private static final int MAX_INLINE_STATE_BYTES = 16 << 10;
 
   private final FileOperations operations;
   private final Duration logSpan;
@@ -80,16 +83,35 @@ final class LogCompactor {
         CompactedManifest.newBuilder()
             .setAfterTs(entry.getAfterTs())
             .setUntilTs(entry.getUntilTs())
-            .setReplayState(content.replayState().toByteString())
             .addAllFiles(content.files());
+    addReplayState(backup, manifest, content.replayState(), directory);
+    var footer = FileFooter.newBuilder().setCompactedManifest(manifest);
+    BlockFileWriter writer = BackupWrites.createWriter(backup);
     FileReference stored =
         BackupWrites.uploadFile(
             backup,
             entry.getManifestName(),
-            BackupWrites.createWriter(backup)
-                .sealFile(FileFooter.newBuilder().setCompactedManifest(manifest)));
+            manifest.hasReplayStateFile()
+                ? writer.sealFile(footer, BlockFileWriter.EXTENDED_VERSION)
+                : writer.sealFile(footer));
     entry.setManifestFileId(stored.getFileId());
     return manifest.getFilesList();
+  }
+
+  /** A large state gets its own object, which only a read past the last log needs. */
+  private static void addReplayState(
+      Backup backup, CompactedManifest.Builder manifest, ReplayState state, String directory) {
+    if (state.getSerializedSize() <= MAX_INLINE_STATE_BYTES
+        || !BackupWrites.permitsExtendedVersion(state)) {
+      manifest.setReplayState(state.toByteString());
+    } else {
+      manifest.setReplayStateFile(
+          BackupWrites.uploadFile(
+              backup,
+              directory + "replay-state",
+              BackupWrites.createWriter(backup)
+                  .sealFile(FileFooter.newBuilder().setReplayState(state.toByteString()))));
+    }
   }
 
   /**

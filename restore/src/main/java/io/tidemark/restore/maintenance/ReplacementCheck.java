@@ -2,6 +2,7 @@ package io.tidemark.restore.maintenance;
 
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.CompactedLogEntry;
+import io.tidemark.archive.proto.CompactedManifest;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.restore.catalog.Backup;
@@ -61,7 +62,11 @@ final class ReplacementCheck {
       }
       if (checkedManifests.add(log.getManifestName())) {
         Inventory.checkLog(backup, log);
-        readFiles(backup.readCompactedManifest(log).getFilesList().stream());
+        CompactedManifest manifest = backup.readCompactedManifest(log);
+        readFiles(manifest.getFilesList().stream());
+        if (manifest.hasReplayStateFile()) {
+          var _ = backup.openFile(manifest.getReplayStateFile());
+        }
       }
     }
   }

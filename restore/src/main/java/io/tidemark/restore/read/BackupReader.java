@@ -16,10 +16,12 @@ import io.tidemark.restore.scan.BackupScan;
 import io.tidemark.restore.scan.LocalFileScanner;
 import io.tidemark.restore.scan.ScanObserver;
 import io.tidemark.restore.scan.ScanTotals;
+import io.tidemark.restore.scan.StateSlices;
 import io.tidemark.restore.sort.ExternalSorter;
 import io.tidemark.restore.sort.RecordCursor;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.restore.sort.VersionPolicy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,18 +29,33 @@ import java.util.stream.Gatherers;
 
 /**
  * Reads a backup in this process, in bounded memory. Every method proves its result complete before
- * it delivers any of it, and otherwise throws {@link DamagedBackupException}.
+ * it delivers any of it, and otherwise throws {@link DamagedBackupException}. A large state is
+ * proven and delivered one key slice at a time, so the exception can follow a correct prefix of it.
  *
  * <p>A {@code ranges} argument is interpreted by {@link Backup#selectRanges}.
  */
 public final class BackupReader {
   private static final int PAGES_PER_THREAD = 4;
 
+  /** A sort's index and its number of open files stay small beside its buffers up to this ratio. */
+  private static final int SLICE_BYTES_PER_MEMORY_BYTE = 16;
+
+  private static final long MIN_SLICE_BYTES = 1 << 30;
+
   private final Backup backup;
+  private final long sliceBytes;
   private final SortResources resources;
 
   public BackupReader(Backup backup, SortResources resources) {
+    this(
+        backup,
+        resources,
+        Math.max(MIN_SLICE_BYTES, resources.memoryBytes() * SLICE_BYTES_PER_MEMORY_BYTE));
+  }
+
+  BackupReader(Backup backup, SortResources resources, long sliceBytes) {
     this.backup = backup;
+    this.sliceBytes = sliceBytes;
     this.resources = resources;
   }
 
@@ -53,46 +70,81 @@ public final class BackupReader {
       KeyRanges ranges,
       Function<List<Change>, T> formatPage,
       Consumer<T> consumer) {
-    try (ExternalSorter sorter = sortState(timestamp, ranges)) {
-      sorter.consolidateRuns();
-      Streams.stream(sorter.readBlocks(KeyRange.ALL))
-          .gather(
-              Gatherers.mapConcurrent(
-                  PAGES_PER_THREAD * resources.threadCount(),
-                  block ->
-                      formatPage.apply(
-                          Records.decodeChanges(block).stream()
-                              .filter(change -> change.value() != null)
-                              .toList())))
-          .forEachOrdered(consumer);
-    }
+    sortSlices(
+        timestamp,
+        ranges,
+        sorter -> {
+          sorter.consolidateRuns();
+          Streams.stream(sorter.readBlocks(KeyRange.ALL))
+              .gather(
+                  Gatherers.mapConcurrent(
+                      PAGES_PER_THREAD * resources.threadCount(),
+                      block ->
+                          formatPage.apply(
+                              Records.decodeChanges(block).stream()
+                                  .filter(change -> change.value() != null)
+                                  .toList())))
+              .forEachOrdered(consumer);
+        });
   }
 
   /** Returns the checksum that the source cluster had at {@code timestamp}. */
   public StateChecksum computeChecksum(long timestamp, KeyRanges ranges) {
-    try (ExternalSorter sorter = sortState(timestamp, ranges)) {
-      long keyCount = 0;
-      long hashSum = 0;
-      for (RecordCursor cursor = sorter.openCursor(KeyRange.ALL); cursor.advanceLiveRecord(); ) {
-        keyCount++;
-        hashSum += Records.hashPair(cursor.getBlock(), cursor.getOffset());
-      }
-      return new StateChecksum(keyCount, hashSum);
-    }
+    List<StateChecksum> checksums = new ArrayList<>();
+    sortSlices(
+        timestamp,
+        ranges,
+        sorter -> {
+          long keyCount = 0;
+          long hashSum = 0;
+          for (RecordCursor cursor = sorter.openCursor(KeyRange.ALL);
+              cursor.advanceLiveRecord(); ) {
+            keyCount++;
+            hashSum += Records.hashPair(cursor.getBlock(), cursor.getOffset());
+          }
+          checksums.add(new StateChecksum(keyCount, hashSum));
+        });
+    return checksums.stream().reduce(StateChecksum.EMPTY, StateChecksum::plus);
   }
 
   /**
-   * Returns the newest version of each key at {@code timestamp}, deletes included, in a readable
-   * sorter that the caller closes.
+   * Passes {@code reader} a readable sorter for each slice, in key order, with the newest version
+   * of each key at {@code timestamp}, deletes included.
    */
-  public ExternalSorter sortState(long timestamp, KeyRanges ranges) {
+  private void sortSlices(long timestamp, KeyRanges ranges, Consumer<ExternalSorter> reader) {
+    List<KeyRanges> slices =
+        backup.readWithCurrentWindow(
+            current ->
+                StateSlices.splitRanges(
+                    current, timestamp, current.selectRanges(ranges), sliceBytes));
+    if (slices.size() == 1) {
+      try (ExternalSorter sorter = sortVersions(ranges, scan -> scan.scanState(timestamp))) {
+        reader.accept(sorter);
+      }
+      return;
+    }
+    // Segments are not partitioned by key, so they are read once for all slices.
+    long baseTs = Math.min(timestamp, Math.max(backup.getCompactedTs(), backup.getEarliestTs()));
+    try (ExternalSorter recent =
+        sortVersions(
+            ranges,
+            scan -> scan.scanLog(baseTs, timestamp, BackupScan.Strictness.NEEDED_OBJECTS))) {
+      recent.consolidateRuns();
+      for (KeyRanges slice : slices) {
+        try (ExternalSorter sorter = sortVersions(slice, scan -> scan.scanState(baseTs))) {
+          sorter.addRun(List.of(recent.readBlocks(slice.getSpan())));
+          reader.accept(sorter);
+        }
+      }
+    }
+  }
+
+  private ExternalSorter sortVersions(KeyRanges ranges, Consumer<BackupScan> steps) {
     return backup.readWithCurrentWindow(
         current ->
             fillSorter(
                 VersionPolicy.NEWEST,
-                sorter ->
-                    runScan(
-                        current, ranges, sorter::addSequence, scan -> scan.scanState(timestamp))));
+                sorter -> runScan(current, ranges, sorter::addSequence, steps)));
   }
 
   /**

@@ -40,7 +40,7 @@ public record RecoveryPoint(Backup backup, long timestamp, KeyRanges ranges) {
       return new ProvableTimeSearch(store, layout, encryption, limitTs, requestedRanges)
           .readLatestPoint(read);
     }
-    Backup backup = Backup.open(store, layout, encryption);
+    Backup backup = Backup.open(store, layout, encryption).withManifestCache();
     long timestamp = target.findTimestamp().orElse(backup.getCheckpointTs());
     backup.checkTimestamp(timestamp);
     return read.apply(new RecoveryPoint(backup, timestamp, backup.selectRanges(requestedRanges)));

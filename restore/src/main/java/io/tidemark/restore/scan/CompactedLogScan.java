@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import io.tidemark.api.KeyRange;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.CompactedLogEntry;
+import io.tidemark.archive.proto.CompactedManifest;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.proof.UnprovenTimeException;
@@ -14,15 +15,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the versions that a filter selects from the compacted logs, which must have no gap. */
 final class CompactedLogScan {
-  /** A manifest lists every region, which takes about 30 MB of heap at 600,000 regions. */
-  private static final int PARALLEL_MANIFEST_READS = 4;
+  private static final int PARALLEL_MANIFEST_READS = 32;
+
+  /** A manifest that embeds its replay state takes about 30 MB of heap at 600,000 regions. */
+  private static final int PARALLEL_LARGE_MANIFEST_READS = 4;
+
+  private static final int MAX_SMALL_MANIFEST_BYTES = 1 << 20;
 
   /** The files of this many logs are read concurrently, because a log may have only one. */
-  private static final int LOGS_PER_BATCH = 32;
+  private static final int LOGS_PER_BATCH = 256;
 
   /** A log that continues from {@code provenTs}, the time that the logs before it reach. */
   private record Log(CompactedLogEntry entry, long provenTs) {}
@@ -33,6 +39,7 @@ final class CompactedLogScan {
   private final Backup backup;
   private final RecordFilter filter;
   private final List<Log> logs = new ArrayList<>();
+  private volatile boolean hasLargeManifest;
 
   CompactedLogScan(Backup backup, RecordFilter filter) {
     this.backup = backup;
@@ -58,6 +65,13 @@ final class CompactedLogScan {
     List<Listing> listings = readManifests(logs);
     listings.forEach(this::checkIntact);
     return listings.stream().flatMap(listing -> listing.files().stream()).toList();
+  }
+
+  /** As {@link #listFiles}, in bounded heap, and without the files of damaged logs. */
+  Stream<FileReference> streamIntactFiles() {
+    return Lists.partition(logs, LOGS_PER_BATCH).stream()
+        .flatMap(batch -> readManifests(batch).stream())
+        .flatMap(listing -> listing.files().stream());
   }
 
   /** Scans those files. A failure names the earliest log that is damaged. */
@@ -90,9 +104,15 @@ final class CompactedLogScan {
   }
 
   private List<Listing> readManifests(List<Log> batch) {
-    return batch.stream()
-        .gather(Gatherers.mapConcurrent(PARALLEL_MANIFEST_READS, this::readManifest))
-        .toList();
+    // The size of the first manifest stands for the others.
+    List<Listing> listings =
+        new ArrayList<>(batch.stream().limit(1).map(this::readManifest).toList());
+    int concurrency = hasLargeManifest ? PARALLEL_LARGE_MANIFEST_READS : PARALLEL_MANIFEST_READS;
+    batch.stream()
+        .skip(1)
+        .gather(Gatherers.mapConcurrent(concurrency, this::readManifest))
+        .forEachOrdered(listings::add);
+    return listings;
   }
 
   private Listing readManifest(Log log) {
@@ -102,8 +122,10 @@ final class CompactedLogScan {
             backup.layout().getWindowName(),
             "names no log before " + log.entry().getManifestName());
       }
+      CompactedManifest manifest = backup.readCompactedManifest(log.entry());
+      hasLargeManifest = manifest.getSerializedSize() > MAX_SMALL_MANIFEST_BYTES;
       List<FileReference> files =
-          backup.readCompactedManifest(log.entry()).getFilesList().stream()
+          manifest.getFilesList().stream()
               .filter(file -> filter.maySelectAny(file.getRecords()))
               .toList();
       return new Listing(log, files, null);

@@ -8,10 +8,9 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.proto.FileReference;
-import io.tidemark.restore.sort.KeyDistribution;
 import io.tidemark.restore.sort.KeySample;
+import io.tidemark.restore.sort.SampleSet;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
@@ -26,7 +25,7 @@ public final class DeferredFiles {
   private static final long MIN_MEAN_RANGE_BYTES = 1 << 20;
 
   private final RangeMap<Key, FileReference> filesByRange = TreeRangeMap.create();
-  private List<KeySample> samples = new ArrayList<>();
+  private final SampleSet samples = new SampleSet();
 
   DeferredFiles() {}
 
@@ -46,16 +45,12 @@ public final class DeferredFiles {
             .setFileId(file.getFileId())
             .build();
     ranges.forEach(range -> filesByRange.put(toRange(range), identity));
-    samples.addAll(fileSamples);
-    if (samples.size() >= 4 * KeyDistribution.MAX_SAMPLE_COUNT) {
-      samples.sort(Comparator.comparing(KeySample::key));
-      samples = new ArrayList<>(KeySample.reduceSamples(samples, samples.size() / 2 + 1));
-    }
+    fileSamples.forEach(samples::addSample);
   }
 
   /** Returns the distribution of the deferred records. */
   public List<KeySample> listSamples() {
-    return samples;
+    return samples.listSamples();
   }
 
   /**

@@ -65,9 +65,14 @@ public final class ExternalSorter implements AutoCloseable {
     buffers.addSequence(blocks);
   }
 
-  /** Merges sorted sequences of blocks into one run on disk, without buffering them. */
-  public void addRun(List<Iterator<byte[]>> sequences) {
+  /**
+   * Merges sorted sequences of blocks into one run on disk, without buffering them. It may follow
+   * {@link #finishInput}, but not overlap with a read.
+   */
+  public synchronized void addRun(List<Iterator<byte[]>> sequences) {
     writeRun(new RecordCursor(sequences, policy));
+    consolidation = null;
+    isConsolidated = false;
   }
 
   /** Makes the records readable. A later {@link #addSequence} throws and adds nothing. */

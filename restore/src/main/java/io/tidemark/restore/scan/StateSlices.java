@@ -1,0 +1,44 @@
+package io.tidemark.restore.scan;
+
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.archive.manifest.FileRanges;
+import io.tidemark.archive.proto.FileReference;
+import io.tidemark.archive.proto.SnapshotEntry;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.sort.KeyDistribution;
+import io.tidemark.restore.sort.KeySample;
+import io.tidemark.restore.sort.SampleSet;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Divides a read of the state into slices of bounded size, from the manifests alone. */
+public final class StateSlices {
+  private StateSlices() {}
+
+  /**
+   * Partitions {@code ranges}, in key order, into slices for which the snapshot and the compacted
+   * logs up to {@code timestamp} have about {@code logicalBytes}. Damaged logs count as empty.
+   */
+  public static List<KeyRanges> splitRanges(
+      Backup backup, long timestamp, KeyRanges ranges, long logicalBytes) {
+    backup.checkTimestamp(timestamp);
+    SnapshotEntry snapshot = backup.findSnapshot(timestamp);
+    var logs =
+        new CompactedLogScan(backup, new RecordFilter(ranges, snapshot.getSnapshotTs(), timestamp));
+    var samples = new SampleSet();
+    Stream.concat(
+            backup.readSnapshotManifest(snapshot).streamFiles(ranges), logs.streamIntactFiles())
+        .flatMap(StateSlices::sampleFile)
+        .filter(sample -> ranges.contains(sample.key()))
+        .forEach(samples::addSample);
+    return new KeyDistribution(samples.listSamples())
+        .splitRange(ranges.getSpan(), logicalBytes).stream().map(ranges::intersect).toList();
+  }
+
+  private static Stream<KeySample> sampleFile(FileReference file) {
+    List<KeyRange> fileRanges = FileRanges.getRanges(file).ranges();
+    long rangeBytes = file.getRecords().getLogicalBytes() / fileRanges.size();
+    return fileRanges.stream().map(range -> new KeySample(range.startKey(), rangeBytes));
+  }
+}
