@@ -17,6 +17,12 @@ import java.util.function.LongSupplier;
 final class FollowerTracker {
   static final long MAX_CAUGHT_UP_LAG_ENTRIES = 32;
 
+  /**
+   * How long a follower that is behind may be silent. A new snapshot would replace files that it
+   * has downloaded, so a pause or a restart must not cause one.
+   */
+  private static final int LAGGING_SILENCE_TIMEOUTS = 30;
+
   private final LongSupplier leaderAppliedIndex;
   private final Duration responseTimeout;
   private final Map<String, Observation> observations = new ConcurrentHashMap<>();
@@ -65,10 +71,13 @@ final class FollowerTracker {
             .keySet());
   }
 
-  /** Returns whether a follower answers but is behind, so that it still needs older entries. */
+  /** Returns whether a follower was behind lately, so that it still needs older entries. */
   boolean hasLaggingFollower() {
     return observations.values().stream()
-        .anyMatch(observation -> isRecent(observation) && !observation.isCaughtUp());
+        .anyMatch(
+            observation ->
+                !observation.isCaughtUp()
+                    && isYoungerThan(observation, responseTimeout.multipliedBy(LAGGING_SILENCE_TIMEOUTS)));
   }
 
   /** Returns the lowest applied index of the leader and of the followers that answer with one. */
@@ -80,6 +89,10 @@ final class FollowerTracker {
   }
 
   private boolean isRecent(Observation observation) {
-    return System.nanoTime() - observation.timeNanos() < responseTimeout.toNanos();
+    return isYoungerThan(observation, responseTimeout);
+  }
+
+  private static boolean isYoungerThan(Observation observation, Duration age) {
+    return System.nanoTime() - observation.timeNanos() < age.toNanos();
   }
 }

@@ -1,0 +1,26 @@
+package io.tidemark.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import io.tidemark.replication.transport.PeerResponse;
+import java.time.Duration;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+class FollowerTrackerTest {
+  @Test
+  void downloadingFollowerStillLagsDuringAShortSilence() {
+    var tracker = new FollowerTracker(() -> 1000, Duration.ofMillis(150));
+    var response = AppendEntriesResponse.newBuilder().setTerm(1).setSuccess(false).build();
+    tracker.recordResponse(
+        "node-2",
+        new PeerResponse(response, OptionalLong.empty(), /* isInstallingSnapshot= */ true));
+
+    await().until(() -> tracker.isSilent("node-2"));
+
+    assertThat(tracker.hasLaggingFollower()).isTrue();
+    await().atMost(Duration.ofMinutes(1)).until(() -> !tracker.hasLaggingFollower());
+  }
+}
