@@ -77,7 +77,8 @@ final class FollowerTracker {
         .anyMatch(
             observation ->
                 !observation.isCaughtUp()
-                    && isYoungerThan(observation, responseTimeout.multipliedBy(LAGGING_SILENCE_TIMEOUTS)));
+                    && isYoungerThan(
+                        observation, responseTimeout.multipliedBy(LAGGING_SILENCE_TIMEOUTS)));
   }
 
   /** Returns the lowest applied index of the leader and of the followers that answer with one. */

@@ -124,8 +124,8 @@ final class MoveDriver {
       throw Deadlines.propagateInterrupt(e);
     }
     try {
-      int fileBytes = (int) Math.min(FILE_BYTES, fileMoveBytes / 2);
-      return sendPages(move, start, new PageLimits(Math.min(PAGE_BYTES, fileBytes / 2), fileBytes));
+      int rowBytes = (int) Math.min(PAGE_BYTES, fileMoveBytes / 4);
+      return sendPages(move, start, new PageLimits(rowBytes, Math.min(FILE_BYTES, rowBytes * 32)));
     } finally {
       fileMovePermits.release();
     }
