@@ -14,7 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 
 /**
- * Fetches timestamps from placement, with one RPC for all concurrent requests. Thread-safe.
+ * Fetches timestamps from placement, with one RPC for all concurrent requests that are not urgent.
+ * Thread-safe.
  *
  * <p>Invariant: a request is answered by an RPC that was sent after it. So its timestamp is greater
  * than every timestamp that any client had received before, and nothing can be prefetched.
@@ -49,7 +50,7 @@ public final class TimestampClient implements AutoCloseable {
 
   /** An urgent request has its own RPC, so it does not wait for the one that is in progress. */
   long fetchTimestamp(Deadline deadline, boolean isUrgent) {
-    return isUrgent && !closed ? allocateTimestamps(1, deadline) : fetchTimestamp(deadline);
+    return isUrgent ? allocateTimestamps(1, deadline) : fetchTimestamp(deadline);
   }
 
   /** Never blocks. Stages that depend on the result must not block either. */
@@ -95,7 +96,14 @@ public final class TimestampClient implements AutoCloseable {
   /** Returns the first of {@code count} consecutive timestamps. */
   private long allocateTimestamps(int count, Deadline deadline) {
     var request = GetTimestampsRequest.newBuilder().setCount(count).build();
-    return placement.callLeader(deadline, stub -> stub.getTimestamps(request)).getFirstTs();
+    return placement.callLeader(
+        deadline,
+        stub -> {
+          if (closed) {
+            throw new ClientClosedException();
+          }
+          return stub.getTimestamps(request).getFirstTs();
+        });
   }
 
   private void failQueuedRequests() {
