@@ -28,7 +28,11 @@ final class FollowerTracker {
   private final Map<String, Observation> observations = new ConcurrentHashMap<>();
 
   private record Observation(
-      long timeNanos, long term, OptionalLong appliedIndex, boolean isCaughtUp) {}
+      long timeNanos,
+      long term,
+      OptionalLong appliedIndex,
+      boolean isCaughtUp,
+      boolean isInstallingSnapshot) {}
 
   FollowerTracker(LongSupplier leaderAppliedIndex, Duration responseTimeout) {
     this.leaderAppliedIndex = leaderAppliedIndex;
@@ -44,7 +48,11 @@ final class FollowerTracker {
       observations.put(
           node,
           new Observation(
-              System.nanoTime(), message.getTerm(), response.appliedIndex(), isCaughtUp));
+              System.nanoTime(),
+              message.getTerm(),
+              response.appliedIndex(),
+              isCaughtUp,
+              response.isInstallingSnapshot()));
     }
   }
 
@@ -79,6 +87,11 @@ final class FollowerTracker {
                 !observation.isCaughtUp()
                     && isYoungerThan(
                         observation, responseTimeout.multipliedBy(LAGGING_SILENCE_TIMEOUTS)));
+  }
+
+  boolean hasInstallingFollower() {
+    return observations.values().stream()
+        .anyMatch(observation -> isRecent(observation) && observation.isInstallingSnapshot());
   }
 
   /** Returns the lowest applied index of the leader and of the followers that answer with one. */

@@ -300,6 +300,11 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   }
 
   @Override
+  public boolean isSendingSnapshot() {
+    return isLeader() && followers.hasInstallingFollower();
+  }
+
+  @Override
   public long getFollowerLagEntries() {
     return isLeader()
         ? Math.max(0, driver.getAppliedIndex() - followers.getMinimumAppliedIndex())

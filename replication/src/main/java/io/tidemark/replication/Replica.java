@@ -74,6 +74,9 @@ public interface Replica<R> extends AutoCloseable {
    */
   long getFollowerLagEntries();
 
+  /** Returns whether a follower is downloading this leader's snapshot. Never blocks. */
+  boolean isSendingSnapshot();
+
   /**
    * Returns the longest local log append that is running or has finished since the previous call.
    * Never blocks.

@@ -114,10 +114,14 @@ public final class AssignmentReconciler implements AutoCloseable {
     logger.info("Group {} now has the members {}", replica.getGroup(), targetMembers);
   }
 
-  /** The delay keeps a node that restarts repeatedly from taking its group down each time. */
+  /**
+   * The delay keeps a node that restarts repeatedly from taking its group down each time. A new
+   * leader has other files, so the return also waits for a follower's download.
+   */
   private void returnLeadership(Replica<?> replica, String preferredLeader) {
     GroupId group = replica.getGroup();
     if (preferredLeader.equals(nodeName)
+        || replica.isSendingSnapshot()
         || !replica.listCaughtUpMembers().contains(preferredLeader)) {
       caughtUpTimes.remove(group);
       return;
