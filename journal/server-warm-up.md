@@ -33,3 +33,17 @@ the same VM and build. Each is **one run**; the two runs of the defaults were th
 - C1 alone has the cheapest ramp-up, and is the most expensive once warm.
 - A wrong guess: that JDK 25's method profiles would shorten the warm-up. By themselves they gave C2 half as much work
   again, and with less inlining they gained nothing above the noise. Only dense machines, which run C1 alone, use them.
+
+## A lower priority for the compiler
+
+In 0.5.0, 28 new nodes on four 8-core VMs got 37,000 writes/s within 10 s, with a task and 20 shared keys. They used 24-27 of the 32 cores for 20 s, and an entry took 30-60 ms
+instead of 7. The commit p99 then grew to 10-19 s, probably because a shared key's cycle was too slow for its 15 payments a second. The lag stayed near 2 s, so this does not
+reproduce the peak of 6 s at full size.
+
+| `-XX:ThreadPriorityPolicy=1 -XX:CompilerThreadPriority=N` | Commit p50 in the first 10 s | Maximum lag |
+|---|---|---|
+| Defaults | 0.52, 0.44 s | 2.1, 2.1 s |
+| 5 | 0.34, 0.39 s | 1.6, 2.2 s |
+| 10 | 0.25 s | 3.6 s |
+
+It was not adopted. Commits got faster, but the lag did not fall reliably. At 10, encoding one segment took over a second, perhaps behind a starved compiler thread that held a lock.
