@@ -53,4 +53,4 @@ Each of 36 clients sends about 70 operations a second to each of 300 nodes, so a
 messages at 300 nodes, and adds about 10 ms to each step there. It was not measured by itself.
 
 ## What remains
-Nothing splits or moves a range because of its load. Transactions from `beginTransaction()` do not wait for admission.
+Transactions from `beginTransaction()` do not wait for admission.
