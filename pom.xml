@@ -15,25 +15,25 @@
   </licenses>
 
   <modules>
-    <module>api</module>
-    <module>feed-contract</module>
-    <module>runtime</module>
-    <module>coverage</module>
-    <module>archive</module>
-    <module>metadata</module>
-    <module>agent</module>
-    <module>coordinator</module>
-    <module>restore</module>
-    <module>client</module>
-    <module>replication</module>
-    <module>placement</module>
-    <module>store</module>
-    <module>node</module>
-    <module>launcher</module>
-    <module>testkit</module>
-    <module>cli</module>
-    <module>simulation</module>
-    <module>system-tests</module>
+    <module>common/api</module>
+    <module>common/runtime</module>
+    <module>common/metadata</module>
+    <module>backup/contract-tests</module>
+    <module>backup/coverage</module>
+    <module>backup/archive</module>
+    <module>backup/agent</module>
+    <module>backup/coordinator</module>
+    <module>backup/restore</module>
+    <module>kvstore/client</module>
+    <module>kvstore/replication</module>
+    <module>kvstore/placement</module>
+    <module>kvstore/engine</module>
+    <module>kvstore/node</module>
+    <module>tools/launcher</module>
+    <module>tools/testkit</module>
+    <module>tools/cli</module>
+    <module>tests/simulation</module>
+    <module>tests/system</module>
   </modules>
 
   <properties>

@@ -34,7 +34,7 @@ only that c does not acknowledge. The short random run did not produce the full 
   copied, and heartbeats kept the stream healthy. The 4-round test passed; with 30 rounds, 2 of the 4 seeds that finished
   hung. Each response now says whether an installation is in progress, and the leader fails its call if none is. After
   that 6 of 6 seeds passed, and the new path ran 8 times. Command:
-  `./mvnw test -pl replication -am -Dtest=RejoinTest -Dsurefire.failIfNoSpecifiedTests=false -Dtidemark.rounds=30 -Dtidemark.seed=2`.
+  `./mvnw test -pl kvstore/replication -am -Dtest=RejoinTest -Dsurefire.failIfNoSpecifiedTests=false -Dtidemark.rounds=30 -Dtidemark.seed=2`.
 - **A node whose log failed to open would never shut down.** Found by reading: SOFAJRaft's shutdown waits for a thread
   that `init` never started. The log and the term file are now opened first.
 

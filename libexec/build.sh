@@ -2,7 +2,7 @@
 # Functions that build a source checkout. The scripts in bin/ source this file after they set
 # root_directory and call select_jdk.
 
-readonly build_library_directory=$root_directory/cli/target/lib
+readonly build_library_directory=$root_directory/tools/cli/target/lib
 
 run_maven() {
   (cd "$root_directory" &&
@@ -18,7 +18,7 @@ is_build_current() {
   for jar in "$build_library_directory"/tidemark-*.jar; do
     [[ $jar -nt $newest_jar ]] && newest_jar=$jar
   done
-  [[ -z $(find "$root_directory"/{pom.xml,*/pom.xml,*/src/main} -newer "$newest_jar" -print -quit) ]]
+  [[ -z $(find "$root_directory"/{pom.xml,*/*/pom.xml,*/*/src/main} -newer "$newest_jar" -print -quit) ]]
 }
 
 # Builds the JAR files unless they are current. Concurrent callers wait for one build.
@@ -30,12 +30,12 @@ build_program() {
     local goals=(package)
     # An incremental build keeps the generated source of a deleted message, which does not compile.
     if [[ ! -d $build_library_directory ||
-      -n $(find "$root_directory"/*/src/main/protobuf -newer "$build_library_directory") ]]; then
+      -n $(find "$root_directory"/*/*/src/main/protobuf -newer "$build_library_directory") ]]; then
       goals=(clean package)
     fi
     # Deleting, unlike overwriting, leaves intact the files that running processes have open.
     rm -rf "$build_library_directory"
-    if ! run_maven --quiet --threads 4 --projects cli --also-make -Pquick "${goals[@]}" >&2; then
+    if ! run_maven --quiet --threads 4 --projects tools/cli --also-make -Pquick "${goals[@]}" >&2; then
       rm -rf "$build_library_directory"
       exit 1
     fi
