@@ -18,6 +18,7 @@ import io.tidemark.archive.checkpoint.Transition;
 import io.tidemark.archive.encryption.Keyset;
 import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.storage.ConditionalWriteProbe;
+import io.tidemark.coordinator.client.TaskOptions;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coordinator.heap.HeapBudget;
@@ -89,8 +90,8 @@ record TaskStarter(CoordinatorContext context) {
   }
 
   private TaskSpec createSpec(StartTaskRequest request, long startTs) {
-    boolean slowsWhenIdle =
-        request.getSlowsWhenIdle()
+    boolean choosesIntervals =
+        request.getHasDefaultInterval()
             && context
                 .metadata()
                 .getClusterVersion()
@@ -102,10 +103,12 @@ record TaskStarter(CoordinatorContext context) {
         request.getStorageUrl(),
         startTs,
         KeyRanges.fromMessages(request.getRangesList()),
-        Duration.ofMillis(request.getFlushIntervalMillis()),
+        choosesIntervals
+            ? TaskOptions.chooseFlushInterval(context.getNodes().size())
+            : Duration.ofMillis(request.getFlushIntervalMillis()),
         request.hasRetentionMillis() ? Duration.ofMillis(request.getRetentionMillis()) : null,
         request.hasEncryptionKeysetPath() ? request.getEncryptionKeysetPath() : null,
-        slowsWhenIdle ? IDLE_FLUSH_INTERVAL : null);
+        choosesIntervals ? IDLE_FLUSH_INTERVAL : null);
   }
 
   /** Reports unreachable storage as bad input, so that the client fails instead of retrying. */

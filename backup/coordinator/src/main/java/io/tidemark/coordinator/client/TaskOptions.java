@@ -12,6 +12,9 @@ import java.time.Duration;
 public final class TaskOptions {
   public static final Duration DEFAULT_FLUSH_INTERVAL = Duration.ofMillis(250);
 
+  private static final Duration LARGE_CLUSTER_FLUSH_INTERVAL = Duration.ofMillis(160);
+  private static final int MAX_SMALL_CLUSTER_NODE_COUNT = 16;
+
   private final StartTaskRequest request;
 
   private TaskOptions(StartTaskRequest.Builder request) {
@@ -20,7 +23,7 @@ public final class TaskOptions {
 
   /**
    * Returns options that back up all keys from now on, unencrypted. The flush interval is 250 ms,
-   * and 2 s while the cluster has no writes.
+   * or 160 ms with more than 16 nodes, and 2 s while the cluster has no writes.
    */
   public static TaskOptions of(TaskName name, String storageUrl) {
     // A URL that holds a secret is refused here, before it leaves the process.
@@ -30,8 +33,18 @@ public final class TaskOptions {
                 .setName(name.value())
                 .setStorageUrl(storageUrl)
                 .setFlushIntervalMillis(DEFAULT_FLUSH_INTERVAL.toMillis())
-                .setSlowsWhenIdle(true))
+                .setHasDefaultInterval(true))
         .withRanges(KeyRanges.ALL);
+  }
+
+  /**
+   * Returns the default flush interval of a busy cluster. A large one waits for the slowest of many
+   * groups, and needs a shorter interval for a lag of 1 s. See journal/one-second-lag.md.
+   */
+  public static Duration chooseFlushInterval(int nodeCount) {
+    return nodeCount > MAX_SMALL_CLUSTER_NODE_COUNT
+        ? LARGE_CLUSTER_FLUSH_INTERVAL
+        : DEFAULT_FLUSH_INTERVAL;
   }
 
   /** Sets the time of the base snapshot, which must be within the store's retained history. */
@@ -46,7 +59,9 @@ public final class TaskOptions {
   /** Sets an interval that applies whether or not the cluster has writes. */
   public TaskOptions withFlushInterval(Duration flushInterval) {
     return new TaskOptions(
-        request.toBuilder().setFlushIntervalMillis(flushInterval.toMillis()).clearSlowsWhenIdle());
+        request.toBuilder()
+            .setFlushIntervalMillis(flushInterval.toMillis())
+            .clearHasDefaultInterval());
   }
 
   /** Sets the length of the restorable window. Without it, nothing is truncated automatically. */

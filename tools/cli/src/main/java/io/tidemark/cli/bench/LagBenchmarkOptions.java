@@ -6,7 +6,6 @@ import com.google.common.collect.Comparators;
 import io.tidemark.cli.option.ConfigOverrideOption;
 import io.tidemark.cli.workload.LedgerStressOptions;
 import io.tidemark.cli.workload.SeedOption;
-import io.tidemark.coordinator.client.TaskOptions;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.runtime.text.InputChecks;
@@ -72,8 +71,8 @@ final class LagBenchmarkOptions {
   @Option(
       names = "--flush-interval",
       paramLabel = "DURATION",
-      description = "The task's flush interval. Default: 250ms.")
-  private Duration flushInterval = TaskOptions.DEFAULT_FLUSH_INTERVAL;
+      description = "The task's flush interval. Default: that of 'task start'.")
+  private @Nullable Duration flushInterval;
 
   @Option(
       names = "--cloud-storage",

@@ -51,7 +51,7 @@ final class TaskStartCommand extends NamedTaskCommand {
       names = "--flush-interval",
       paramLabel = "DURATION",
       description =
-          "How often each node uploads a segment. Default: 250ms, and 2s while the cluster has no writes.")
+          "How often each node uploads a segment. Default: 250ms, or 160ms with over 16 nodes; 2s while the cluster has no writes.")
   private @Nullable Duration flushInterval;
 
   @Option(

@@ -95,14 +95,19 @@ public final class BackupHarness implements AutoCloseable {
   }
 
   /** Starts a task for all keys of the running source, and waits for its first checkpoint. */
-  public void startTask(Duration flushInterval) {
+  public void startTask(@Nullable Duration flushInterval) {
+    TaskOptions defaults = TaskOptions.of(TASK_NAME, source.getStorageUrl());
     TaskOptions options =
-        TaskOptions.of(TASK_NAME, source.getStorageUrl()).withFlushInterval(flushInterval);
+        flushInterval == null ? defaults : defaults.withFlushInterval(flushInterval);
     TaskReference task =
         tasks.startTask(
             keysetFile == null ? options : options.withEncryptionKeyset(keysetFile), TASK_TIMEOUT);
     layout = new BackupLayout(TASK_NAME, new IncarnationId(task.getIncarnation()));
     waitForCheckpoint();
+  }
+
+  public Duration readFlushInterval() {
+    return Duration.ofMillis(tasks.getTaskStatus(TASK_NAME).getFlushIntervalMillis());
   }
 
   /** Creates the history with which the backup is compared. It must be closed before that. */

@@ -61,7 +61,8 @@ public record LagBenchmark(
         LagSummary lag = measureLag(harness, load);
         ResourceUsage usage =
             UsageCounters.readCounters(source)
-                .computeUsageSince(startCounters, options.flushInterval(), source.getNodeCount());
+                .computeUsageSince(
+                    startCounters, harness.readFlushInterval(), source.getNodeCount());
         LedgerResult ledger = clients.awaitResult(load.awaitLedger());
         ChurnResult churn = load.awaitChurn();
         boolean valid =

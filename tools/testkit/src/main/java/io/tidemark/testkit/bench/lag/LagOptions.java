@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ledger the load of each client process
  * @param initialBytes the data that the regions hold before the task starts
+ * @param flushInterval null for the default of a task
  * @param churn null for no churn
  * @param cloudStorage whether a proxy gives storage the latency and error rate of a cloud service
  */
@@ -19,6 +20,6 @@ public record LagOptions(
     LedgerOptions ledger,
     long initialBytes,
     @Nullable ChurnOptions churn,
-    Duration flushInterval,
+    @Nullable Duration flushInterval,
     boolean cloudStorage,
     boolean encrypted) {}
