@@ -70,6 +70,8 @@ public final class ChaosRun {
       EnumSet.of(
           FaultKind.CUT_LINKS,
           FaultKind.CUT_FROM_NODES,
+          FaultKind.CUT_FROM_SOME_NODES,
+          FaultKind.CUT_FROM_CLIENTS,
           FaultKind.ISOLATE_EXCEPT_METADATA,
           FaultKind.DROP_LARGE_PACKETS,
           FaultKind.DROP_LARGE_PACKETS_ON_LINKS,
@@ -102,6 +104,7 @@ public final class ChaosRun {
   public ChaosResult runAndCheck() throws IOException, InterruptedException {
     LocalCluster cluster = LocalCluster.create(options.directory(), options.cluster());
     try (var faultCluster = FaultCluster.attachProxies(cluster);
+        var _ = faultCluster.routeClients();
         ObjectStore store = cluster.openStorage()) {
       LoadResult load = recordRun(faultCluster);
       progress.accept("Checking the recording in " + recording.directory());

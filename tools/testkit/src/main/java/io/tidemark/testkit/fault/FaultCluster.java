@@ -7,13 +7,20 @@ import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
 import io.tidemark.testkit.network.NetworkProxy;
 import io.tidemark.testkit.storage.StorageProxy;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.ProxySelector;
+import java.net.SocketAddress;
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A local cluster whose processes reach storage, ZooKeeper and each other through proxies in this
- * JVM. Clients, and ZooKeeper servers among themselves, connect directly.
+ * JVM. ZooKeeper servers connect to each other directly, and so do clients by default.
  *
  * @param cloneNamesByPort the RPC ports of the clones that faults have started
  */
@@ -23,6 +30,9 @@ public record FaultCluster(
     NetworkProxy network,
     Map<Integer, String> cloneNamesByPort)
     implements AutoCloseable {
+  /** The name of this JVM's clients in a partition. */
+  static final String CLIENTS = "clients";
+
   /** Routes the traffic of {@code cluster}, which has an object store and has not been started. */
   public static FaultCluster attachProxies(LocalCluster cluster) {
     Map<Integer, String> cloneNamesByPort = new ConcurrentHashMap<>();
@@ -41,6 +51,30 @@ public record FaultCluster(
       }
     }
     return faultCluster;
+  }
+
+  /** Routes every new gRPC connection of this JVM through the proxy, until the result is closed. */
+  public Closeable routeClients() {
+    ProxySelector previous = ProxySelector.getDefault();
+    var proxy =
+        new Proxy(
+            Proxy.Type.HTTP, new InetSocketAddress("127.0.0.1", network.openConnectProxy(CLIENTS)));
+    ProxySelector.setDefault(
+        new ProxySelector() {
+          @Override
+          public List<Proxy> select(URI uri) {
+            // gRPC asks with the scheme https. Health checks use it too, but on other ports.
+            boolean isRpc =
+                uri.getScheme().equals("https")
+                    && cluster.listProcesses().stream()
+                        .anyMatch(process -> process.port() == uri.getPort());
+            return isRpc ? List.of(proxy) : previous.select(uri);
+          }
+
+          @Override
+          public void connectFailed(URI uri, SocketAddress address, IOException cause) {}
+        });
+    return () -> ProxySelector.setDefault(previous);
   }
 
   private static String findListener(LocalCluster cluster, int port) {

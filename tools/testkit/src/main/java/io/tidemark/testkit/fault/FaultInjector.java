@@ -87,6 +87,15 @@ public record FaultInjector(FaultCluster faultCluster, Fault fault) {
       case CUT_LINKS -> blockTraffic(chooseLinks(target, random));
       case CUT_FROM_NODES ->
           blockTraffic(matchLinks(target, peer -> hasRole(peer, ProcessRole.NODE)));
+      case CUT_FROM_SOME_NODES -> {
+        Set<String> nodes =
+            faultCluster.cluster().listProcesses(ProcessRole.NODE).stream()
+                .filter(_ -> random.nextBoolean())
+                .map(ProcessSpec::name)
+                .collect(toSet());
+        blockTraffic(matchLinks(target, nodes::contains));
+      }
+      case CUT_FROM_CLIENTS -> holdPartition(matchLinks(target, FaultCluster.CLIENTS::equals));
       case ISOLATE_EXCEPT_METADATA -> {
         StorageRule rule =
             StorageRule.of(
@@ -154,12 +163,23 @@ public record FaultInjector(FaultCluster faultCluster, Fault fault) {
   }
 
   private void dropLargePackets(BiPredicate<String, String> links) throws InterruptedException {
-    faultCluster.network().dropLargePackets(links);
+    BiPredicate<String, String> serverLinks = excludeClients(links);
+    faultCluster.network().dropLargePackets(serverLinks);
     Thread.sleep(fault.duration());
-    faultCluster.network().removePartition(links);
+    faultCluster.network().removePartition(serverLinks);
   }
 
   private void blockTraffic(BiPredicate<String, String> partition) throws InterruptedException {
+    holdPartition(excludeClients(partition));
+  }
+
+  /** Clients can then reach a leader that has lost its peers, which tests its fencing. */
+  private static BiPredicate<String, String> excludeClients(BiPredicate<String, String> links) {
+    return (sender, receiver) ->
+        !List.of(sender, receiver).contains(FaultCluster.CLIENTS) && links.test(sender, receiver);
+  }
+
+  private void holdPartition(BiPredicate<String, String> partition) throws InterruptedException {
     faultCluster.network().addPartition(partition);
     Thread.sleep(fault.duration());
     faultCluster.network().removePartition(partition);
