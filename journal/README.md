@@ -48,6 +48,7 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [Floors instead of pushes](lock-floors.md)
 - [Stored locks and a decision log](decision-log.md)
 - [Combined uploads, and a flush every 250 ms](combined-uploads.md)
+- [An idle task](idle-tasks.md)
 - [An overloaded group stalled the checkpoint](hot-group-overload.md)
 - [Running at full size](full-scale-runs.md)
 - [Toward a lag of one second at full size](one-second-lag.md)

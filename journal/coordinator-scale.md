@@ -137,3 +137,33 @@ rebuild. With 32 real nodes and 600,000 regions, the faster rebuild took 6.4-6.8
 - Attaching is on one thread, and is most of a 10x rebuild. Slices of the key space could be built in parallel.
 - Heartbeats are two thirds of the benchmark's messages.
 - A standby could end the session of an owner whose port refuses connections, which would save up to 3 s after a kill.
+
+## At an interval of 250 ms
+
+The benchmark now names one stored object for every 16 reports, so it includes the owner's checks, and it no longer sends heartbeats that a flushing
+agent would not. Each row is one run on an 8-core VM that also hosts the nodes and MinIO. That VM cannot generate four flushes a second at 10x,
+so the last column scales the CPU time to that rate.
+
+| Variant | Scale | Cores | Flushes/s | Heap, MB | Rebuild, s | Cores at 4 flushes/s |
+|---|---|---|---|---|---|---|
+| Former benchmark, profiled | 1x | 0.34 | 4.0 | 67 | 0.44 | 0.34 |
+| Former benchmark, profiled | 10x | 0.76 | 3.0 | 489 | 6.5 | 1.0 |
+| With object checks | 1x | 0.40 | 4.0 | 72 | 0.78 | 0.40 |
+| The same, profiled | 10x | 1.01 | 2.3 | 571 | 9.4 | 1.7 |
+| The same | 10x | 0.98 | 2.5 | 569 | 7.9 | 1.6 |
+| `-Xms2g` | 10x | 0.85 | 3.2 | 562 | 10.4 | 1.1 |
+| The parallel collector and 2 processors | 10x | 0.92 | 1.9 | 580 | 13.9 | 1.9 |
+| The parallel collector | 10x | 0.88 | 2.2 | 575 | 6.7 | 1.6 |
+| Defaults again, on the two other VMs | 10x | 0.94, 0.98 | 2.1, 2.1 | 580, 559 | 8.3, 11.4 | 1.8, 1.9 |
+
+`-Xms2g` is the only option that may have helped, in one run, and the deployment's coordinators now fix their heap size.
+The rows with object checks also have fewer feedback calls (300 a second instead of 500) without a thread for each response. Their gain is within the noise.
+
+**Half a core is missed by a factor of 2 to 4.** The profile is flat: 28% on the event loops, 17% in the state machine, 17% in the collector and 11% in object
+checks. A third of the CPU time at 1x is still compilation. The bottleneck is the number of messages: half a core leaves 42 µs for each of 12,000 reports a second, and
+the event loop's read and decoding take most of that. One message for each uploader's object would divide the reads by 16. It was not built: a
+node reports only after all its earlier segments are stored, which its uploader does not know, so it needs another hop in the lag or a new protocol.
+By the profile it would remove about a fifth, so it would not meet the target alone. An interval of 1 s would, by calculation.
+
+`StandbyWarmUp` stays, on weak evidence. With only 24 s in which to warm up, a rebuild at 1x took 1.00, 0.71, 0.87 and 0.99 s without it, and 1.08, 0.52, 0.91 and
+0.82 s with it, alternating on two VMs. After 50 s it took 0.44 and 0.78 s. The target is 1 s.

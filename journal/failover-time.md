@@ -106,6 +106,43 @@ index 300 reports of 2,000 regions, and could not answer for a group until its t
 1.2 s, searches them for each requested key, and indexes them in the background. A listing of routes, which a scan needs, waits
 for that index. Before, it saw gaps.
 
+### Standbys that keep the routes
+
+That was not enough at full size: 6.2 and 7.7 s. Every node now sends its heartbeats to every placement server, each with its own
+delta encoder, and the table belongs to the process instead of the term. A standby also encodes five route pages a second, because
+the first lookup would otherwise split one page of 600,000 routes under the table's lock. A heartbeat's regions are decoded off the
+thread that issues timestamps. The three changes were measured together.
+
+Five nodes and 600,000 regions on one 8-core VM, with alternating kills and pauses of the leader:
+
+| Load | Build | Maximum lag of each failover, s | Failed region operations |
+|---|---|---|---|
+| 2,000 writes/s, 3,000 operations a minute | Before | 9.7, 2.9, 2.7 | 638 |
+| The same | After | 2.8, 2.5, 2.6, 2.6 | 15 |
+| Half of that | Before | 2.8, 3.3 | 137 |
+| The same | After | 2.6, 2.6 | 0 |
+
+What remains is the lease of 2 s, the steady lag and a retry delay. A standby could instead copy the leader's table, but the nodes'
+next deltas would then name parents that it lacks, and all would send their whole state again.
+
+## Fifteen tasks
+
+Five nodes, 200,000 regions and 15 tasks at 250 ms, on one 8-core VM that also ran the load and storage. The figure is the maximum lag
+of two of the tasks across a kill, then a pause, of the owner.
+
+| Coordinators' cores | Build | Lag before, s | Maximum lag, s | Needless resignations |
+|---|---|---|---|---|
+| Shared with a saturating load | Before | 1.8-2.9 | 16.1, 14.9 | 2 |
+| The same | Platform threads and warm-up | 4.4 | 17.9 | 2 |
+| Three of their own, light load | Before | 0.5-2.3 | 6.3, 5.9 | 0 |
+| The same | Platform threads and warm-up | 2.0-2.4 | 7.5, at least 4.2 | 0 |
+
+**The target of 4 s is missed, and the two changes show no gain.** The last pause outlasted the sampling. In all four runs with own cores the last task published
+3.7 to 4.5 s into the term. A profile has about 9 CPU-seconds in that time: 26% compilation, 22% merging, 13% decoding and 10% storage
+requests. My guess had been that merges on virtual threads starved the probes, but the saturated machine fails them either way. The
+[rule now needs three rounds](partial-failures.md#one-sample-was-not-enough), which this case was not run with. Only fewer CPU-seconds
+would help: tasks over the same keys could share one decoded region set, or standbys could keep coverage, which the fencing argument excludes.
+
 ## The search for lineages
 
 An owner that claims a checkpoint older than 30 s reads the last footer of each run. It listed every object since the checkpoint,
@@ -119,6 +156,4 @@ evidence of lost entries, so nothing is skipped then. That case still costs a re
 
 - `StandbyWarmUp`. A rebuild at full size takes 0.89-1.03 s without it and 0.61-0.75 s with it ([coordinator-scale.md](coordinator-scale.md)),
   and the target is 1 s.
-- The heap estimate. Counted bytes exist only after a task's reports have arrived. `task start` must decide before that, and so
-  must a new owner, which would otherwise load every suspended task at once. A count could only be a second mechanism.
 - Raft's election timeout of 1 s. A dead node costs about 2 s, and a shorter timeout would move leaders under overload.

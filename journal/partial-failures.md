@@ -91,13 +91,50 @@ before and after a storage outage of all processes. A group that left its leader
 Four minutes of `chaos` with TLS and the five new network faults gave at most 5.4 s, except for a placement leader that reached only
 ZooKeeper: 9.8 s. It waited for three failed probes before it asked its standby. One suffices, because the rule probes again.
 
+## The remaining rows
+Network namespaces on a shared machine, 50 transactions a second, one run each. The client has at most 64 in flight and drops the rest, so
+a stall of 3.3 s already costs 10% of a fault of 20 s.
+
+| Fault | Maximum lag, s | Commits | Changes of any leader |
+|---|---|---|---|
+| Placement leader cut from one zone, 20 s | 4.4 | 100% | 0 |
+| 10% packet loss on all links, 60 s | 2.8 | 99% | 0 |
+| Every server pauses for 0.2-0.7 s every 2-10 s, 60 s | 1.6 | 99% | 0 |
+| All links between nodes that share no group are cut, and two clients die with locks | 2.8 | | 0 |
+
+In the last row the nodes stopped resolving locks 30 s after the clients' death, with the links still cut. The locks were not listed directly.
+
+The second probe of a path is now shorter and starts its candidates at once. A leader that is cut off probes itself while it waits for its
+standbys, and placement waits 2 s for them instead of 3 s.
+
+| Fault, 20 s | Commits before | After |
+|---|---|---|
+| The placement leader reaches only ZooKeeper | 79% | 82%* |
+| Group leader cut from the clients | 89% | 104%* |
+| Placement leader cut from the clients | 85% | 93% |
+
+*The machine's load average reached 120 during these runs, and the client's own rate varied by a fifth. The stalls lasted about 2 to 3 s, against 6, 3.5 and 4 s before.
+
+`chaos` now also cuts the clients from a server, and a placement server or coordinator from some nodes. A hung `fsync` and a partition among the
+metadata servers still have no fault there, because neither passes through its proxies.
+
+## One sample was not enough
+A base snapshot saturated storage for all, so that random PUTs took 1.5 to 5 s. The owner resigned every 10 to 25 s, whenever one probe of a
+standby passed and one of its own timed out. The rule now needs three rounds in a row, and the duty must stay stalled through all of them.
+`ProgressRuleTest` simulates an hour in which a third of all requests take 1.5 to 6 s. With one probe of the candidate in each round it still had one handoff, and with three it has none.
+Object checks count as stalled only while none completes.
+
+By calculation, a leader whose requests hang gives way 3 s later than before (an owner) or 4 s later (a group leader). If a sampled node is silent too,
+each of a standby's nine probes takes a second.
+
 ## Size
 | For group leaders and the owner | 0.4.0 | Now |
 |---|---|---|
 | Rules that move a leader | 6 | 1 |
 | Periodic loops | 4 | 2 |
 | Probe services of a coordinator | 2 | 1 |
-| Lines | 667 | 666 |
+| Lines | 673 | 767 |
 
-What 0.4.0 lacked comes on top: one loop and 180 lines for placement and its clock, and one loop per channel pool and
-530 lines for relays. The old job kept its size, and in total the code grew.
+What 0.4.0 lacked comes on top: one loop and 180 lines for placement and its clock, one loop per channel pool and 530 lines
+for relays, and 150 lines for deposing a stopped leader. **There are fewer detectors and timers for the old job, but more lines.** I found nothing to delete: without the
+30 s between resignations, an overloaded owner would hand off to an idle standby without end.

@@ -91,8 +91,28 @@ publishing at an estimate of 135% of the heap; three of them would now be suspen
 The first version also suspended a single task at 65%, which helped no other task and stopped one that might have fitted. It also
 ranked a paused task like a running one. Now one live task is always kept, and paused tasks are suspended before running ones.
 
+## Counted bytes
+
+The fitted formula is gone. Almost all bytes of a task are in packed arrays, so `Advancer.countHeapBytes` adds their capacities. These are
+bytes per region for 300,000 regions in 300 groups, merged in batches of 10 and all at once:
+
+| Length of a region bound | Heap after a full collection | Counted | Counted on a sample of 1,000 | Former estimate |
+|---|---|---|---|---|
+| 10 | 59, 73 | 58, 71 | 71 | 85 |
+| 32 | 138, 164 | 136, 161 | 162 | 184 |
+| 100 | 377, 443 | 374, 440 | 443 | 490 |
+| 512 | 1,876, 2,139 | 1,863, 2,126 | 2,147 | 2,344 |
+
+The owner counts each task whose coverage is complete. A task has none at `task start`, at the start of a term and while it is suspended. It is
+then counted by building the same structures from the sample. Without the sample, a script that starts many tasks would pass every check.
+
+The first version kept the limits of 50% and 65%, and counted every 10 s. In a test that tripled the regions in 15 s, the owner ran out of
+memory: the estimate's excess had been part of the margin. The limits are now 45% and 55%, and the interval is 2 s. A count takes 3% of the
+owner's CPU time at 6 million regions.
+
 ## What remains
 
+- A subscription still counts as a measured 16 KiB, which omits its list of segments.
 - The estimate uses the heap of the coordinator that receives the command.
 - For a moment after a placement failover, the sample lacks the groups that have not reported yet. A suspended task can then
   resume until the next sample.
