@@ -75,6 +75,7 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [Loading a snapshot without sorting it](snapshot-restore.md)
 - [40,000 SST files in one group](restored-file-count.md)
 - [A complete proof in bounded memory](proof-memory.md)
+- [Verification, the latest provable time and real buckets](verification.md)
 - [Compaction and retention without locks](compaction-and-retention.md)
 - [What it takes to delete history](deleting-history.md)
 - [A rolling snapshot of 40 TB a day](rolling-snapshots.md)

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
@@ -27,6 +28,9 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
   private static final String COMBINED_SUFFIX = ".combined.segment";
   private static final DateTimeFormatter SEAL_TIME_FORMAT =
       DateTimeFormatter.ofPattern("uuuuMMdd/HHmm/ssSSS", Locale.ROOT).withZone(ZoneOffset.UTC);
+
+  private static final DateTimeFormatter SEAL_MINUTE_FORMAT =
+      DateTimeFormatter.ofPattern("uuuuMMdd/HHmm/", Locale.ROOT).withZone(ZoneOffset.UTC);
 
   private static final Pattern SEGMENT_FILE_NAME =
       Pattern.compile(
@@ -77,6 +81,11 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
   /** Returns the name of the object in which compactors report damage. */
   public String getDamageReportsName() {
     return getRootDirectory() + "maintenance.json";
+  }
+
+  /** Returns the name of the object in which compactors record how far they have verified. */
+  public String getVerificationName() {
+    return getRootDirectory() + "verification.json";
   }
 
   /** Returns the name of the object of {@link UploadProbe}. Nothing reads it. */
@@ -148,6 +157,24 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
   /** Returns the {@code startAfter} value that lists the segments sealed from {@code sealTime}. */
   public String getLogPosition(Instant sealTime) {
     return getLogDirectory() + SEAL_TIME_FORMAT.format(sealTime);
+  }
+
+  /** Returns the directory of the segments that were sealed in the minute of {@code sealTime}. */
+  public String getLogMinuteDirectory(Instant sealTime) {
+    return getLogDirectory() + SEAL_MINUTE_FORMAT.format(sealTime);
+  }
+
+  /** Returns the minute of a segment's name or of a log position. */
+  public Optional<Instant> findSealMinute(String name) {
+    if (!name.startsWith(getLogDirectory())) {
+      return Optional.empty();
+    }
+    try {
+      String directory = name.substring(getLogDirectory().length(), name.lastIndexOf('/') + 1);
+      return Optional.of(SEAL_MINUTE_FORMAT.parse(directory, Instant::from));
+    } catch (DateTimeParseException _) {
+      return Optional.empty();
+    }
   }
 
   public String getCompactedRootDirectory() {

@@ -164,13 +164,25 @@ class StoragePolicyIT {
     waitForDamageMetric("0.0");
     runOnBackup(reader, "backup", "check", "--max-lag=1h").assertSuccess();
     runOnBackup(reader, "backup", "verify").assertSuccess();
+
+    long repairedTs = openBackup().getCheckpointTs();
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                runOnBackup(reader, "backup", "check", "--max-lag=1h")
+                        .readJson()
+                        .path("verified_ts")
+                        .asLong(0)
+                    >= repairedTs);
+    assertThat(fixture.getCli().run("task", "status", TASK).stdout()).contains("Verified:");
   }
 
   @ParameterizedTest
   @CsvSource({
     "reader, checkpoint.json window log/a.segment",
-    "node, checkpoint.json window maintenance.json keys snapshot/1/manifest compacted/1-2-a/a.compacted",
-    "coordinator, window maintenance.json log/a.segment snapshot/1/data/a.snapshot compacted/1-2-a/manifest",
+    "node, checkpoint.json window maintenance.json verification.json keys snapshot/1/manifest compacted/1-2-a/a.compacted",
+    "coordinator, window maintenance.json verification.json log/a.segment snapshot/1/data/a.snapshot compacted/1-2-a/manifest",
     "compactor, checkpoint.json keys log/a.segment"
   })
   void roleCannotWriteTheObjectsOfOthersOrDeleteHistory(String role, String unwritableNames)

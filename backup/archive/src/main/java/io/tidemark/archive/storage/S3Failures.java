@@ -1,6 +1,8 @@
 package io.tidemark.archive.storage;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.failsafe.Failsafe;
+import dev.failsafe.FailsafeException;
 import dev.failsafe.FailsafeExecutor;
 import dev.failsafe.RetryPolicy;
 import dev.failsafe.RetryPolicyBuilder;
@@ -8,6 +10,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import java.time.Duration;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -38,6 +41,16 @@ final class S3Failures {
       Set.of("RequestTimeout", "IncompleteBody", "BadDigest");
 
   private S3Failures() {}
+
+  /** Failsafe reports an interrupt with its own exception, and keeps the thread's flag set. */
+  @CanIgnoreReturnValue
+  static <T> T retryRequest(FailsafeExecutor<Object> retries, Supplier<T> request) {
+    try {
+      return retries.get(request::get);
+    } catch (FailsafeException e) {
+      throw new UnavailableException("interrupted while waiting to retry a request to S3", e);
+    }
+  }
 
   /** Every failure without a response from S3 is transient, including a refresh of credentials. */
   static TidemarkException translateFailure(String message, RuntimeException cause) {

@@ -88,7 +88,8 @@ final class S3ObjectStore implements ObjectStore {
   private Optional<StoredObject> download(
       String name, GetObjectRequest.Builder builder, FailsafeExecutor<Object> retries) {
     GetObjectRequest request = builder.bucket(bucket).key(prefix + name).build();
-    return retries.get(() -> sendRequest("read", name, () -> fetchObject(request)));
+    return S3Failures.retryRequest(
+        retries, () -> sendRequest("read", name, () -> fetchObject(request)));
   }
 
   private Optional<StoredObject> fetchObject(GetObjectRequest request) {
@@ -197,7 +198,8 @@ final class S3ObjectStore implements ObjectStore {
             if (!hasNextPage) {
               return endOfData();
             }
-            return BULK_RETRIES.get(() -> sendRequest("list", directory, this::fetchPage));
+            return S3Failures.retryRequest(
+                BULK_RETRIES, () -> sendRequest("list", directory, this::fetchPage));
           }
 
           private ListObjectsV2Response fetchPage() {
@@ -224,7 +226,8 @@ final class S3ObjectStore implements ObjectStore {
               .bucket(bucket)
               .delete(delete -> delete.objects(objects).quiet(true))
               .build();
-      BULK_RETRIES.run(
+      S3Failures.retryRequest(
+          BULK_RETRIES,
           () ->
               checkDeleted(
                   sendRequest("delete", batch.getFirst(), () -> client.deleteObjects(request))));
@@ -232,7 +235,7 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   /** A successful response lists the keys that were not deleted. */
-  private void checkDeleted(DeleteObjectsResponse response) {
+  private DeleteObjectsResponse checkDeleted(DeleteObjectsResponse response) {
     if (!response.errors().isEmpty()) {
       S3Error error = response.errors().getFirst();
       String message =
@@ -241,6 +244,7 @@ final class S3ObjectStore implements ObjectStore {
           ? new UnavailableException(message, toException(error))
           : new StorageAccessException(message, null);
     }
+    return response;
   }
 
   /** The retry policy recognizes throttling by the cause of a failure. */

@@ -162,6 +162,16 @@ class AmazonS3BehaviorTest {
   }
 
   @Test
+  void interruptedReadIsUnavailableAndKeepsTheFlag() {
+    Thread.currentThread().interrupt();
+    try {
+      assertThatThrownBy(() -> store.getRange("a", 0, 1)).isInstanceOf(UnavailableException.class);
+    } finally {
+      assertThat(Thread.interrupted()).isTrue();
+    }
+  }
+
+  @Test
   void refusedDeleteNamesObject() {
     server.enqueueResponses(createDeleteResult("AccessDenied"));
     assertThatThrownBy(() -> store.deleteObjects(List.of("a", "b")))

@@ -24,6 +24,7 @@ public record StatusDocument(
     @Nullable Long ownerEpoch,
     List<BlockerDocument> blockers,
     @Nullable String damage,
+    @JsonTimestamp @Nullable Long verifiedTs,
     @Nullable SnapshotDocument snapshot,
     @Nullable BacklogDocument backlog,
     List<NodeDocument> slowestNodes,
@@ -98,6 +99,7 @@ public record StatusDocument(
         status.hasOwnerEpoch() ? status.getOwnerEpoch() : null,
         status.getBlockersList().stream().map(BlockerDocument::of).toList(),
         status.hasDamage() ? status.getDamage() : null,
+        status.hasVerifiedTs() ? status.getVerifiedTs() : null,
         progress.hasSnapshot() ? SnapshotDocument.of(progress.getSnapshot()) : null,
         progress.hasBacklog() ? BacklogDocument.of(progress.getBacklog()) : null,
         progress.getSlowestNodesList().stream()

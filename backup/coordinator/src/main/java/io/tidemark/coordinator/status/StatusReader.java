@@ -8,6 +8,7 @@ import io.tidemark.api.proto.TaskProgress;
 import io.tidemark.api.proto.TaskStatus;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.window.DamageReports;
+import io.tidemark.archive.window.StoredVerification;
 import io.tidemark.coordinator.context.StorageCache;
 import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.metadata.MetadataClient;
@@ -95,7 +96,8 @@ public final class StatusReader {
         TaskRecord task,
         Future<Checkpoint> checkpoint,
         Future<TaskProgress> progress,
-        Future<Optional<String>> damage) {}
+        Future<Optional<String>> damage,
+        Future<Optional<Long>> verifiedTs) {}
     Instant now = Instant.now();
     Deadline deadline = Deadlines.createDeadline(timeout);
     List<PendingReads> reads =
@@ -106,7 +108,8 @@ public final class StatusReader {
                         task,
                         startRead(() -> storages.getStorage(task.spec()).readCheckpoint()),
                         startRead(() -> ownerClient.getTaskProgress(task)),
-                        startRead(() -> readDamage(task))))
+                        startRead(() -> readDamage(task)),
+                        startRead(() -> readVerifiedTs(task))))
             .toList();
     List<TaskStatus> statuses = new ArrayList<>();
     for (PendingReads read : reads) {
@@ -121,6 +124,10 @@ public final class StatusReader {
           .findValue()
           .flatMap(Function.identity())
           .ifPresent(status::setDamage);
+      ReadResult.awaitResult(read.verifiedTs(), deadline, "backup storage")
+          .findValue()
+          .flatMap(Function.identity())
+          .ifPresent(status::setVerifiedTs);
       statuses.add(status.build());
     }
     return statuses;
@@ -129,6 +136,11 @@ public final class StatusReader {
   private Optional<String> readDamage(TaskRecord task) {
     TaskStorage storage = storages.getStorage(task.spec());
     return new DamageReports(storage.store(), storage.getLayout()).describeDamage();
+  }
+
+  private Optional<Long> readVerifiedTs(TaskRecord task) {
+    TaskStorage storage = storages.getStorage(task.spec());
+    return new StoredVerification(storage.store(), storage.getLayout()).readVerifiedTs();
   }
 
   private static <T> Future<T> startRead(Callable<T> read) {

@@ -59,6 +59,13 @@ public record TaskMetrics(StatusMonitor monitor) implements MultiCollector {
           labels,
           Timestamps.toMillis(task.getCheckpointTs()) / 1000.0);
     }
+    if (task.hasVerifiedTs()) {
+      gauges.addPoint(
+          "tidemark_task_verified_timestamp_seconds",
+          "Unix time up to which a compactor has read the backup back and found it intact",
+          labels,
+          Timestamps.toMillis(task.getVerifiedTs()) / 1000.0);
+    }
     task.getBlockersList().stream()
         .map(TaskBlocker::getReason)
         .distinct()

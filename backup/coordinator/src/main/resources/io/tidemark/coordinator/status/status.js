@@ -90,6 +90,7 @@ function renderSummary(status, earliestTs) {
     "Restorable window (UTC)": checkpoint_ts
       ? `${earliest} to ${formatTimestamp(checkpoint_ts)}`
       : absent,
+    "Verified up to (UTC)": status.verified_ts && formatTimestamp(status.verified_ts),
     Damage: status.damage,
     Owner: owner ? `${owner}, epoch ${status.owner_epoch}` : "none",
     "Base snapshot":

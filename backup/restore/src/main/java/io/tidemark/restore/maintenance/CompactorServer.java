@@ -102,6 +102,9 @@ public final class CompactorServer implements ElectionListener {
     termTasks.add(
         PeriodicTask.start(
             "thin-snapshots", pollInterval, () -> maintainBackups(MaintenanceStep.THINNING)));
+    termTasks.add(
+        PeriodicTask.start(
+            "verify-backups", pollInterval, () -> maintainBackups(MaintenanceStep.VERIFICATION)));
     var cleaner = new RemovedTaskCleaner(schedule);
     termTasks.add(
         PeriodicTask.start(

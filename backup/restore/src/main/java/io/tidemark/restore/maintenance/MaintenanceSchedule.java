@@ -7,6 +7,7 @@ import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.Retirement;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.verify.ContinuousVerification;
 import io.tidemark.runtime.config.MaintenanceConfig;
 import java.time.Duration;
 import java.time.Instant;
@@ -58,6 +59,12 @@ public record MaintenanceSchedule(
   /** Retires the snapshots that are redundant. */
   public Backup runThinningStep(Backup backup) {
     return maintainer.thinSnapshots(backup, createPolicy(backup));
+  }
+
+  /** Reads the objects that are new, and once in each snapshot interval lists all of them. */
+  Backup runVerificationStep(Backup backup) {
+    new ContinuousVerification(backup, clock.instant()).verifyBackup(config.snapshotInterval());
+    return backup;
   }
 
   private Backup deleteExpiredObjects(Backup backup, Predicate<Retirement> isSelected) {

@@ -17,7 +17,8 @@ enum MaintenanceStep {
   /** Of segments. */
   DELETION,
   DIRECTORY_DELETION,
-  THINNING;
+  THINNING,
+  VERIFICATION;
 
   private static final String ENCRYPTED_MESSAGE =
       "the compactor's log and 'tidemark backup verify' name the object";
@@ -40,6 +41,7 @@ enum MaintenanceStep {
             case SNAPSHOT -> schedule.runSnapshotStep(backup);
             case DELETION -> schedule.runSegmentDeletionStep(backup);
             case DIRECTORY_DELETION -> schedule.runDirectoryDeletionStep(backup);
+            case VERIFICATION -> schedule.runVerificationStep(backup);
             case THINNING -> schedule.runThinningStep(backup);
           };
     } catch (DamagedBackupException e) {

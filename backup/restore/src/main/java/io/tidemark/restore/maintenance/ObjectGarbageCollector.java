@@ -82,7 +82,7 @@ final class ObjectGarbageCollector {
         deleteObjects(
             directories.stream()
                 .flatMap(directory -> backup.store().listObjects(directory.name())));
-    return manifests.plus(files).plus(deleteObjects(listRetiredSegments(expired)));
+    return manifests.plus(files).plus(deleteObjects(listRetiredSegments(expired, directories)));
   }
 
   /**
@@ -108,7 +108,8 @@ final class ObjectGarbageCollector {
   }
 
   /** Lists the covered segments that are older than every log whose grace period continues. */
-  private Stream<ObjectSummary> listRetiredSegments(List<Retirement> expired) {
+  private Stream<ObjectSummary> listRetiredSegments(
+      List<Retirement> expired, List<StoredDirectory> directories) {
     Set<Long> expiredTimes = listSegmentTimes(expired);
     long protectedTs =
         Sets.difference(listSegmentTimes(window.getRetirementsList()), expiredTimes).stream()
@@ -139,10 +140,9 @@ final class ObjectGarbageCollector {
             : Comparators.min(
                 state.getLastSegment(),
                 backup.layout().getLogPosition(Timestamps.toInstant(retiredTs).plusMillis(1)));
-    return backup
-        .store()
-        .listObjects(backup.layout().getLogDirectory())
-        .takeWhile(object -> object.name().compareTo(lastName) <= 0)
+    long finishedTs =
+        expiredTimes.stream().map(untilTs -> untilTs - 1).reduce(retiredTs, Math::min);
+    return LogListing.listObjects(backup, finishedTs, directories, lastName)
         .filter(object -> BackupLayout.isSegmentName(object.name()))
         .gather(
             Gatherers.mapConcurrent(PARALLEL_FOOTER_READS, object -> findCovered(coverage, object)))

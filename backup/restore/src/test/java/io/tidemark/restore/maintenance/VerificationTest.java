@@ -9,6 +9,8 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.window.DamageReports;
+import io.tidemark.archive.window.StoredVerification;
 import io.tidemark.archive.window.VerificationPosition;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.scan.ScanTotals;
@@ -18,6 +20,7 @@ import io.tidemark.restore.verify.Shard;
 import io.tidemark.restore.verify.VerificationProgress;
 import io.tidemark.restore.verify.VerificationRequest;
 import io.tidemark.restore.verify.VerificationRequest.Depth;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -160,6 +163,51 @@ class VerificationTest extends MaintenanceFixture {
 
     assertThat(List.of(lowCount, highCount)).allMatch(count -> count > 0);
     assertThat(lowCount + highCount).isEqualTo(countRecords(KeyRanges.ALL));
+  }
+
+  @Test
+  void compactorReadsEachFileOnceAndRecordsTheTime() {
+    var stored = new StoredVerification(store, source.layout);
+    var observed = new ObservedObjectStore(store);
+    runCompactorStep(observed);
+    assertThat(stored.readVerifiedTs()).contains(source.openBackup().getCompactedTs());
+    List<String> oldFiles = listDataFiles();
+    assertThat(observed.readNames).containsAll(oldFiles);
+
+    addSnapshot();
+    observed.readNames.clear();
+    runCompactorStep(observed);
+
+    assertThat(stored.readVerifiedTs()).contains(source.openBackup().getCompactedTs());
+    assertThat(observed.readNames)
+        .doesNotContainAnyElementsOf(oldFiles)
+        .containsAll(listDataFiles().stream().filter(name -> !oldFiles.contains(name)).toList());
+  }
+
+  @Test
+  void compactorReportsAnOldFileThatIsMissingUntilItReturns() {
+    runCompactorStep(store);
+    String name = listDataFiles().getFirst();
+    byte[] content = readObject(name);
+    overwriteObject(name, null);
+    source.advanceTime(Duration.ofDays(1));
+    var reports = new DamageReports(store, source.layout);
+
+    assertThatThrownBy(() -> runCompactorStep(store)).isInstanceOf(DamagedBackupException.class);
+    assertThat(reports.describeDamage().orElseThrow()).contains(name);
+
+    overwriteObject(name, content);
+    runCompactorStep(store);
+    assertThat(reports.describeDamage()).isEmpty();
+  }
+
+  private void runCompactorStep(ObjectStore observed) {
+    var _ =
+        MaintenanceStep.VERIFICATION.runAndReport(
+            createSchedule(Duration.ZERO),
+            () -> openThrough(observed),
+            new DamageReports(store, source.layout),
+            /* isEncrypted= */ false);
   }
 
   private long countRecords(KeyRanges ranges) {

@@ -6,6 +6,7 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.window.DamageReports;
+import io.tidemark.archive.window.StoredVerification;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.runtime.text.Durations;
@@ -31,6 +32,7 @@ final class BackupCheckCommand extends BaseCommand {
       boolean healthy,
       @JsonTimestamp @Nullable Long checkpointTs,
       @Nullable Double lagSeconds,
+      @JsonTimestamp @Nullable Long verifiedTs,
       @Nullable String damage) {}
 
   /** After a failover, placement's timestamps can be a few seconds ahead of a correct clock. */
@@ -54,16 +56,23 @@ final class BackupCheckCommand extends BaseCommand {
       Optional<String> damage =
           Optional.ofNullable(catalog.summarizeBackup(layout).damage())
               .or(new DamageReports(store, layout)::describeDamage);
-      checkBackup(layout, catalog.readCheckpoint(layout).findCheckpointTs(), damage);
+      checkBackup(
+          layout,
+          catalog.readCheckpoint(layout).findCheckpointTs(),
+          new StoredVerification(store, layout).readVerifiedTs(),
+          damage);
     }
   }
 
   private void checkBackup(
-      BackupLayout layout, OptionalLong checkpointTs, Optional<String> damage) {
+      BackupLayout layout,
+      OptionalLong checkpointTs,
+      Optional<Long> verifiedTs,
+      Optional<String> damage) {
     String incarnation = layout.incarnation().value();
     if (checkpointTs.isEmpty()) {
       printResult(
-          new Result(incarnation, false, null, null, damage.orElse(null)),
+          new Result(incarnation, false, null, null, null, damage.orElse(null)),
           "Checkpoint: none (incarnation %s)".formatted(incarnation));
       throw new TidemarkException(
           "task '%s' has not published a checkpoint".formatted(layout.task()));
@@ -80,9 +89,14 @@ final class BackupCheckCommand extends BaseCommand {
             failure.isEmpty(),
             checkpointTs.getAsLong(),
             lagSeconds,
+            verifiedTs.orElse(null),
             damage.orElse(null)),
-        "Checkpoint: %s, %.1f s old (incarnation %s)"
-            .formatted(Timestamps.format(checkpointTs.getAsLong()), lagSeconds, incarnation));
+        "Checkpoint: %s, %.1f s old (incarnation %s)%nVerified: %s"
+            .formatted(
+                Timestamps.format(checkpointTs.getAsLong()),
+                lagSeconds,
+                incarnation,
+                verifiedTs.map(Timestamps::format).orElse("nothing yet")));
     if (failure.isPresent()) {
       throw failure.get();
     }

@@ -61,6 +61,9 @@ final class StatusFormatter {
       fields.addRow(
           "Checkpoint:", task.getState() == TaskStatus.State.RUNNING ? "unknown" : "none");
     }
+    if (task.hasVerifiedTs()) {
+      fields.addRow("Verified:", Timestamps.format(task.getVerifiedTs()));
+    }
     if (task.hasDamage()) {
       fields.addRow("Damage:", escapeText(task.getDamage()));
     }
