@@ -165,5 +165,5 @@ the event loop's read and decoding take most of that. One message for each uploa
 node reports only after all its earlier segments are stored, which its uploader does not know, so it needs another hop in the lag or a new protocol.
 By the profile it would remove about a fifth, so it would not meet the target alone. An interval of 1 s would, by calculation.
 
-`StandbyWarmUp` stays, on weak evidence. With only 24 s in which to warm up, a rebuild at 1x took 1.00, 0.71, 0.87 and 0.99 s without it, and 1.08, 0.52, 0.91 and
-0.82 s with it, alternating on two VMs. After 50 s it took 0.44 and 0.78 s. The target is 1 s.
+`StandbyWarmUp` stays on the evidence of the third round. A new comparison gave the standby only about 24 s in which to warm up. A rebuild at 1x took 1.00, 0.71, 0.87, 0.99, 1.05 and 1.23 s without it, and 1.08, 0.52, 0.91,
+0.82, 1.40 and 1.20 s with it, alternating on three VMs: no difference. After 50 s it took 0.44 and 0.78 s. The target is 1 s.
