@@ -3,11 +3,11 @@ package io.tidemark.coordinator;
 import com.google.common.base.Ticker;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidemark.api.proto.TaskQueryGrpc;
+import io.tidemark.api.store.SourceStore;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.coordinator.admin.TaskAdminService;
 import io.tidemark.coordinator.admin.TaskQueryService;
 import io.tidemark.coordinator.context.CoordinatorContext;
-import io.tidemark.coordinator.context.SourceStore;
 import io.tidemark.coordinator.context.StorageCache;
 import io.tidemark.coordinator.failover.OwnerDuties;
 import io.tidemark.coordinator.failover.StandbyWarmUp;
@@ -84,21 +84,23 @@ public final class Coordinator implements AutoCloseable {
   /**
    * Starts a coordinator.
    *
+   * @param sourceFactory opens the store that is backed up; the coordinator closes it
    * @param storeFactory opens a storage URL
    */
   public static Coordinator start(
-      ServerContext server, SourceStore sourceStore, Function<String, ObjectStore> storeFactory) {
+      ServerContext server,
+      Function<MetadataClient, SourceStore> sourceFactory,
+      Function<String, ObjectStore> storeFactory) {
     MetadataClient metadata =
         MetadataClient.connectServer(server.getConfig(), MetadataClient.ELECTION_SESSION_TIMEOUT);
     return new Coordinator(
         server,
         new CoordinatorContext(
             server.getName(),
-            server.getConfig(),
             metadata,
             server.getChannelPool(),
             new StorageCache(storeFactory),
-            sourceStore));
+            sourceFactory.apply(metadata)));
   }
 
   /** Leaves the election first, so that a successor takes over without waiting for a timeout. */
@@ -110,6 +112,7 @@ public final class Coordinator implements AutoCloseable {
     PrometheusRegistry.defaultRegistry.unregister(taskMetrics);
     statusMonitor.close();
     registration.close();
+    context.sourceStore().close();
     context.metadata().close();
     context.storages().close();
   }

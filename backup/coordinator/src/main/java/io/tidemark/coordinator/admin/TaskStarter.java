@@ -80,13 +80,16 @@ record TaskStarter(CoordinatorContext context) {
   }
 
   private long chooseStartTs(StartTaskRequest request) {
+    if (!request.hasStartTs()) {
+      return context.sourceStore().chooseStartTimestamp();
+    }
     long nowTs = context.sourceStore().fetchTimestamp();
-    if (request.hasStartTs() && request.getStartTs() > nowTs) {
+    if (request.getStartTs() > nowTs) {
       throw new InvalidInputException(
           "start_ts %s is in the future; the cluster's time is %s"
               .formatted(Timestamps.format(request.getStartTs()), Timestamps.format(nowTs)));
     }
-    return request.hasStartTs() ? request.getStartTs() : nowTs;
+    return request.getStartTs();
   }
 
   private TaskSpec createSpec(StartTaskRequest request, long startTs) {
@@ -102,7 +105,7 @@ record TaskStarter(CoordinatorContext context) {
         new IncarnationId(request.getIncarnation()),
         request.getStorageUrl(),
         startTs,
-        KeyRanges.fromMessages(request.getRangesList()),
+        context.sourceStore().extendTaskRanges(KeyRanges.fromMessages(request.getRangesList())),
         choosesIntervals
             ? TaskOptions.chooseFlushInterval(context.getNodes().size())
             : Duration.ofMillis(request.getFlushIntervalMillis()),

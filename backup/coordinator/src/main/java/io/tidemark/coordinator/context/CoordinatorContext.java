@@ -1,17 +1,16 @@
 package io.tidemark.coordinator.context;
 
+import io.tidemark.api.store.SourceStore;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
-import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
 import java.util.List;
 
 /** The resources of one coordinator process. They outlive its terms, and are all thread-safe. */
 public record CoordinatorContext(
     String name,
-    ClusterConfig config,
     MetadataClient metadata,
     ChannelPool channels,
     StorageCache storages,

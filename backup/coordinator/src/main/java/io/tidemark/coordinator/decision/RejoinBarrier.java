@@ -1,7 +1,7 @@
 package io.tidemark.coordinator.decision;
 
 import io.tidemark.api.Timestamps;
-import io.tidemark.metadata.topology.RejoinMarker;
+import io.tidemark.api.store.RejoinVersion;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -16,15 +16,15 @@ import java.util.OptionalLong;
  * @param markerVersion the last leaderless rejoin that this barrier accounts for
  * @param barrierTs issued after that rejoin; empty if the checkpoint is later already
  */
-public record RejoinBarrier(Optional<RejoinMarker.Version> markerVersion, OptionalLong barrierTs) {
-  /** The largest tolerated difference between the clocks of ZooKeeper and placement. */
+public record RejoinBarrier(Optional<RejoinVersion> markerVersion, OptionalLong barrierTs) {
+  /** The largest tolerated difference between the clocks of the rejoin time and the timestamps. */
   private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(30);
 
   /**
    * Returns whether the rejoin of {@code version} may be later than a checkpoint at {@code
    * floorTs}.
    */
-  public static boolean isRequired(Optional<RejoinMarker.Version> version, long floorTs) {
+  public static boolean isRequired(Optional<RejoinVersion> version, long floorTs) {
     Instant earliestTime = Timestamps.toInstant(floorTs).minus(MAX_CLOCK_SKEW);
     return version.filter(last -> last.time().isAfter(earliestTime)).isPresent();
   }

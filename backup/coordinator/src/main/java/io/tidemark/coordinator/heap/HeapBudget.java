@@ -12,7 +12,7 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
-import io.tidemark.api.proto.RegionSample;
+import io.tidemark.api.store.KeyRangeSample;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coverage.Advancer;
 import io.tidemark.metadata.task.RegistryState;
@@ -60,12 +60,12 @@ public final class HeapBudget {
     this.sampleWeight = sampleWeight;
   }
 
-  public static HeapBudget create(CoordinatorContext context, RegionSample sample) {
+  public static HeapBudget create(CoordinatorContext context, KeyRangeSample sample) {
     return new HeapBudget(
         Runtime.getRuntime().maxMemory(),
         context.getNodes().size(),
-        sample.getRegionsList().stream().map(KeyRange::fromMessage).toList(),
-        sample.getWeight());
+        sample.regions(),
+        sample.weight());
   }
 
   /** Throws {@link InvalidInputException} if the tasks of {@code registry} need too much heap. */

@@ -3,7 +3,7 @@ package io.tidemark.coordinator.heap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.tidemark.api.IncarnationId;
-import io.tidemark.api.proto.RegionSample;
+import io.tidemark.api.store.KeyRangeSample;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.runtime.concurrent.PeriodicTask;
@@ -15,7 +15,7 @@ import java.util.concurrent.CountDownLatch;
 
 /**
  * Keeps a recent sample of the regions, and the counted bytes of the owner's tasks. A standby
- * samples too, so that its term starts without a call to placement. Thread-safe.
+ * samples too, so that its term starts without a call to the store. Thread-safe.
  */
 public final class HeapMonitor implements AutoCloseable {
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(10);
@@ -37,7 +37,7 @@ public final class HeapMonitor implements AutoCloseable {
 
   public HeapMonitor(CoordinatorContext context) {
     this.context = context;
-    budget = HeapBudget.create(context, RegionSample.getDefaultInstance());
+    budget = HeapBudget.create(context, KeyRangeSample.EMPTY);
     samplingTask = PeriodicTask.start("sample-regions", SAMPLE_INTERVAL, this::sampleRegions);
   }
 
@@ -48,7 +48,7 @@ public final class HeapMonitor implements AutoCloseable {
 
   /**
    * Returns the tasks whose coverage the owner must not keep. Waits once for the first sample; if
-   * placement is down, a task without coverage counts no regions.
+   * the store is down, a task without coverage counts no regions.
    */
   public Set<IncarnationId> selectSuspendedTasks(RegistryState registry) {
     if (!Uninterruptibles.awaitUninterruptibly(firstSample, FIRST_SAMPLE_TIMEOUT)) {

@@ -7,6 +7,7 @@ import io.prometheus.metrics.core.metrics.Histogram;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.AgentGrpc;
 import io.tidemark.api.proto.UploadFeedback;
+import io.tidemark.api.store.RejoinVersion;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.Lifecycle;
 import io.tidemark.coordinator.context.CoordinatorContext;
@@ -22,7 +23,6 @@ import io.tidemark.metadata.election.Term;
 import io.tidemark.metadata.task.TaskIntent;
 import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.metadata.task.TaskSpec;
-import io.tidemark.metadata.topology.RejoinMarker;
 import io.tidemark.runtime.LatencyHistograms;
 import java.time.Duration;
 import java.util.Optional;
@@ -148,7 +148,7 @@ final class EffectExecutor implements AutoCloseable {
   }
 
   private boolean isCurrent(RejoinBarrier barrier) {
-    return context.metadata().getRejoinMarker().readVersion().equals(barrier.markerVersion());
+    return context.sourceStore().readLastRejoin().equals(barrier.markerVersion());
   }
 
   private TaskEvent findObject(String name) {
@@ -158,7 +158,7 @@ final class EffectExecutor implements AutoCloseable {
   }
 
   private TaskEvent recoverLineages(TaskEffect.RecoverLineages recovery) {
-    Optional<RejoinMarker.Version> version = context.metadata().getRejoinMarker().readVersion();
+    Optional<RejoinVersion> version = context.sourceStore().readLastRejoin();
     var barrier =
         new RejoinBarrier(
             version,

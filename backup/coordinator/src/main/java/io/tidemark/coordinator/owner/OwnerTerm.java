@@ -66,7 +66,7 @@ final class OwnerTerm implements AutoCloseable {
     nodeReconciler =
         PeriodicTask.start("reconcile-nodes", NODE_RECONCILE_INTERVAL, this::reconcileNodes);
     heapCounter = PeriodicTask.start("count-heap", HEAP_COUNT_INTERVAL, this::countHeapBytes);
-    Duration historyWindow = context.config().store().historyWindow();
+    Duration historyWindow = context.sourceStore().getHistoryWindow();
     retentionTask =
         PeriodicTask.start(
             "raise-retention",

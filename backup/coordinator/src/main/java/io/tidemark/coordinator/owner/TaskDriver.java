@@ -106,11 +106,11 @@ final class TaskDriver implements AutoCloseable {
         new SubscriptionSet(
             context.channels(),
             spec.incarnation(),
-            context.metadata().getTimestampBound()::readBound,
+            context.sourceStore()::fetchTimestampBound,
             this::handleUploads);
     progressReporter =
         new ProgressReporter(
-            spec, machine.getCoverage(), context.config().store().maxBacklogBytes());
+            spec, machine.getCoverage(), context.sourceStore().getMaxBacklogBytes());
     // The first run must wait for the assignment, because the results of its effects use the field.
     synchronized (machine) {
       ticker =

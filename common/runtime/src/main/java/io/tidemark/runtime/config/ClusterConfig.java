@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clusterId identifies the cluster in ZooKeeper and in checkpoints
  * @param metadataAddresses the client addresses of the ZooKeeper servers
+ * @param source the URL of the store that is backed up; null for the bundled store
  * @param tls null if the cluster uses no TLS
  * @param sourceFile the file from which {@link AddressList} reloads addresses, or null; not a key
  */
@@ -21,6 +22,7 @@ public record ClusterConfig(
     List<String> metadataAddresses,
     List<String> placementAddresses,
     List<String> coordinatorAddresses,
+    @Nullable String source,
     @Nullable TlsConfig tls,
     StoreConfig store,
     BackupConfig backup,
@@ -59,10 +61,11 @@ public record ClusterConfig(
    *     is unknown, missing or has an invalid value
    */
   public static ClusterConfig load(Path file) {
-    ClusterConfig config =
-        readDefaults()
-            .merge(TomlDocument.readFile(file))
-            .bindTo(ClusterConfig.class, file.toString());
+    TomlDocument document = readDefaults().merge(TomlDocument.readFile(file));
+    if (document.containsKey("source")) {
+      document = TomlDocument.fromValue(Map.of("placement_addresses", List.of())).merge(document);
+    }
+    ClusterConfig config = document.bindTo(ClusterConfig.class, file.toString());
     TlsConfig tls = config.tls();
     Path sourceFile = file.toAbsolutePath();
     return config.copyConfig(tls == null ? null : tls.resolveAgainst(sourceFile), sourceFile);
@@ -91,6 +94,7 @@ public record ClusterConfig(
         metadataAddresses,
         placementAddresses,
         coordinatorAddresses,
+        source,
         newTls,
         store,
         backup,

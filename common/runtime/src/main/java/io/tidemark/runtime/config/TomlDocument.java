@@ -53,6 +53,10 @@ final class TomlDocument {
     return new TomlDocument(MAPPER.valueToTree(recordOrMap));
   }
 
+  boolean containsKey(String key) {
+    return root.has(key);
+  }
+
   /** Returns this document with values replaced by dotted key. Commas separate list elements. */
   TomlDocument override(Map<String, String> values) {
     TomlDocument document = this;

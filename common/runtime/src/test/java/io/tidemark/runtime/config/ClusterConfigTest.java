@@ -39,6 +39,16 @@ class ClusterConfigTest {
   }
 
   @Test
+  void placementAddressesAreOptionalOnlyWithSource() throws IOException {
+    String text = MINIMAL_TEXT.replaceFirst("placement_addresses.*", "");
+    assertThatThrownBy(() -> loadText(text)).hasMessageContaining("'placement_addresses'");
+
+    ClusterConfig config = loadText(text + "source = \"etcd://127.0.0.1:4\"");
+    assertThat(config.source()).isEqualTo("etcd://127.0.0.1:4");
+    assertThat(config.placementAddresses()).isEmpty();
+  }
+
+  @Test
   void readsFileSavedOnWindows() throws IOException {
     assertSameKeys(loadText("\ufeff" + MINIMAL_TEXT.replace("\n", "\r\n\r\n")), MINIMAL_CONFIG);
   }

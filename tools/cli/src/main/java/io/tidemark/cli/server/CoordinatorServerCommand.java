@@ -1,10 +1,7 @@
 package io.tidemark.cli.server;
 
-import io.tidemark.api.proto.RegionSample;
 import io.tidemark.archive.storage.ObjectStores;
-import io.tidemark.client.TidemarkClient;
 import io.tidemark.coordinator.Coordinator;
-import io.tidemark.coordinator.context.SourceStore;
 import io.tidemark.runtime.ServerContext;
 import picocli.CommandLine.Command;
 
@@ -17,26 +14,13 @@ import picocli.CommandLine.Command;
 final class CoordinatorServerCommand extends RoleCommand {
   @Override
   protected AutoCloseable startRole(ServerContext context) {
-    TidemarkClient storeClient =
-        TidemarkClient.connect(context.getConfig(), context.getChannelPool());
-    var sourceStore =
-        new SourceStore() {
-          @Override
-          public long fetchTimestamp() {
-            return storeClient.fetchTimestamp();
-          }
-
-          @Override
-          public RegionSample sampleRegions() {
-            return storeClient.getAdmin().sampleRegions();
-          }
-        };
-    Coordinator coordinator = Coordinator.start(context, sourceStore, ObjectStores::open);
+    Coordinator coordinator =
+        Coordinator.start(
+            context, metadata -> new BundledSourceStore(context, metadata), ObjectStores::open);
     return () -> {
       // Stopping the server first makes callers retry elsewhere, instead of meeting closed clients.
       context.getRpcServer().close();
       coordinator.close();
-      storeClient.close();
     };
   }
 }
