@@ -79,6 +79,7 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [Compaction and retention without locks](compaction-and-retention.md)
 - [What it takes to delete history](deleting-history.md)
 - [A rolling snapshot of 40 TB a day](rolling-snapshots.md)
+- [Snapshots by the size of the log](snapshot-policy.md)
 - [One handle for a directory, and fencing without a lock](storage-handle.md)
 - [Keys, feeds, manifests and responses that were taken on trust](untrusted-inputs.md)
 

@@ -135,7 +135,7 @@ That run, damaging each object in turn, and reading the code found four smaller 
 - Compacted logs are not merged again. Without retention the window grows by 144 entries a day.
 - Compaction sorts through the local disk. The measured logs fit in the page cache; the 51 GB of a full 10-minute interval
   did not fit on the VM's disk. [Rolling snapshots](rolling-snapshots.md) need no disk.
-- A backlog after an outage is named by the time of its upload, so each 10-minute step within it reads all of it.
+- A backlog after an outage is named by the time of its upload, so each 10-minute step within it read all of it. [That is now linear](snapshot-policy.md#catching-up).
 
 ## Removed tasks
 
