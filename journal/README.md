@@ -8,6 +8,8 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [Watermarks from a replicated changelog](watermarks.md)
 - [Moving a region between groups](region-move-protocol.md)
 - [Moving large regions as files](moves-as-files.md)
+- [Balancing the load](load-balancing.md)
+- [Replacing a full node](snapshot-transfer.md)
 - [How long a commit record must live](commit-record-lifetime.md)
 - [Ownership, publishing and acknowledging commands](checkpoint-ownership.md)
 - [The owner finds every object, in one state machine](found-objects.md)

@@ -21,7 +21,7 @@ simulation sends such files.
 Rows remain for recent writes, outcomes and locks, for upgrades, and for regions under 8 MiB. For those, a file would add several
 syncs and a level-0 file to a move that now takes one entry. The threshold was not tuned.
 
-The budget has no latency threshold. The target's leader replicates one file at a time, and pauses as long as it took. Whatever slows
+The budget has no latency threshold. The target group replicates one file at a time, and pauses as long as it took. Whatever slows
 commits down slows files down equally.
 
 ## On a cluster
@@ -70,6 +70,39 @@ compaction for the rest. That is the way to the goal.
 - That ingested files are written once, as in a restore. A restore fills an empty key range of the database.
 - The first experiment showed 1.1 writes. Its replica had just been compacted, so the files fitted into an empty level.
 
+## On separate machines
+
+Six 4-core VMs held 90 regions of 67 MB, under 8,000 writes/s, 120 churn operations a minute and a task. Their traffic passes through
+tunnels that use their cores. Each row is one run of 90 s, on the data that the previous one left. Costs are the nodes' totals less a run
+without churn, for each 47 MB of files, which is one whole region.
+
+| Variant | Churn completed | Lag p99, s | Commit p99, s | CPU-seconds | Of those, compaction | Writes on each replica |
+|---|---|---|---|---|---|---|
+| No churn | | 0.43 | 0.14 | | | |
+| One budget for each node | 93% | 0.69 | 0.29 | 7.6 | 4.2 | 3.7 |
+| Fixed levels, deleted files, one budget for each group, load balancing | 100% | 0.57 | 0.21 | 4.4 | 0.8 | 1.7 |
+
+The changes of the last row ran together. Only the first two can have changed the compaction.
+
+**The bottleneck is compaction**, which wrote 53 GB for 13 GB of ingested files. Without it a move still costs about 3.4 CPU-seconds on
+these VMs, of which reading the rows and building the files is about 1.4. So even a perfect layout would miss the CPU goal. Sending the
+source's own table files would remove that part, but the Java binding cannot ingest a file that a database has written.
+
+**The fixed levels were built and reverted.** The commit "Experiment: keep moved files in the last level" has them, with the deletion of
+an erased range's files once no snapshot is open. They halve the writes, but each node then used 6.6 to 7.8 GB, against 3.7 GB after the
+fill: files of the old layout span several regions, so their erased rows stay. Overwritten rows in the last level would stay for 30 days
+too. Twice the disk space is too high a price for a default.
+
+**Merges timed out in queues.** A leader transfer gives a node two groups, which shared its two sending permits and its one budget.
+With the budget for each group, moves still waited up to 10 s for a permit, and then took about 4 s. Both limits are now for each group,
+with three permits.
+
+## Faults
+
+`chaos` sets `store.file_move_bytes` to 4 KiB. At 32 KiB none of its regions qualified in a short run. With files of 2 KiB, 363 churn
+operations timed out behind the budget, so a file now holds up to 32 KiB. Three minutes of that gave no violation and no failed operation.
+Files this small stay inside their log entries, so `chaos` does not cover the log's attachments for moves.
+
 ## Not measured
 
-Such regions on separate machines or with a node being replaced, the cost of small moves before and after, and the gain of the budget by itself.
+Groups of 133 GB, whose additional levels should raise the writes further, the cost of small moves, and the gain of the budget by itself.
