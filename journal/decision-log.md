@@ -41,3 +41,15 @@ A read checks the checksum of every lock and decision frame, and decodes only th
 record once, it keeps 8 bytes for each record of the last 15 s: 48 MB at 400,000 writes a second, by arithmetic.
 
 The reader's check for a record below a watermark now covers only the records that are decisions. The agent's check still covers all.
+
+## Measurements
+All on a shared machine with a load average of 35 to 68 on 32 cores, so they show exactness and not speed.
+
+| Run | Result |
+|---|---|
+| `bench lag`, 4 nodes, 4,000 writes/s, shared keys, churn, abandoned, long and bulk transactions, encrypted | 12 of 12 states exact; lag p50 0.45 s, p99 0.76 s |
+| `chaos`, 100 s, locks stored from 50 ms, three kills of the whole cluster | No violation |
+| `bench lag`, 20 s each, stored locks; floors | Both exact; p99 0.84 s; 0.79 s. The first committed under 95% of its load and is invalid. |
+| Ten planted bugs | All caught, six by the simulation |
+
+Four groups do not have the tail that the design removes, so only a run at full size can show its gain.

@@ -43,7 +43,7 @@ final class AgentRun {
   private final Map<GroupId, Replica> replicas = new HashMap<>();
   private final List<WatermarkWithLocks> watermarks = new ArrayList<>();
 
-  /** Some runs use floors alone, as a node does that has not stored locks enabled. */
+  /** Some runs use floors alone, as with {@code backup.stored_locks=false}. */
   private final boolean storesLocks;
 
   /** The groups and uploads that the current flush waits for. Flushes do not overlap. */
