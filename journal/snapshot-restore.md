@@ -37,6 +37,8 @@ The second also has slice stealing, which equal nodes hardly use.
 What remains on the network is the two copies of each file that Raft must send. Loading used under a third of the
 cores, probably because all twelve replicas shared the disk. This was not measured on separate machines.
 
+A [later change](bounded-reads.md) reads base snapshots directly too.
+
 ## What it costs
 
 - **A damaged block is found late**, after other slices are loaded. The command therefore erases what it has loaded, so

@@ -47,8 +47,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Reads, intact and damaged, backups that a real cluster wrote. Each fixture has one in clear and
  * one encrypted. Those of {@code v1} have a region move and a key rotation, and those of {@code v2}
  * have combined objects. {@code v2-paged} is {@code v1} with its manifests rewritten as pages and
- * separate replay states. {@code checksums.txt} has the checksum after each commit. Never regenerate
- * a fixture: add another.
+ * separate replay states. {@code checksums.txt} has the checksum after each commit. Never
+ * regenerate a fixture: add another.
  */
 @ParameterizedClass
 @ValueSource(strings = {"v1", "v2", "v2-paged"})

@@ -82,6 +82,17 @@ public final class Records {
         getValueOffset(second, secondOffset));
   }
 
+  /**
+   * Returns the offset of the first record from {@code start} whose key is at least {@code key}.
+   */
+  public static int seekRecord(byte[] block, int start, Key key) {
+    int offset = start;
+    while (offset < block.length && compareKey(block, offset, key) < 0) {
+      offset += getSize(block, offset);
+    }
+    return offset;
+  }
+
   /** Compares the record's key with {@code bound}. */
   public static int compareKey(byte[] data, int offset, Key bound) {
     return bound.isMaximum()

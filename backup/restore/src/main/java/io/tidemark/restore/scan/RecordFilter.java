@@ -1,6 +1,5 @@
 package io.tidemark.restore.scan;
 
-import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.format.RecordBuffer;
@@ -46,12 +45,16 @@ record RecordFilter(KeyRanges ranges, long afterTs, long untilTs) {
     if (selectsAll(records)) {
       return block;
     }
-    boolean selectsAllKeys = ranges.encloses(getKeyRange(records));
-    var selected = new RecordBuffer(block.length);
-    for (int offset = 0; offset < block.length; offset += Records.getSize(block, offset)) {
-      if (selectsTime(Records.getCommitTs(block, offset))
-          && (selectsAllKeys || ranges.contains(Key.wrap(Records.copyKey(block, offset))))) {
-        selected.addRecord(block, offset);
+    KeyRange keyRange = getKeyRange(records);
+    var selected = new RecordBuffer(ranges.encloses(keyRange) ? block.length : 0);
+    int offset = 0;
+    for (KeyRange range : ranges.clip(keyRange)) {
+      offset = Records.seekRecord(block, offset, range.startKey());
+      int endOffset = Records.seekRecord(block, offset, range.endKey());
+      for (; offset < endOffset; offset += Records.getSize(block, offset)) {
+        if (selectsTime(Records.getCommitTs(block, offset))) {
+          selected.addRecord(block, offset);
+        }
       }
     }
     return selected.toByteArray();

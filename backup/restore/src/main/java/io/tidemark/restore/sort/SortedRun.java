@@ -176,16 +176,8 @@ final class SortedRun implements AutoCloseable {
   }
 
   private static byte[] clipBlock(byte[] block, KeyRange range) {
-    int start = seekRecord(block, 0, range.startKey());
-    return Arrays.copyOfRange(block, start, seekRecord(block, start, range.endKey()));
-  }
-
-  private static int seekRecord(byte[] block, int start, Key key) {
-    int offset = start;
-    while (offset < block.length && Records.compareKey(block, offset, key) < 0) {
-      offset += Records.getSize(block, offset);
-    }
-    return offset;
+    int start = Records.seekRecord(block, 0, range.startKey());
+    return Arrays.copyOfRange(block, start, Records.seekRecord(block, start, range.endKey()));
   }
 
   private static TidemarkException translateFailure(Path directory, IOException cause) {
