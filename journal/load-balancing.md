@@ -58,3 +58,13 @@ and no fault it took no action in 130 s.
 
 **That is below the threshold, so balancing gained nothing.** The wrong guess was that 30% steal alone doubles the latency with a margin. It takes
 a machine that also lacks capacity. The threshold was not lowered, because healthy nodes differed by up to 1.6 times in these runs.
+
+**A saturated machine.** On five nodes, one was pinned to one core and stopped for 60 of every 100 ms. This is one run with balancing on, so
+it compares before and after.
+
+| | Commit p99, s |
+|---|---|
+| While it led its group | 0.26 to 0.27 |
+| After the transfer, still throttled | 0.14 to 0.15 |
+
+The transfer came after 51 s and not after 15 s. The cause was not traced.

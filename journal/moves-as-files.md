@@ -79,7 +79,7 @@ without churn, for each 47 MB of files, which is one whole region.
 | Variant | Churn completed | Lag p99, s | Commit p99, s | CPU-seconds | Of those, compaction | Writes on each replica |
 |---|---|---|---|---|---|---|
 | No churn | | 0.43 | 0.14 | | | |
-| One budget for each node | 93% | 0.69 | 0.29 | 7.6 | 4.2 | 3.7 |
+| One budget for each node | 93% | 0.69 | 0.29 | 7.6 | 4.4 | 3.7 |
 | Fixed levels, deleted files, one budget for each group, load balancing | 100% | 0.57 | 0.21 | 4.4 | 0.8 | 1.7 |
 
 The changes of the last row ran together. Only the first two can have changed the compaction.
@@ -96,6 +96,19 @@ too. Twice the disk space is too high a price for a default.
 **Merges timed out in queues.** A leader transfer gives a node two groups, which shared its two sending permits and its one budget.
 With the budget for each group, moves still waited up to 10 s for a permit, and then took about 4 s. Both limits are now for each group,
 with three permits.
+
+## With a dead node
+
+Two runs had the default layout, and killed one of the six nodes under the same load. `store.replacement_delay` was 20 s.
+
+| Permits | Duration | Churn completed | Payments | Lag p50, p99, maximum |
+|---|---|---|---|---|
+| Two for each node | 180 s | At least 18 timeouts | Invalid | Invalid |
+| **Three for each group** | 120 s | 243 of 243 | All 269,850 committed | 0.36, 1.21, 2.41 s |
+
+The first run began while the restarted nodes still replayed their logs and converted the experiment's layout, so it does not isolate the
+gain of the permits. In the second, the node's three replicas were rebuilt elsewhere. Earlier churn had raised the region count to about 220,
+so its mean region had about 30 MB. The restore of 31 million keys then equalled the clients' histories.
 
 ## Faults
 
