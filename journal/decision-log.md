@@ -52,4 +52,5 @@ All on a shared machine with a load average of 35 to 68 on 32 cores, so they sho
 | `bench lag`, 20 s each, stored locks; floors | Both exact; p99 0.84 s; 0.79 s. The first committed under 95% of its load and is invalid. |
 | Ten planted bugs | All caught, six by the simulation |
 
-Four groups do not have the tail that the design removes, so only a run at full size can show its gain.
+Four groups do not have the tail that the design removes. A run at full size, on separate machines, had a lag p50 of 0.65 s and a
+p99 of 0.97 s, and restored 92 million records exactly. [Performance](../docs/performance.md) has the method.
