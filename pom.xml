@@ -18,20 +18,25 @@
     <module>common/api</module>
     <module>common/runtime</module>
     <module>common/metadata</module>
+    <module>backup/spi</module>
+    <module>backup/registry</module>
     <module>backup/contract-tests</module>
     <module>backup/coverage</module>
     <module>backup/archive</module>
     <module>backup/agent</module>
     <module>backup/coordinator</module>
     <module>backup/restore</module>
+    <module>kvstore/protocol</module>
     <module>kvstore/client</module>
     <module>kvstore/replication</module>
     <module>kvstore/placement</module>
     <module>kvstore/engine</module>
     <module>kvstore/node</module>
+    <module>kvstore/backup-adapter</module>
     <module>tools/launcher</module>
     <module>tools/testkit</module>
     <module>tools/cli</module>
+    <module>tests/node</module>
     <module>tests/simulation</module>
     <module>tests/system</module>
   </modules>

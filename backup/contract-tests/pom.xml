@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>io.tidemark</groupId>
-      <artifactId>tidemark-api</artifactId>
+      <artifactId>tidemark-spi</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

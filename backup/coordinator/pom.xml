@@ -19,7 +19,7 @@
     </dependency>
     <dependency>
       <groupId>io.tidemark</groupId>
-      <artifactId>tidemark-metadata</artifactId>
+      <artifactId>tidemark-registry</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -9,7 +9,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tidemark-api</artifactId>
-  <description>Keys, ranges, timestamps, wire messages and the interfaces between a store and its backup.</description>
+  <description>Keys, ranges, timestamps and errors.</description>
 
   <dependencies>
     <dependency>

@@ -14,7 +14,12 @@
   <dependencies>
     <dependency>
       <groupId>io.tidemark</groupId>
-      <artifactId>tidemark-api</artifactId>
+      <artifactId>tidemark-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-spi</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -22,18 +27,4 @@
       <artifactId>rocksdbjni</artifactId>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <groupId>io.github.ascopes</groupId>
-        <artifactId>protobuf-maven-plugin</artifactId>
-        <configuration>
-          <importPaths>
-            <importPath>${project.basedir}/../../common/api/src/main/protobuf</importPath>
-          </importPaths>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

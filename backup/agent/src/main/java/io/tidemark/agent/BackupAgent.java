@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toMap;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
+import com.google.common.io.Closer;
 import com.google.common.util.concurrent.RateLimiter;
 import io.grpc.BindableService;
 import io.grpc.Deadline;
@@ -16,10 +17,12 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.ChangeFeed;
 import io.tidemark.api.feed.SnapshotSource;
 import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.metadata.topology.Member;
+import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.concurrent.Futures;
@@ -68,17 +71,31 @@ public final class BackupAgent implements AutoCloseable {
             () -> agents.values().forEach(agent -> agent.getFlushLoop().handleNewLeadership()));
   }
 
-  /** Starts an agent that uploads each of its segments directly. */
+  /**
+   * Starts an agent for a store, and makes it known to the coordinators: it registers the process
+   * as a node, unless the store has already done so with {@code metadata}.
+   */
   public static Closeable start(
       ServerContext context,
-      TaskRegistry registry,
+      MetadataClient metadata,
       ChangeFeed feed,
       SnapshotSource snapshotSource) {
-    return start(context, registry, feed, snapshotSource, List::of);
+    Closer parts = Closer.create();
+    if (!metadata.hasRegisteredServer()) {
+      parts.register(metadata.registerServer(context, MemberRole.NODE)::close);
+    }
+    parts.register(
+        start(
+            context,
+            TaskRegistry.of(metadata),
+            feed,
+            snapshotSource,
+            () -> metadata.getMembership().getCachedMembers(MemberRole.NODE)));
+    return parts;
   }
 
   /**
-   * Starts an agent for a store, and serves its API on the RPC port of {@code context}.
+   * Starts an agent without registering it, and serves its API on the RPC port of {@code context}.
    *
    * @param nodes returns, without I/O, the nodes whose agents may combine their uploads
    */

@@ -3,7 +3,7 @@ package io.tidemark.coordinator;
 import com.google.common.base.Ticker;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidemark.api.proto.TaskQueryGrpc;
-import io.tidemark.api.store.SourceStore;
+import io.tidemark.api.store.StoreAdapter;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.coordinator.admin.TaskAdminService;
 import io.tidemark.coordinator.admin.TaskQueryService;
@@ -82,15 +82,14 @@ public final class Coordinator implements AutoCloseable {
   }
 
   /**
-   * Starts a coordinator.
+   * Starts a coordinator for the store whose {@link StoreAdapter} serves the configuration.
    *
-   * @param sourceFactory opens the store that is backed up; the coordinator closes it
    * @param storeFactory opens a storage URL
    */
   public static Coordinator start(
-      ServerContext server,
-      Function<MetadataClient, SourceStore> sourceFactory,
-      Function<String, ObjectStore> storeFactory) {
+      ServerContext server, Function<String, ObjectStore> storeFactory) {
+
+    StoreAdapter adapter = StoreAdapter.loadAdapter(server.getConfig());
     MetadataClient metadata =
         MetadataClient.connectServer(server.getConfig(), MetadataClient.ELECTION_SESSION_TIMEOUT);
     return new Coordinator(
@@ -100,7 +99,7 @@ public final class Coordinator implements AutoCloseable {
             metadata,
             server.getChannelPool(),
             new StorageCache(storeFactory),
-            sourceFactory.apply(metadata)));
+            adapter.openSourceStore(server, metadata)));
   }
 
   /** Leaves the election first, so that a successor takes over without waiting for a timeout. */

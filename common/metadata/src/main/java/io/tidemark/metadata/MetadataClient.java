@@ -9,18 +9,11 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.metadata.election.Candidate;
 import io.tidemark.metadata.election.Election;
 import io.tidemark.metadata.election.ElectionListener;
-import io.tidemark.metadata.election.TimestampBound;
-import io.tidemark.metadata.task.TaskRegistry;
-import io.tidemark.metadata.task.TaskSpec;
-import io.tidemark.metadata.topology.GroupTable;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
-import io.tidemark.metadata.topology.RejoinMarker;
 import io.tidemark.metadata.topology.ServerRegistration;
-import io.tidemark.metadata.topology.ShutdownRecords;
 import io.tidemark.metadata.zookeeper.Document;
-import io.tidemark.metadata.zookeeper.DocumentDirectory;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.config.ClusterConfig;
@@ -29,6 +22,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,20 +47,16 @@ public final class MetadataClient implements AutoCloseable {
   private final ZooKeeperSession session;
   private final String clusterId;
   private final Membership membership;
-  private final ShutdownRecords shutdownRecords;
-  private final Document<GroupTable> groupTable;
-  private final TaskRegistry taskRegistry;
+  private final Map<Class<?>, Object> handles = new ConcurrentHashMap<>();
   private final ClusterVersion clusterVersion;
+  private volatile boolean hasRegisteredServer;
 
   private MetadataClient(
       ZooKeeperSession session, String clusterId, Document<ClusterIdentity> identity) {
     this.session = session;
     this.clusterId = clusterId;
     membership = new Membership(session);
-    groupTable = new Document<>(session, "/groups", GroupTable.class, GroupTable.EMPTY);
-    shutdownRecords = new ShutdownRecords(session);
     clusterVersion = new ClusterVersion(identity, membership, getElection(MemberRole.COMPACTOR));
-    taskRegistry = new TaskRegistry(session, clusterVersion::getActiveVersion);
   }
 
   /** Connects a short-lived client, such as a command, which fails quickly if ZooKeeper is down. */
@@ -140,7 +131,12 @@ public final class MetadataClient implements AutoCloseable {
     context
         .getRpcServer()
         .addRelay(context.getChannelPool(), address -> isRelayTarget(context.getConfig(), address));
+    hasRegisteredServer = true;
     return new ServerRegistration(context, membership, member, diskId);
+  }
+
+  public boolean hasRegisteredServer() {
+    return hasRegisteredServer;
   }
 
   /** A server of an earlier release would grant a relayed call the role of the relay. */
@@ -153,20 +149,17 @@ public final class MetadataClient implements AutoCloseable {
                 .anyMatch(member -> member.address().equals(address)));
   }
 
-  public Document<GroupTable> getGroupTable() {
-    return groupTable;
-  }
-
-  public TaskRegistry getTaskRegistry() {
-    return taskRegistry;
+  /** Returns the session, for the modules that define znodes of their own. */
+  public ZooKeeperSession getSession() {
+    return session;
   }
 
   /**
-   * Returns the tasks that compactors have seen, by incarnation. An entry outlives the task's
-   * removal until its retired objects are deleted.
+   * Returns this client's only instance of {@code type}, which {@code factory} creates at the first
+   * call. The callers thereby share its watches and caches.
    */
-  public DocumentDirectory<TaskSpec> getMaintainedTasks() {
-    return new DocumentDirectory<>(session, "/maintained-tasks", TaskSpec.class);
+  public <T> T getHandle(Class<T> type, Function<MetadataClient, T> factory) {
+    return type.cast(handles.computeIfAbsent(type, _ -> factory.apply(this)));
   }
 
   /** Returns the election among the processes of {@code role}. */
@@ -190,18 +183,6 @@ public final class MetadataClient implements AutoCloseable {
                         .map(leader -> context.getChannelPool().getChannel(name, leader.address()))
                         .map(channel -> RunProbe.isAnswering(channel, timeout))
                         .orElse(true));
-  }
-
-  public ShutdownRecords getShutdownRecords() {
-    return shutdownRecords;
-  }
-
-  public RejoinMarker getRejoinMarker() {
-    return new RejoinMarker(session);
-  }
-
-  public TimestampBound getTimestampBound() {
-    return new TimestampBound(session);
   }
 
   /**

@@ -8,7 +8,6 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.io.Closer;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.UnavailableException;
-import io.tidemark.metadata.topology.GroupTable;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
@@ -128,9 +127,9 @@ class IdentityTest {
           .atMost(TIMEOUT)
           .untilAsserted(
               () ->
-                  assertThatThrownBy(() -> addGroup(survivor))
+                  assertThatThrownBy(() -> writeDocument(survivor))
                       .isInstanceOf(UnavailableException.class));
-      assertThat(replacement.getGroupTable().readValue()).isEqualTo(GroupTable.EMPTY);
+      assertThat(replacement.openDocument("name", String.class, "").readValue()).isEmpty();
       assertThat(replacement.getMembership().readLiveNames()).isEmpty();
     }
 
@@ -138,13 +137,11 @@ class IdentityTest {
     await()
         .atMost(TIMEOUT)
         .ignoreException(UnavailableException.class)
-        .untilAsserted(() -> assertThat(addGroup(survivor).groups()).hasSize(1));
+        .untilAsserted(() -> assertThat(writeDocument(survivor)).isEqualTo("written"));
   }
 
-  private static GroupTable addGroup(MetadataClient client) {
-    return client
-        .getGroupTable()
-        .updateValue(_ -> GroupTable.EMPTY.withNewGroup(List.of("node-1"), "node-1"));
+  private static String writeDocument(MetadataClient client) {
+    return client.openDocument("name", String.class, "").updateValue(_ -> "written");
   }
 
   private static boolean isAnswered(ServerContext caller, ServerContext recipient) {

@@ -4,23 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
-import io.tidemark.api.Key;
-import io.tidemark.api.KeyRange;
-import io.tidemark.api.KeyRanges;
 import io.tidemark.api.ProtocolVersion;
-import io.tidemark.api.TaskName;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.metadata.election.Election;
 import io.tidemark.metadata.election.ElectionListener;
 import io.tidemark.metadata.election.Term;
-import io.tidemark.metadata.task.RegistryState;
-import io.tidemark.metadata.task.RestoreReservation;
-import io.tidemark.metadata.task.TaskRecord;
-import io.tidemark.metadata.task.TaskRegistry;
-import io.tidemark.metadata.task.TaskSpec;
-import io.tidemark.metadata.topology.GroupTable;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
@@ -31,17 +20,11 @@ import io.tidemark.runtime.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import org.apache.curator.test.TestingServer;
 import org.apache.zookeeper.ZooDefs.OpCode;
 import org.junit.jupiter.api.AfterEach;
@@ -145,73 +128,23 @@ class MetadataClientTest {
   }
 
   @Test
-  void registrySurvivesSerializationAndReachesWatchers() {
-    var notificationCount = new AtomicInteger();
-    second.getTaskRegistry().addListener(notificationCount::incrementAndGet);
-    TaskSpec spec = createSpec("ledger");
-    first.getTaskRegistry().registerTask(spec);
-    RegistryState expected =
-        first
-            .getTaskRegistry()
-            .reserveRestore(
-                new RestoreReservation("r", spec.ranges().complement(), spec.incarnation(), 5));
-
-    await()
-        .atMost(TIMEOUT)
-        .until(
-            () ->
-                second.getTaskRegistry().getCachedState().equals(expected)
-                    && notificationCount.get() > 0);
-    assertThat(second.getTaskRegistry().readState()).isEqualTo(expected);
-  }
-
-  @Test
   void updateThatChangesNothingIsNotDecidedOnAStaleRead() {
+    Document<String> document = first.openDocument("name", String.class, "");
+    Document<String> rival = second.openDocument("name", String.class, "");
     // The znode is absent in the first round, and exists in the second.
-    for (String node : List.of("node-1", "node-2")) {
+    for (String newValue : List.of("a", "b")) {
       var isFirstAttempt = new AtomicBoolean(true);
-      GroupTable result =
-          first
-              .getGroupTable()
-              .updateValue(
-                  table -> {
-                    if (isFirstAttempt.getAndSet(false)) {
-                      second
-                          .getGroupTable()
-                          .updateValue(_ -> table.withNewGroup(List.of(node), node));
-                    }
-                    return table;
-                  });
+      String result =
+          document.updateValue(
+              value -> {
+                if (isFirstAttempt.getAndSet(false)) {
+                  rival.updateValue(_ -> newValue);
+                }
+                return value;
+              });
 
-      assertThat(result.listGroupsOn(node)).hasSize(1);
+      assertThat(result).isEqualTo(newValue);
     }
-  }
-
-  @Test
-  void concurrentRegistrationsOfOneNameHaveOneWinner() throws Exception {
-    List<Callable<RegistryState>> registrations = new ArrayList<>();
-    for (int index = 0; index < 12; index++) {
-      TaskRegistry registry = (index % 2 == 0 ? first : second).getTaskRegistry();
-      TaskSpec spec = createSpec("task-" + index / 4);
-      registrations.add(() -> registry.registerTask(spec));
-    }
-    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      assertThat(executor.invokeAll(registrations))
-          .filteredOn(future -> future.state() == Future.State.SUCCESS)
-          .hasSize(3);
-    }
-    assertThat(first.getTaskRegistry().readState().tasks())
-        .extracting(TaskRecord::registryVersion)
-        .containsExactly(1L, 2L, 3L);
-  }
-
-  @Test
-  void groupTableSurvivesSerialization() {
-    GroupTable expected =
-        first
-            .getGroupTable()
-            .updateValue(_ -> GroupTable.EMPTY.withNewGroup(List.of("a", "b", "c"), "b"));
-    assertThat(second.getGroupTable().readValue()).isEqualTo(expected);
   }
 
   @Test
@@ -235,14 +168,12 @@ class MetadataClientTest {
   }
 
   @Test
-  void successorHasHigherEpochAndFencesTheTimestampBound() {
+  void successorHasHigherEpochAndEndsTheOldTerm() {
     var firstListener = new RecordingListener();
     var secondListener = new RecordingListener();
     try (var _ = first.getElection(MemberRole.PLACEMENT).joinElection("first", firstListener)) {
       Term oldTerm = firstListener.awaitTerm(0);
       assertThat(oldTerm.confirmLeadership()).isTrue();
-      assertThat(first.getTimestampBound().raiseBound(oldTerm, 100)).isTrue();
-      assertThat(first.getTimestampBound().raiseBound(oldTerm, 50)).isTrue();
     }
     try (var _ = second.getElection(MemberRole.PLACEMENT).joinElection("second", secondListener)) {
       Term oldTerm = firstListener.endedTerms.getFirst();
@@ -251,8 +182,6 @@ class MetadataClientTest {
       assertThat(first.getElection(MemberRole.PLACEMENT).readLeader())
           .contains(new Election.Leader("second", newTerm.getEpoch()));
       assertThat(oldTerm.confirmLeadership()).isFalse();
-      assertThat(first.getTimestampBound().raiseBound(oldTerm, 200)).isFalse();
-      assertThat(second.getTimestampBound().readBound()).isEqualTo(100);
     }
   }
 
@@ -294,7 +223,7 @@ class MetadataClientTest {
       await()
           .atMost(TIMEOUT)
           .ignoreException(UnavailableException.class)
-          .until(() -> client.getGroupTable().readValue().equals(GroupTable.EMPTY));
+          .until(() -> client.openDocument("name", String.class, "").readValue().isEmpty());
       assertThat(proxy.getForwardedOpCodes()).containsSubsequence(OpCode.sync, OpCode.getData);
     }
   }
@@ -306,19 +235,6 @@ class MetadataClientTest {
       assertThat(session.listChildren("/")).contains("cluster");
       assertThat(session.getCurator().getZookeeperClient().getZooKeeper().getSaslClient()).isNull();
     }
-  }
-
-  @Test
-  void storesGroupTableOfThreeThousandNodes() {
-    GroupTable table = GroupTable.EMPTY;
-    for (int index = 0; index < 3000; index++) {
-      List<String> replicas =
-          IntStream.range(index, index + 3).mapToObj("node-%027d"::formatted).toList();
-      table = table.withNewGroup(replicas, replicas.getFirst());
-    }
-    GroupTable expected = table;
-    first.getGroupTable().updateValue(_ -> expected);
-    assertThat(second.getGroupTable().readValue()).isEqualTo(expected);
   }
 
   private ZooKeeperSession openSession() {
@@ -336,21 +252,5 @@ class MetadataClientTest {
         ClusterConfig.create(clusterId, List.of(server.getConnectString()), List.of(), List.of()),
         TIMEOUT,
         TIMEOUT);
-  }
-
-  private static TaskSpec createSpec(String name) {
-    var ranges =
-        KeyRanges.of(
-            new KeyRange(Key.MINIMUM, Key.parseHex("00")),
-            new KeyRange(Key.parseHex("ff"), Key.MAXIMUM));
-    return new TaskSpec(
-        new TaskName(name),
-        IncarnationId.generate(),
-        "s3://bucket/prefix",
-        100,
-        ranges,
-        Duration.ofMillis(1500),
-        Duration.ofDays(35),
-        "/etc/keyset.json");
   }
 }

@@ -9,9 +9,9 @@ import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
-import io.tidemark.api.proto.GroupAdminResponse;
-import io.tidemark.api.proto.NodeAdminGrpc;
-import io.tidemark.api.proto.SplitRegionRequest;
+import io.tidemark.api.proto.DutyProbeGrpc;
+import io.tidemark.api.proto.ProbeDutiesRequest;
+import io.tidemark.api.proto.ProbeDutiesResponse;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
 import io.tidemark.runtime.rpc.Role;
@@ -131,15 +131,15 @@ class ServerContextTest {
 
   private void addHandler(Runnable handler) {
     var service =
-        new NodeAdminGrpc.NodeAdminImplBase() {
+        new DutyProbeGrpc.DutyProbeImplBase() {
           @Override
-          public void splitRegion(
-              SplitRegionRequest request, StreamObserver<GroupAdminResponse> observer) {
+          public void probeDuties(
+              ProbeDutiesRequest request, StreamObserver<ProbeDutiesResponse> observer) {
             RpcErrors.respond(
                 observer,
                 () -> {
                   handler.run();
-                  return GroupAdminResponse.getDefaultInstance();
+                  return ProbeDutiesResponse.getDefaultInstance();
                 });
           }
         };
@@ -152,8 +152,8 @@ class ServerContextTest {
 
   private void callAddress(String address) {
     var stub =
-        NodeAdminGrpc.newBlockingStub(channels.getChannel(address)).withDeadlineAfter(TIMEOUT);
-    RpcErrors.call(() -> stub.splitRegion(SplitRegionRequest.getDefaultInstance()));
+        DutyProbeGrpc.newBlockingStub(channels.getChannel(address)).withDeadlineAfter(TIMEOUT);
+    RpcErrors.call(() -> stub.probeDuties(ProbeDutiesRequest.getDefaultInstance()));
   }
 
   private HttpResponse<String> requestHealth() throws IOException, InterruptedException {

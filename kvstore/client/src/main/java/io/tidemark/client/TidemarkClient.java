@@ -32,13 +32,11 @@ import java.util.function.Consumer;
 public final class TidemarkClient implements AutoCloseable {
   private final ClientContext context;
   private final ClusterAdmin admin;
-  private final ChannelPool channels;
   private final Runnable releaseChannels;
 
   private TidemarkClient(ClusterConfig config, ChannelPool channels, Runnable releaseChannels) {
     this.context = ClientContext.open(config, channels);
     this.admin = new ClusterAdmin(context.routes(), channels, config.client().operationTimeout());
-    this.channels = channels;
     this.releaseChannels = releaseChannels;
   }
 
@@ -156,11 +154,6 @@ public final class TidemarkClient implements AutoCloseable {
 
   public ClusterAdmin getAdmin() {
     return admin;
-  }
-
-  /** Returns this cluster as the target of a restore. */
-  public ClusterRestoreTarget getRestoreTarget() {
-    return new ClusterRestoreTarget(this, channels, context.config().operationTimeout());
   }
 
   public TimestampClient getTimestampClient() {

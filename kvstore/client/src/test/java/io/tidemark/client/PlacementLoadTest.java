@@ -13,6 +13,7 @@ import io.tidemark.api.Route;
 import io.tidemark.api.proto.KvError;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.LockInfo;
+import io.tidemark.runtime.concurrent.Deadlines;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +77,10 @@ class PlacementLoadTest {
     cluster.beforeListRoutes = lookupCount::incrementAndGet;
     var ranges = KeyRanges.of(KeyRange.ofUtf8("a", "b"), KeyRange.ofUtf8("k", "p"));
 
-    assertThat(client.getRestoreTarget().locateRanges(ranges))
+    assertThat(
+            client
+                .getRouteCache()
+                .locateRanges(ranges, Deadlines.createDeadline(Duration.ofSeconds(60))))
         .map(Route::toMessage)
         .containsExactly(
             FakeCluster.createRoute("a", "b", 1),

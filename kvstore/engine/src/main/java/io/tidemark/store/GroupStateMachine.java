@@ -2,7 +2,6 @@ package io.tidemark.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.tidemark.api.DamagedFileException;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
@@ -21,6 +20,7 @@ import io.tidemark.api.proto.ForgetTransactionRequest;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.LockInfo;
+import io.tidemark.protocol.DamagedFileException;
 import io.tidemark.store.maintenance.GarbageCollector;
 import io.tidemark.store.move.MoveCommandIterator;
 import io.tidemark.store.move.OutgoingMoves;

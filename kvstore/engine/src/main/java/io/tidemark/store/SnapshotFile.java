@@ -1,8 +1,8 @@
 package io.tidemark.store;
 
 import com.google.common.primitives.Ints;
-import io.tidemark.api.DamagedFileException;
 import io.tidemark.api.GroupId;
+import io.tidemark.protocol.DamagedFileException;
 import io.tidemark.store.proto.GroupSnapshot;
 import java.io.IOException;
 import java.nio.ByteBuffer;

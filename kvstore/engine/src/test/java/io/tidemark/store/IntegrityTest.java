@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
-import io.tidemark.api.DamagedFileException;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.protocol.DamagedFileException;
 import io.tidemark.store.proto.ComputeDigest;
 import io.tidemark.store.proto.RowPosition;
 import io.tidemark.store.storage.SstFiles;

@@ -2,7 +2,6 @@ package io.tidemark.node;
 
 import com.google.common.io.Closer;
 import io.grpc.Channel;
-import io.tidemark.api.restore.RestoreSink;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.topology.Member;
@@ -16,7 +15,6 @@ import io.tidemark.node.bootstrap.MetadataRebuildService.LocalReplicas;
 import io.tidemark.node.bootstrap.NodeInventories;
 import io.tidemark.node.feed.FloorClient;
 import io.tidemark.node.feed.FloorService;
-import io.tidemark.node.feed.StoreFeed;
 import io.tidemark.node.feed.TimestampCloser;
 import io.tidemark.node.group.AssignmentReconciler;
 import io.tidemark.node.group.CommittedMembers;
@@ -36,10 +34,9 @@ import io.tidemark.node.move.MoveTargetClient;
 import io.tidemark.node.move.MoveTargetService;
 import io.tidemark.node.move.RegionMover;
 import io.tidemark.node.peer.PeerLeaderCaller;
-import io.tidemark.node.restore.GroupRestoreService;
-import io.tidemark.node.restore.StoreRestoreSink;
 import io.tidemark.placement.HeartbeatSender;
 import io.tidemark.placement.LedGroup;
+import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.replication.RaftReplicaHost;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaHost;
@@ -70,12 +67,15 @@ public final class Node implements Closeable {
   private final Closer parts;
   private final TidemarkClient client;
   private final HostedGroups groups;
-  private final StoreFeed feed;
-  private final StoreRestoreSink restoreSink;
+  private final TimestampCloser closer;
   private final FileReplicator fileReplicator = new FileReplicator(this::findChannel);
 
   private Node(
-      ServerContext context, MetadataClient metadata, Map<String, String> labels, Closer parts)
+      ServerContext context,
+      MetadataClient metadata,
+      Map<String, String> labels,
+      BackupHooks hooks,
+      Closer parts)
       throws IOException {
     this.context = context;
     this.config = context.getConfig();
@@ -92,7 +92,7 @@ public final class Node implements Closeable {
 
     ReplicaHost replicaHost = startReplicaHost(directory);
     var origin = new DiskOrigin(context.getDataDirectory(), replicaHost, metadata);
-    if (!metadata.getGroupTable().readValue().groups().isEmpty()) {
+    if (!StoreMetadata.of(metadata).getGroupTable().readValue().groups().isEmpty()) {
       origin.verifyDisk();
     }
     var removalCheck = new RemovalCheck(name, new CommittedMembers(this::findChannel));
@@ -110,26 +110,18 @@ public final class Node implements Closeable {
     context.getHttpEndpoint().addHealthCheck("replicas", supervisor::hasRecovered);
     var probe = new PeerProbe(name, this::findChannel);
     startComparer(supervisor, probe);
-    parts.register(new AssignmentReconciler(name, groups, metadata, config.store(), probe)::close);
+    parts.register(
+        new AssignmentReconciler(
+                name, groups, metadata, config.store(), probe, hooks::failLiveTasks)
+            ::close);
 
-    TimestampCloser closer = startCloser();
+    closer = startCloser();
     var maintenance = new NodeMaintenance(context, metadata, groups, closer, client);
     parts.register(maintenance::close);
-    feed =
-        new StoreFeed(
-            groups,
-            closer,
-            config.store().historyWindow(),
-            maintenance::getProjectedBacklogLimitBytes);
-    restoreSink = new StoreRestoreSink(groups, client.getRestoreTarget(), fileReplicator);
-    context
-        .getRpcServer()
-        .addService(
-            new GroupRestoreService(groups, restoreSink, context.getDiskReserve()), Role.ADMIN);
     startKvService();
     startAdminServices(
         startHeartbeats(),
-        startMonitor(probe),
+        startMonitor(probe, hooks),
         new LocalReplicas(name, origin, replicaHost, groups));
 
     parts.register(() -> replicaHost.transferAllLeaderships(HANDOFF_TIMEOUT));
@@ -141,23 +133,27 @@ public final class Node implements Closeable {
    * @param labels the node's failure domains; see {@link Member#labels}
    */
   public static Node start(
-      ServerContext context, MetadataClient metadata, Map<String, String> labels)
+      ServerContext context, MetadataClient metadata, Map<String, String> labels, BackupHooks hooks)
       throws IOException {
     Closer parts = Closer.create();
     try {
-      return new Node(context, metadata, labels, parts);
+      return new Node(context, metadata, labels, hooks, parts);
     } catch (IOException | RuntimeException e) {
       parts.close();
       throw e;
     }
   }
 
-  public RestoreSink getRestoreSink() {
-    return restoreSink;
+  public TidemarkClient getClient() {
+    return client;
   }
 
-  public StoreFeed getFeed() {
-    return feed;
+  public TimestampCloser getTimestampCloser() {
+    return closer;
+  }
+
+  public FileReplicator getFileReplicator() {
+    return fileReplicator;
   }
 
   public HostedGroups getGroups() {
@@ -204,7 +200,7 @@ public final class Node implements Closeable {
         service,
         new FloorClient(
             service,
-            metadata.getGroupTable(),
+            StoreMetadata.of(metadata).getGroupTable(),
             this::findChannel,
             config.store().lockPushTimeout()));
   }
@@ -223,11 +219,11 @@ public final class Node implements Closeable {
     return heartbeats;
   }
 
-  private Slowness startMonitor(PeerProbe probe) {
+  private Slowness startMonitor(PeerProbe probe, BackupHooks hooks) {
     var slowness = new Slowness(config.store().leaderReturnDelay());
     var monitor =
         new ProgressMonitor(
-            groups, probe, slowness, config.store().electionTimeout(), feed::getUploadAges);
+            groups, probe, slowness, config.store().electionTimeout(), hooks::getUploadAges);
     // Virtual threads that wait for a stalled disk inside RocksDB can occupy every carrier.
     Thread.Builder platformThread = Thread.ofPlatform().name("progress-monitor").daemon();
     parts.register(
@@ -237,7 +233,8 @@ public final class Node implements Closeable {
 
   private void startAdminServices(
       HeartbeatSender heartbeats, Slowness slowness, LocalReplicas localReplicas) {
-    var caller = new PeerLeaderCaller(metadata.getGroupTable(), this::findChannel);
+    var caller =
+        new PeerLeaderCaller(StoreMetadata.of(metadata).getGroupTable(), this::findChannel);
     var inventories = new NodeInventories(this::findChannel);
     var initializer =
         new ClusterInitializer(metadata, caller, inventories, config.store().groupsPerNode());
@@ -245,7 +242,10 @@ public final class Node implements Closeable {
         .getRpcServer()
         .addService(
             new MetadataRebuildService(
-                localReplicas, metadata.getGroupTable(), initializer, inventories),
+                localReplicas,
+                StoreMetadata.of(metadata).getGroupTable(),
+                initializer,
+                inventories),
             Role.ADMIN);
     var service =
         new NodeAdminService(
@@ -254,7 +254,7 @@ public final class Node implements Closeable {
             new GroupAdministrator(
                 context.getName(),
                 groups,
-                metadata.getGroupTable(),
+                StoreMetadata.of(metadata).getGroupTable(),
                 slowness,
                 context.getChannelPool()));
     context.getRpcServer().addService(service, Role.ADMIN, NodeAdminService.METHOD_ROLES);

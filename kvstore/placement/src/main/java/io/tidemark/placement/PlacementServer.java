@@ -14,6 +14,7 @@ import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
 import io.tidemark.metadata.watchdog.NodeSample;
 import io.tidemark.metadata.watchdog.TermWatchdog;
+import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.placement.routing.RoutingTable;
 import io.tidemark.placement.timestamp.BoundCopy;
 import io.tidemark.runtime.ServerContext;
@@ -23,6 +24,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The placement role of a process: a candidate in the election that serves while it leads. */
@@ -34,6 +36,7 @@ public final class PlacementServer implements AutoCloseable {
   private static final Duration INDEX_PAUSE = Duration.ofMillis(10);
 
   private final ServerContext context;
+  private final Predicate<MetadataClient> restoreCheck;
   private final MetadataClient metadata;
   private final TidemarkClient client;
   private final AtomicReference<@Nullable PlacementTerm> currentTerm = new AtomicReference<>();
@@ -46,8 +49,13 @@ public final class PlacementServer implements AutoCloseable {
   private final BoundCopy boundCopy;
   private final Candidate candidate;
 
-  /** Connects to the metadata servers, adds the service and joins the election. */
-  public PlacementServer(ServerContext context) {
+  /**
+   * Connects to the metadata servers, adds the service and joins the election.
+   *
+   * @param restoreCheck reads whether a restore is running, which suspends region moves
+   */
+  public PlacementServer(ServerContext context, Predicate<MetadataClient> restoreCheck) {
+    this.restoreCheck = restoreCheck;
     this.context = context;
     metadata =
         MetadataClient.connectServer(context.getConfig(), MetadataClient.ELECTION_SESSION_TIMEOUT);
@@ -85,7 +93,9 @@ public final class PlacementServer implements AutoCloseable {
                 Role.ADMIN,
                 PlacementGrpc.getRemoveNodeMethod(),
                 Role.ADMIN));
-    boundCopy = new BoundCopy(context.getDataDirectory(), metadata.getTimestampBound()::readBound);
+    boundCopy =
+        new BoundCopy(
+            context.getDataDirectory(), StoreMetadata.of(metadata).getTimestampBound()::readBound);
     candidate = metadata.joinElection(context, MemberRole.PLACEMENT, new TermListener());
   }
 
@@ -140,7 +150,8 @@ public final class PlacementServer implements AutoCloseable {
               context,
               routingTable,
               boundCopy.readBound(),
-              duties));
+              duties,
+              () -> restoreCheck.test(metadata)));
       PlacementMetrics.IS_LEADER.set(1);
     }
 

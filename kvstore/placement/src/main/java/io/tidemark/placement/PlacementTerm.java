@@ -5,8 +5,9 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.client.admin.ClusterAdmin;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.election.Term;
-import io.tidemark.metadata.election.TimestampBound;
 import io.tidemark.placement.fleet.FleetController;
+import io.tidemark.placement.metadata.StoreMetadata;
+import io.tidemark.placement.metadata.TimestampBound;
 import io.tidemark.placement.routing.RoutingTable;
 import io.tidemark.placement.timestamp.TimestampOracle;
 import io.tidemark.runtime.ServerContext;
@@ -14,6 +15,7 @@ import io.tidemark.runtime.concurrent.PeriodicTask;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,9 +46,10 @@ final class PlacementTerm implements AutoCloseable {
       ServerContext context,
       RoutingTable routingTable,
       long predecessorBoundTs,
-      PlacementDuties duties) {
+      PlacementDuties duties,
+      BooleanSupplier restoreCheck) {
     this.term = term;
-    bound = metadata.getTimestampBound();
+    bound = StoreMetadata.of(metadata).getTimestampBound();
     OptionalLong releasedTs = bound.readReleasedTs(predecessorBoundTs);
     OptionalLong renewalNanos = term.findPredecessorNanos();
     oracle =
@@ -58,7 +61,7 @@ final class PlacementTerm implements AutoCloseable {
             releasedTs.isEmpty() && renewalNanos.isPresent()
                 ? renewalNanos.getAsLong() + LEASE_DURATION.toNanos()
                 : System.nanoTime());
-    fleet = new FleetController(metadata, routingTable, admin, context);
+    fleet = new FleetController(metadata, routingTable, admin, context, restoreCheck);
     leaseRenewal =
         PeriodicTask.start(
             "timestamp-lease",

@@ -17,8 +17,9 @@ import io.tidemark.api.proto.ReportGroupsRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.routing.PlacementClient;
 import io.tidemark.metadata.MetadataClient;
-import io.tidemark.metadata.election.TimestampBound;
 import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.placement.metadata.StoreMetadata;
+import io.tidemark.placement.metadata.TimestampBound;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.ServerSettings;
 import io.tidemark.runtime.concurrent.Deadlines;
@@ -44,7 +45,7 @@ class PlacementServerTest {
 
   @Test
   void successorContinuesTheTimestampsAndRebuildsTheRoutes() throws Exception {
-    try (TestingServer zooKeeper = startZooKeeper();
+    try (TestingServer zooKeeper = startZooKeeper(directory);
         ServerContext first = openContext("placement-1", zooKeeper);
         ServerContext second = openContext("placement-2", zooKeeper)) {
       List<String> addresses = List.of(second.getAdvertisedAddress(), first.getAdvertisedAddress());
@@ -55,15 +56,15 @@ class PlacementServerTest {
           ServerContext node = openContext("node-1", zooKeeper);
           var _ = new HeartbeatSender(node, metadata.getMembership(), () -> List.of(GROUP))) {
         long firstTs;
-        try (var _ = new PlacementServer(first)) {
+        try (var _ = new PlacementServer(first, _ -> false)) {
           firstTs = client.fetchTimestamp();
           assertThat(fetchGroup(client)).isEqualTo(GROUP.group());
         }
-        TimestampBound bound = metadata.getTimestampBound();
+        TimestampBound bound = StoreMetadata.of(metadata).getTimestampBound();
         long boundTs = bound.readBound();
         long releasedTs = bound.readReleasedTs(boundTs).orElseThrow();
 
-        try (var _ = new PlacementServer(second)) {
+        try (var _ = new PlacementServer(second, _ -> false)) {
           long secondTs = client.fetchTimestamp();
 
           assertThat(releasedTs).isStrictlyBetween(firstTs, secondTs).isLessThan(boundTs);
@@ -77,7 +78,7 @@ class PlacementServerTest {
 
   @Test
   void standbyServesTheRoutesWithoutAHeartbeatInItsTerm() throws Exception {
-    try (TestingServer zooKeeper = startZooKeeper();
+    try (TestingServer zooKeeper = startZooKeeper(directory);
         ServerContext leader = openContext("placement-1", zooKeeper);
         ServerContext standby = openContext("placement-2", zooKeeper);
         ServerContext node = openContext("node-1", zooKeeper);
@@ -85,11 +86,11 @@ class PlacementServerTest {
         var client =
             TidemarkClient.connect(
                 createConfig(zooKeeper, List.of(standby.getAdvertisedAddress())))) {
-      var leaderServer = new PlacementServer(leader);
+      var leaderServer = new PlacementServer(leader, _ -> false);
       await()
           .atMost(Duration.ofMinutes(1))
           .until(() -> metadata.getElection(MemberRole.PLACEMENT).readLeader().isPresent());
-      try (var _ = new PlacementServer(standby)) {
+      try (var _ = new PlacementServer(standby, _ -> false)) {
         var standbyStub =
             PlacementGrpc.newBlockingStub(
                 node.getChannelPool().getChannel(standby.getAdvertisedAddress()));
@@ -110,17 +111,17 @@ class PlacementServerTest {
 
   @Test
   void standbyRevealsLeaderWhoseAddressIsNotConfigured() throws Exception {
-    try (TestingServer zooKeeper = startZooKeeper();
+    try (TestingServer zooKeeper = startZooKeeper(directory);
         ServerContext leader = openContext("placement-1", zooKeeper);
         ServerContext standby = openContext("placement-2", zooKeeper);
-        var _ = new PlacementServer(leader);
+        var _ = new PlacementServer(leader, _ -> false);
         var metadata = MetadataClient.connect(leader.getConfig())) {
       await()
           .atMost(Duration.ofMinutes(1))
           .until(() -> metadata.getElection(MemberRole.PLACEMENT).readLeader().isPresent());
       List<String> addresses = List.of(standby.getAdvertisedAddress());
       ClusterConfig config = createConfig(zooKeeper, addresses);
-      try (var _ = new PlacementServer(standby);
+      try (var _ = new PlacementServer(standby, _ -> false);
           var channels = new ChannelPool(config);
           var client = TidemarkClient.connect(config, channels);
           ServerContext node = openContext("node-1", zooKeeper);
@@ -133,9 +134,9 @@ class PlacementServerTest {
 
   @Test
   void callLeavesASilentServerAsSoonAsAnotherLeads() throws Exception {
-    try (TestingServer zooKeeper = startZooKeeper();
+    try (TestingServer zooKeeper = startZooKeeper(directory);
         ServerContext leader = openContext("placement-1", zooKeeper);
-        var _ = new PlacementServer(leader);
+        var _ = new PlacementServer(leader, _ -> false);
         var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         var channels = new ChannelPool(leader.getConfig())) {
       String address = leader.getAdvertisedAddress();
@@ -170,7 +171,7 @@ class PlacementServerTest {
     return server.reportGroups(request.build()).getRejectedGroupsCount() < request.getGroupsCount();
   }
 
-  private TestingServer startZooKeeper() throws Exception {
+  static TestingServer startZooKeeper(Path directory) throws Exception {
     Map<String, Object> properties = Map.of("clientPortAddress", "127.0.0.1");
     var instance =
         new InstanceSpec(

@@ -15,6 +15,7 @@ import io.tidemark.api.feed.ChangeFeed;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.feed.Watermark;
 import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.ServerSettings;
 import io.tidemark.runtime.config.ClusterConfig;
@@ -51,11 +52,12 @@ class BrokenFeedIT {
         var _ =
             BackupAgent.start(
                 context,
-                metadata.getTaskRegistry(),
+                TaskRegistry.of(metadata),
                 new LateRecordFeed(task.get("start_ts").asLong() + 1, new AtomicLong()),
                 (_, _, _, _) -> {
                   throw new AssertionError("the base snapshot is complete");
-                })) {
+                },
+                List::of)) {
       waitUntil(
           "a failed checkpoint",
           () -> Files.readString(checkpoint).contains("\"state\":\"failed\""));

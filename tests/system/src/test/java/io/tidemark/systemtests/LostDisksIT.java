@@ -25,7 +25,8 @@ import io.tidemark.client.admin.RegionLocation;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
-import io.tidemark.metadata.topology.ReplicaProgress;
+import io.tidemark.placement.metadata.ReplicaProgress;
+import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.TaskFaultFixture;
 import java.io.IOException;
@@ -138,9 +139,7 @@ class LostDisksIT {
       replaceDirectory(
           fixture.cluster.getDataDirectory(node.name()).resolve(group),
           oldDisks.resolve(node.name(), group));
-      fixture
-          .metadata
-          .getMembership()
+      StoreMetadata.of(fixture.metadata)
           .writeReplicaProgress(node.name(), new ReplicaProgress(Map.of()));
     }
     fixture.cluster.startCluster();
@@ -172,7 +171,7 @@ class LostDisksIT {
       waitUntil(
           "the progress of " + node,
           () ->
-              fixture.metadata.getMembership().readReplicaProgress(node).durableIndexes().size()
+              StoreMetadata.of(fixture.metadata).readReplicaProgress(node).durableIndexes().size()
                   == nodes.size());
     }
     nodes.forEach(fixture.cluster::killProcess);

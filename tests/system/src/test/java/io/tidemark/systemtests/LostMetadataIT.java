@@ -11,9 +11,10 @@ import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
 import io.tidemark.metadata.server.MetadataServer;
-import io.tidemark.metadata.topology.GroupAssignment;
-import io.tidemark.metadata.topology.GroupTable;
 import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.placement.metadata.GroupAssignment;
+import io.tidemark.placement.metadata.GroupTable;
+import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.TaskFaultFixture;
 import java.io.IOException;
@@ -73,7 +74,7 @@ class LostMetadataIT {
   void groupThatTheTableHasLostKeepsItsIdAndRebuildRecoversIt(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
     try (var fixture = new TaskFaultFixture(directory, new ClusterOptions().setRegionCount(12))) {
-      Document<GroupTable> groupTable = fixture.metadata.getGroupTable();
+      Document<GroupTable> groupTable = StoreMetadata.of(fixture.metadata).getGroupTable();
       List<GroupAssignment> groups = groupTable.readValue().groups();
       GroupAssignment lost = groups.getLast();
 

@@ -13,6 +13,7 @@ import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.systemtests.fixture.Cli;
@@ -156,7 +157,9 @@ class MaintenanceIT {
     ClusterConfig config = harness.getSource().loadConfig();
     try (var tasks = TaskAdminClient.connect(config);
         var metadata = MetadataClient.connect(config)) {
-      await().atMost(TIMEOUT).until(() -> !metadata.getMaintainedTasks().readValues().isEmpty());
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> !TaskRegistry.of(metadata).getMaintainedTasks().readValues().isEmpty());
       harness.getSource().stopProcess("compactor-1");
       harness.getSource().stopProcess("compactor-2");
       harness.waitForCheckpoint();
@@ -167,7 +170,9 @@ class MaintenanceIT {
 
       harness.getSource().startProcess("compactor-1");
 
-      await().atMost(TIMEOUT).until(() -> metadata.getMaintainedTasks().readValues().isEmpty());
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> TaskRegistry.of(metadata).getMaintainedTasks().readValues().isEmpty());
       assertThat(openBackup().window().getRetirementsList()).isEmpty();
       assertThat(countSegments()).isLessThan(segmentCount);
       runBackupCommand("verify").assertSuccess();

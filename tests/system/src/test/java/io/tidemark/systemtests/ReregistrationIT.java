@@ -15,6 +15,7 @@ import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.client.admin.ClusterAdmin;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.metadata.task.RegistryState;
+import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.scan.ScanTotals;
 import io.tidemark.restore.sort.SortResources;
@@ -78,7 +79,7 @@ class ReregistrationIT {
     waitUntil(
         "retention to pass every removed task",
         () -> {
-          RegistryState registry = fixture.metadata.getTaskRegistry().readState();
+          RegistryState registry = TaskRegistry.of(fixture.metadata).readState();
           return registry.tasks().size() == 1
               && Math.min(registry.retentionTs(), registry.gcTs()) > endTs;
         });

@@ -66,7 +66,7 @@ class RestoreCommitIT {
             new LedgerBackupGenerator(2, 10, load, 1).generateBackup(storage, TASK).layout(),
             null);
     client = TidemarkClient.connect(fixture.getCluster().loadConfig());
-    driver = new RestoreDriver(fixture.getCluster().loadConfig(), client.getRestoreTarget());
+    driver = new RestoreDriver(fixture.getCluster().loadConfig());
   }
 
   @AfterEach

@@ -67,7 +67,7 @@ class RestoreFaultsIT {
             new LedgerBackupGenerator(20, 1000, load, 1).generateBackup(storage, TASK).layout(),
             null);
     client = TidemarkClient.connect(cluster.loadConfig());
-    driver = new RestoreDriver(cluster.loadConfig(), client.getRestoreTarget());
+    driver = new RestoreDriver(cluster.loadConfig());
   }
 
   @AfterAll

@@ -49,7 +49,7 @@ class SnapshotRestoreIT {
     LocalCluster cluster = fixture.getCluster();
     storage = cluster.openStorage();
     client = TidemarkClient.connect(cluster.loadConfig());
-    driver = new RestoreDriver(cluster.loadConfig(), client.getRestoreTarget());
+    driver = new RestoreDriver(cluster.loadConfig());
   }
 
   @AfterEach

@@ -31,6 +31,7 @@ import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
 import io.tidemark.metadata.election.Election;
+import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.TaskFaultFixture;
 import io.tidemark.testkit.storage.StorageFault;
@@ -226,7 +227,7 @@ class StallDiagnosisIT {
 
   @Test
   void reportsFailedAndRefusesToResume() {
-    fixture.metadata.getTaskRegistry().failTask(layout.incarnation(), "backlog limit");
+    TaskRegistry.of(fixture.metadata).failTask(layout.incarnation(), "backlog limit");
 
     assertThat(
             waitForBlocker(Reason.FAILED, blocker -> blocker.getDetail().equals("backlog limit"))

@@ -12,6 +12,7 @@ import io.tidemark.archive.storage.S3Settings;
 import io.tidemark.coordinator.client.TaskOptions;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.TaskFaultFixture;
 import io.tidemark.testkit.storage.StorageFault;
@@ -91,7 +92,7 @@ class WrongLocationIT {
     String owner = fixture.waitForElection().name();
     String standby = owner.equals("coordinator-1") ? "coordinator-2" : "coordinator-1";
     // With every checkpoint in the copy, the standby can claim each task there.
-    for (TaskRecord task : fixture.metadata.getTaskRegistry().readState().tasks()) {
+    for (TaskRecord task : TaskRegistry.of(fixture.metadata).readState().tasks()) {
       copyCheckpoint(new BackupLayout(task.getName(), task.getIncarnation()));
     }
     moveToWrongLocation(standby);
@@ -108,7 +109,7 @@ class WrongLocationIT {
   @Test
   void removalThatAnOwnerWritesToACopyIsAcknowledgedOnlyOnceTheOriginalHasIt() {
     // An owner resigns if it misses uploads, so no task may upload.
-    for (TaskRecord task : fixture.metadata.getTaskRegistry().readState().tasks()) {
+    for (TaskRecord task : TaskRegistry.of(fixture.metadata).readState().tasks()) {
       fixture.tasks.removeTask(task.getName(), TaskFaultFixture.TIMEOUT);
     }
     BackupLayout layout = fixture.startTask(new TaskName("removed"), FLUSH_INTERVAL);

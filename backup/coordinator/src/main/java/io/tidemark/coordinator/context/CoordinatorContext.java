@@ -17,7 +17,7 @@ public record CoordinatorContext(
     SourceStore sourceStore) {
 
   public TaskRegistry getRegistry() {
-    return metadata.getTaskRegistry();
+    return TaskRegistry.of(metadata);
   }
 
   /** Returns every registered node. One that has lost its ZooKeeper session can still report. */

@@ -45,7 +45,7 @@ public final class StatusReader {
   /** Creates a reader that waits for each source for at most {@code timeout}. */
   public StatusReader(
       MetadataClient metadata, ChannelPool channels, StorageCache storages, Duration timeout) {
-    this.registry = metadata.getTaskRegistry();
+    this.registry = TaskRegistry.of(metadata);
     this.storages = storages;
     // The call ends first, so that its error, which names the owner, is the one reported.
     this.ownerClient = new OwnerClient(metadata, channels, timeout.multipliedBy(3).dividedBy(4));

@@ -12,7 +12,7 @@ import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
-import io.tidemark.api.restore.RestoreTarget;
+import io.tidemark.api.store.StoreAdapter;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.RestoreReservation;
@@ -55,9 +55,14 @@ public final class RestoreDriver implements AutoCloseable {
   private final TargetCluster cluster;
   private final RestoreRegistry registry;
 
-  /** Connects to the cluster of {@code config}, whose store is {@code target}. */
-  public RestoreDriver(ClusterConfig config, RestoreTarget target) {
-    cluster = new TargetCluster(target, MetadataClient.connect(config), new ChannelPool(config));
+  /** Connects to the cluster of {@code config}, and to its store through the store's adapter. */
+  public RestoreDriver(ClusterConfig config) {
+    StoreAdapter adapter = StoreAdapter.loadAdapter(config);
+    var metadata = MetadataClient.connect(config);
+    var channels = new ChannelPool(config);
+    cluster =
+        new TargetCluster(
+            adapter.openRestoreTarget(config, metadata, channels), metadata, channels);
     registry = new RestoreRegistry(cluster.metadata());
   }
 
@@ -169,9 +174,7 @@ public final class RestoreDriver implements AutoCloseable {
                     Optional.empty(),
                     loaded -> checksums.addAll(loaded.values()));
             TargetCluster.checkDiskSpace(
-                cluster.metadata().getGroupTable().readValue(),
-                storedBytes,
-                input.availableDiskBytes());
+                cluster.target().listReplicas(), storedBytes, input.availableDiskBytes());
             return new RestoreResult(
                 backup.layout().incarnation(),
                 point.timestamp(),
@@ -200,6 +203,7 @@ public final class RestoreDriver implements AutoCloseable {
 
   @Override
   public void close() {
+    cluster.target().close();
     cluster.channels().close();
     cluster.metadata().close();
   }

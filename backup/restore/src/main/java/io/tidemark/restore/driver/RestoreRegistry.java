@@ -40,7 +40,7 @@ final class RestoreRegistry {
   private final Document<States> states;
 
   RestoreRegistry(MetadataClient metadata) {
-    tasks = metadata.getTaskRegistry();
+    tasks = TaskRegistry.of(metadata);
     states = metadata.openDocument("restores", States.class, new States(Map.of()));
   }
 

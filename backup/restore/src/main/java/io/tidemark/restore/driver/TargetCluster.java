@@ -14,8 +14,6 @@ import io.tidemark.api.proto.NodeAddress;
 import io.tidemark.api.restore.RestoreTarget;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.RestoreReservation;
-import io.tidemark.metadata.topology.GroupAssignment;
-import io.tidemark.metadata.topology.GroupTable;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.restore.catalog.BackupLocation;
 import io.tidemark.restore.sort.KeyDistribution;
@@ -72,12 +70,15 @@ record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool 
 
   /** Checks that each node has room for its groups' equal shares of {@code storedBytes}. */
   static void checkDiskSpace(
-      GroupTable table, long storedBytes, Map<String, Long> availableBytesByNode) {
+      Map<GroupId, List<String>> replicas,
+      long storedBytes,
+      Map<String, Long> availableBytesByNode) {
     new TreeMap<>(availableBytesByNode)
         .forEach(
             (node, availableBytes) -> {
-              int replicaCount = table.listGroupsOn(node).size();
-              long requiredBytes = Math.ceilDiv(storedBytes, table.groups().size()) * replicaCount;
+              long replicaCount =
+                  replicas.values().stream().filter(nodes -> nodes.contains(node)).count();
+              long requiredBytes = Math.ceilDiv(storedBytes, replicas.size()) * replicaCount;
               if (requiredBytes > Math.max(0, availableBytes)) {
                 throw new TidemarkException(
                     "node %s: not enough disk space: its %d replicas would grow by %d bytes, and after sorting it has %d bytes beyond store.disk_reserve_bytes"
@@ -147,8 +148,6 @@ record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool 
   }
 
   private List<GroupId> listGroups() {
-    return metadata.getGroupTable().readValue().groups().stream()
-        .map(GroupAssignment::group)
-        .toList();
+    return List.copyOf(target.listReplicas().keySet());
   }
 }

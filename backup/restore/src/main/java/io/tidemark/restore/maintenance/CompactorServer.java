@@ -52,8 +52,8 @@ public final class CompactorServer implements ElectionListener {
 
   private CompactorServer(
       MetadataClient metadata, MaintenanceConfig config, SortResources resources) {
-    registry = metadata.getTaskRegistry();
-    maintainedTasks = metadata.getMaintainedTasks();
+    registry = TaskRegistry.of(metadata);
+    maintainedTasks = TaskRegistry.of(metadata).getMaintainedTasks();
     schedule =
         new MaintenanceSchedule(
             new BackupMaintainer(config, resources), config, InstantSource.system());

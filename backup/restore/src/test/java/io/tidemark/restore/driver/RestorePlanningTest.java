@@ -9,8 +9,6 @@ import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Route;
-import io.tidemark.metadata.topology.GroupAssignment;
-import io.tidemark.metadata.topology.GroupTable;
 import io.tidemark.restore.sort.KeyDistribution;
 import io.tidemark.restore.sort.KeySample;
 import java.util.Comparator;
@@ -127,16 +125,12 @@ class RestorePlanningTest {
 
   @Test
   void dryRunNeedsDiskSpaceForTheReplicasOfEachNode() {
-    var table =
-        new GroupTable(
-            3,
-            List.of(
-                new GroupAssignment(new GroupId(1), List.of("a", "b"), "a", null, false),
-                new GroupAssignment(new GroupId(2), List.of("a", "c"), "a", null, false)));
+    var replicas = Map.of(new GroupId(1), List.of("a", "b"), new GroupId(2), List.of("a", "c"));
 
-    TargetCluster.checkDiskSpace(table, 100, Map.of("a", 100L, "b", 50L, "idle", -1L));
+    TargetCluster.checkDiskSpace(replicas, 100, Map.of("a", 100L, "b", 50L, "idle", -1L));
 
-    assertThatThrownBy(() -> TargetCluster.checkDiskSpace(table, 100, Map.of("a", 99L, "b", 50L)))
+    assertThatThrownBy(
+            () -> TargetCluster.checkDiskSpace(replicas, 100, Map.of("a", 99L, "b", 50L)))
         .hasMessageContainingAll("node a: not enough disk space", "100 bytes", "99 bytes");
   }
 }

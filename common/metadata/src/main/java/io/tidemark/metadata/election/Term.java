@@ -63,7 +63,7 @@ public final class Term {
   }
 
   /** Commits {@code operations} atomically if the term is current, and otherwise returns false. */
-  boolean commitTransaction(
+  public boolean commitTransaction(
       String description, ZooKeeperSession.Operation<List<CuratorOp>> operations) {
     return session.runOperation(
         description,

@@ -5,7 +5,6 @@ import io.tidemark.metadata.zookeeper.DocumentDirectory;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -34,12 +33,10 @@ public final class Membership {
 
   private final ZooKeeperSession session;
   private final DocumentDirectory<Member> members;
-  private final DocumentDirectory<ReplicaProgress> replicaProgress;
 
   public Membership(ZooKeeperSession session) {
     this.session = session;
     members = new DocumentDirectory<>(session, "/members", Member.class);
-    replicaProgress = new DocumentDirectory<>(session, "/replica-progress", ReplicaProgress.class);
   }
 
   /**
@@ -82,16 +79,7 @@ public final class Membership {
 
   /** Deletes the record of a process that has left the cluster permanently. */
   public void removeMember(String name) {
-    replicaProgress.deleteValue(name);
     members.deleteValue(name);
-  }
-
-  public ReplicaProgress readReplicaProgress(String node) {
-    return replicaProgress.readValue(node).orElse(new ReplicaProgress(Map.of()));
-  }
-
-  public void writeReplicaProgress(String node, ReplicaProgress progress) {
-    replicaProgress.putValue(node, progress);
   }
 
   public Optional<Member> readMember(String name) {

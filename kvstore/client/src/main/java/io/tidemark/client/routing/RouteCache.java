@@ -1,11 +1,13 @@
 package io.tidemark.client.routing;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Route;
 import io.tidemark.api.proto.GroupRoute;
 import io.tidemark.api.proto.NodeAddress;
@@ -13,6 +15,7 @@ import io.tidemark.api.proto.RegionSample;
 import io.tidemark.runtime.concurrent.Backoff;
 import io.tidemark.runtime.concurrent.Deadlines;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +30,8 @@ import java.util.function.Supplier;
  * keys therefore need no answer from placement.
  */
 public final class RouteCache implements AutoCloseable {
+  private static final int LOCATION_PAGE_SIZE = 20_000;
+
   private static final int LOOKAHEAD_KEY_COUNT = 4096;
   private static final double GROUP_RELOADS_PER_SECOND = 0.5;
 
@@ -75,6 +80,25 @@ public final class RouteCache implements AutoCloseable {
   /** Asks placement for every group that has reported to it. */
   public List<GroupRoute> fetchGroups(Deadline deadline) {
     return loader.fetchGroups(deadline);
+  }
+
+  /** Partitions {@code ranges} by group, in key order, from routes that it fetches anew. */
+  public List<Route> locateRanges(KeyRanges ranges, Deadline deadline) {
+    List<Route> routes = new ArrayList<>();
+    var backoff = new Backoff(deadline);
+    for (KeyRanges remainder = ranges; !remainder.isEmpty(); ) {
+      KeyRange span = remainder.getSpan();
+      List<Route> page = fetchRoutes(span, LOCATION_PAGE_SIZE, deadline);
+      for (Route route : page) {
+        remainder.clip(route.range()).forEach(part -> routes.add(new Route(part, route.group())));
+      }
+      remainder = remainder.subtract(new KeyRanges(Lists.transform(page, Route::range)));
+      if (remainder.contains(span.startKey())) {
+        backoff.awaitRetry("no group has reported key '" + span.startKey() + "'");
+      }
+    }
+    routes.sort(Comparator.comparing(Route::range));
+    return routes;
   }
 
   public RegionSample sampleRegions(Deadline deadline) {

@@ -7,7 +7,7 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Route;
-import io.tidemark.api.RoutePages;
+import io.tidemark.protocol.RoutePages;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

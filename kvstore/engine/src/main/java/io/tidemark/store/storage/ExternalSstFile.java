@@ -2,11 +2,11 @@ package io.tidemark.store.storage;
 
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
-import io.tidemark.api.DamagedFileException;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.protocol.DamagedFileException;
 import io.tidemark.store.storage.IngestionQueue.QueuedFile;
 import java.io.IOException;
 import java.io.OutputStream;

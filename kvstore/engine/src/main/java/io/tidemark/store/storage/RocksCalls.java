@@ -1,8 +1,8 @@
 package io.tidemark.store.storage;
 
-import io.tidemark.api.DamagedFileException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Limits;
+import io.tidemark.protocol.DamagedFileException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;

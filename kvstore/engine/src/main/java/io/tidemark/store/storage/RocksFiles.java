@@ -4,7 +4,7 @@ import static io.tidemark.store.storage.RocksCalls.runUnchecked;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
-import io.tidemark.api.DamagedFileException;
+import io.tidemark.protocol.DamagedFileException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -13,12 +13,13 @@ import io.tidemark.api.proto.InitializeGroupRequest;
 import io.tidemark.api.proto.NodeAdminGrpc;
 import io.tidemark.api.proto.NodeInventory;
 import io.tidemark.metadata.MetadataClient;
-import io.tidemark.metadata.topology.GroupAssignment;
-import io.tidemark.metadata.topology.GroupTable;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.node.peer.PeerLeaderCaller;
+import io.tidemark.placement.metadata.GroupAssignment;
+import io.tidemark.placement.metadata.GroupTable;
+import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.runtime.concurrent.Poller;
 import io.tidemark.runtime.text.InputChecks;
 import java.time.Duration;
@@ -79,7 +80,7 @@ public final class ClusterInitializer {
     }
     GroupTable plannedTable = InitialLayout.assignReplicas(nodes, groupCount);
     GroupTable table =
-        metadata
+        StoreMetadata.of(metadata)
             .getGroupTable()
             .updateValue(current -> current.groups().isEmpty() ? plannedTable : current);
     initializeGroups(
@@ -91,7 +92,9 @@ public final class ClusterInitializer {
 
   /** A request without regions changes nothing, and succeeds once the group commits an entry. */
   int awaitExistingGroups() {
-    return initializeGroups(metadata.getGroupTable().readValue().groups(), _ -> List.of()).size();
+    return initializeGroups(
+            StoreMetadata.of(metadata).getGroupTable().readValue().groups(), _ -> List.of())
+        .size();
   }
 
   void markComplete() {
@@ -105,7 +108,8 @@ public final class ClusterInitializer {
             .map(NodeInventory::getNode)
             .toList();
     // The table is read last, since an earlier or concurrent attempt may have created the replicas.
-    if (!holders.isEmpty() && metadata.getGroupTable().readValue().groups().isEmpty()) {
+    if (!holders.isEmpty()
+        && StoreMetadata.of(metadata).getGroupTable().readValue().groups().isEmpty()) {
       throw new InvalidInputException(
           ("the metadata has no groups, but %s have replicas on their disks;"
                   + " recover them with 'metadata rebuild', or empty those disks")

@@ -1,6 +1,6 @@
 package io.tidemark.node.bootstrap;
 
-import static io.tidemark.metadata.topology.GroupAssignment.REPLICA_COUNT;
+import static io.tidemark.placement.metadata.GroupAssignment.REPLICA_COUNT;
 import static java.util.Comparator.comparingInt;
 
 import com.google.common.collect.HashMultiset;
@@ -8,8 +8,8 @@ import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
-import io.tidemark.metadata.topology.GroupTable;
 import io.tidemark.metadata.topology.Member;
+import io.tidemark.placement.metadata.GroupTable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

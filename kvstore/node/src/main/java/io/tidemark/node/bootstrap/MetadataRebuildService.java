@@ -1,6 +1,6 @@
 package io.tidemark.node.bootstrap;
 
-import static io.tidemark.metadata.topology.GroupAssignment.REPLICA_COUNT;
+import static io.tidemark.placement.metadata.GroupAssignment.REPLICA_COUNT;
 
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.GroupId;
@@ -11,13 +11,13 @@ import io.tidemark.api.proto.NodeInventory;
 import io.tidemark.api.proto.RebuildMetadataRequest;
 import io.tidemark.api.proto.RebuildMetadataResponse;
 import io.tidemark.api.proto.StoredReplica;
-import io.tidemark.metadata.topology.GroupAssignment;
-import io.tidemark.metadata.topology.GroupTable;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.node.group.CommittedMembers;
 import io.tidemark.node.group.DiskOrigin;
 import io.tidemark.node.group.HostedGroups;
+import io.tidemark.placement.metadata.GroupAssignment;
+import io.tidemark.placement.metadata.GroupTable;
 import io.tidemark.replication.ReplicaHost;
 import io.tidemark.runtime.rpc.RpcErrors;
 import io.tidemark.runtime.text.InputChecks;

@@ -1,6 +1,6 @@
 package io.tidemark.node.bootstrap;
 
-import static io.tidemark.metadata.topology.GroupAssignment.REPLICA_COUNT;
+import static io.tidemark.placement.metadata.GroupAssignment.REPLICA_COUNT;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -8,9 +8,9 @@ import com.google.common.collect.TreeMultimap;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.proto.NodeInventory;
-import io.tidemark.metadata.topology.GroupAssignment;
-import io.tidemark.metadata.topology.GroupTable;
 import io.tidemark.metadata.zookeeper.MetadataGeneration;
+import io.tidemark.placement.metadata.GroupAssignment;
+import io.tidemark.placement.metadata.GroupTable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

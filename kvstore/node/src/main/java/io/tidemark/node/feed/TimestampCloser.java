@@ -146,7 +146,7 @@ public final class TimestampCloser {
    * Closes a fresh timestamp, and reads the watermark with the floors that are already known. It
    * passes the locks whose primary keys are in {@code storableRanges}.
    */
-  WatermarkWithLocks closeTimestamp(HostedGroup group, KeyRanges storableRanges) {
+  public WatermarkWithLocks closeTimestamp(HostedGroup group, KeyRanges storableRanges) {
     ReplicaState state = states.getUnchecked(group);
     state.storableRanges.add(storableRanges);
     long currentTs = timeStage("timestamp", client::fetchTimestamp);
@@ -173,7 +173,7 @@ public final class TimestampCloser {
   /**
    * Returns the floors of the latest watermark, and asks for those that {@code snapshotTs} needs.
    */
-  Floors requestSnapshotFloors(HostedGroup group, long snapshotTs) {
+  public Floors requestSnapshotFloors(HostedGroup group, long snapshotTs) {
     ReplicaState state = states.getUnchecked(group);
     state.snapshotTs = snapshotTs;
     return state.floors;

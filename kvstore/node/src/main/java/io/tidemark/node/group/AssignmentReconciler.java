@@ -4,11 +4,11 @@ import com.google.common.base.Stopwatch;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.metadata.MetadataClient;
-import io.tidemark.metadata.task.TaskRegistry;
-import io.tidemark.metadata.topology.GroupAssignment;
-import io.tidemark.metadata.topology.GroupTable;
-import io.tidemark.metadata.topology.LossEvidence;
 import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.placement.metadata.GroupAssignment;
+import io.tidemark.placement.metadata.GroupTable;
+import io.tidemark.placement.metadata.LossEvidence;
+import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.rejoin.LossDeclaration;
 import io.tidemark.runtime.concurrent.PeriodicTask;
@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +36,7 @@ public final class AssignmentReconciler implements AutoCloseable {
   private final String nodeName;
   private final HostedGroups groups;
   private final Document<GroupTable> groupTable;
-  private final TaskRegistry taskRegistry;
+  private final Consumer<String> taskFailureHandler;
   private final Duration leaderReturnDelay;
   private final PeerProbe probe;
   private final VoterReconciler voters;
@@ -51,11 +52,12 @@ public final class AssignmentReconciler implements AutoCloseable {
       HostedGroups groups,
       MetadataClient metadata,
       StoreConfig config,
-      PeerProbe probe) {
+      PeerProbe probe,
+      Consumer<String> taskFailureHandler) {
     this.nodeName = nodeName;
     this.groups = groups;
-    this.groupTable = metadata.getGroupTable();
-    this.taskRegistry = metadata.getTaskRegistry();
+    this.groupTable = StoreMetadata.of(metadata).getGroupTable();
+    this.taskFailureHandler = taskFailureHandler;
     this.leaderReturnDelay = config.leaderReturnDelay();
     this.probe = probe;
     voters = new VoterReconciler(metadata, config.electionTimeout());
@@ -159,9 +161,6 @@ public final class AssignmentReconciler implements AutoCloseable {
     String reason =
         "group %s was forced to continue without %s and may have lost writes, because %s; start a new task"
             .formatted(assignment.group(), assignment.getLostNodes(), lossRisk);
-    taskRegistry
-        .readState()
-        .listLiveIncarnations()
-        .forEach(incarnation -> taskRegistry.failTask(incarnation, reason));
+    taskFailureHandler.accept(reason);
   }
 }

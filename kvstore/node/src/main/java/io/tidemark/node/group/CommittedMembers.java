@@ -5,7 +5,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.DescribeGroupRequest;
 import io.tidemark.api.proto.DescribeGroupResponse;
 import io.tidemark.api.proto.NodeAdminGrpc;
-import io.tidemark.metadata.topology.GroupAssignment;
+import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.runtime.rpc.RpcErrors;
 import java.time.Duration;
 import java.util.Optional;

@@ -3,9 +3,9 @@ package io.tidemark.node.group;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import io.tidemark.api.GroupId;
-import io.tidemark.metadata.topology.GroupAssignment;
-import io.tidemark.metadata.topology.Membership;
-import io.tidemark.metadata.topology.ReplicaProgress;
+import io.tidemark.placement.metadata.GroupAssignment;
+import io.tidemark.placement.metadata.ReplicaProgress;
+import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.replication.Replica;
 import java.time.Duration;
 import java.util.List;
@@ -19,7 +19,7 @@ import java.util.function.Supplier;
  */
 final class ProgressRecorder {
   private final String nodeName;
-  private final Membership membership;
+  private final StoreMetadata metadata;
   private final Duration interval;
   private final Stopwatch timeSinceRecord = Stopwatch.createStarted();
 
@@ -29,14 +29,13 @@ final class ProgressRecorder {
   private ReplicaProgress writtenProgress = new ReplicaProgress(Map.of());
 
   /** {@code interval} is the time between records while all members of the led groups keep up. */
-  ProgressRecorder(String nodeName, Membership membership, Duration interval) {
+  ProgressRecorder(String nodeName, StoreMetadata metadata, Duration interval) {
     this.nodeName = nodeName;
-    this.membership = membership;
+    this.metadata = metadata;
     this.interval = interval;
     durableIndexes =
         Suppliers.memoize(
-            () ->
-                new ConcurrentHashMap<>(membership.readReplicaProgress(nodeName).durableIndexes()));
+            () -> new ConcurrentHashMap<>(metadata.readReplicaProgress(nodeName).durableIndexes()));
   }
 
   /** Returns the last entry that this node is known to have stored, or 0 for a new replica. */
@@ -73,7 +72,7 @@ final class ProgressRecorder {
     }
     var progress = new ReplicaProgress(durableIndexes.get());
     if (!progress.equals(writtenProgress)) {
-      membership.writeReplicaProgress(nodeName, progress);
+      metadata.writeReplicaProgress(nodeName, progress);
       writtenProgress = progress;
     }
   }

@@ -2,7 +2,7 @@ package io.tidemark.node.group;
 
 import io.tidemark.api.GroupId;
 import io.tidemark.api.proto.DescribeGroupResponse;
-import io.tidemark.metadata.topology.GroupAssignment;
+import io.tidemark.placement.metadata.GroupAssignment;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.tidemark.node.group;
 import com.google.common.util.concurrent.RateLimiter;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.tidemark.api.GroupId;
-import io.tidemark.metadata.topology.GroupAssignment;
+import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaHost;
 import java.util.Collection;

@@ -3,14 +3,15 @@ package io.tidemark.node.group;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import io.prometheus.metrics.core.metrics.Counter;
-import io.tidemark.api.DamagedFileException;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.metadata.MetadataClient;
-import io.tidemark.metadata.topology.GroupAssignment;
-import io.tidemark.metadata.topology.GroupTable;
-import io.tidemark.metadata.topology.RejoinMarker;
 import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.placement.metadata.GroupAssignment;
+import io.tidemark.placement.metadata.GroupTable;
+import io.tidemark.placement.metadata.RejoinMarker;
+import io.tidemark.placement.metadata.StoreMetadata;
+import io.tidemark.protocol.DamagedFileException;
 import io.tidemark.replication.ReplicaHost;
 import io.tidemark.replication.ReplicaListener;
 import io.tidemark.runtime.concurrent.PeriodicTask;
@@ -78,15 +79,15 @@ public final class ReplicaSupervisor implements AutoCloseable {
     this.origin = origin;
     this.removalCheck = removalCheck;
     this.nodeName = nodeName;
-    this.groupTable = metadata.getGroupTable();
+    this.groupTable = StoreMetadata.of(metadata).getGroupTable();
     this.replicaHost = replicaHost;
     this.storeDirectory = storeDirectory;
     factory =
         new ReplicaFactory(
             replicaHost, storeDirectory, config, metadata.getClusterVersion()::getActiveVersion);
     groups.recordStoredGroups(replicaHost.listStoredGroups());
-    rejoinMarker = metadata.getRejoinMarker();
-    progress = new ProgressRecorder(nodeName, metadata.getMembership(), PROGRESS_INTERVAL);
+    rejoinMarker = StoreMetadata.of(metadata).getRejoinMarker();
+    progress = new ProgressRecorder(nodeName, StoreMetadata.of(metadata), PROGRESS_INTERVAL);
     shutdownRecorder = new ShutdownRecorder(nodeName, metadata);
     repairer = new ReplicaRepairer(nodeName, replicaHost, groups, this::stopReplica);
     // A virtual thread that waits for a stalled disk would occupy its carrier.

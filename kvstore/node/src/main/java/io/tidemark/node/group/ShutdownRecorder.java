@@ -5,8 +5,9 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.metadata.MetadataClient;
-import io.tidemark.metadata.topology.ShutdownRecord;
-import io.tidemark.metadata.topology.ShutdownRecords;
+import io.tidemark.placement.metadata.ShutdownRecord;
+import io.tidemark.placement.metadata.ShutdownRecords;
+import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.replication.proto.MemberState;
 import io.tidemark.replication.rejoin.RejoinRecords;
 import java.util.HashMap;
@@ -30,7 +31,9 @@ final class ShutdownRecorder {
 
   ShutdownRecorder(String nodeName, MetadataClient metadata) {
     this.metadata = metadata;
-    start = Suppliers.memoize(() -> metadata.getShutdownRecords().consumeRecords(nodeName));
+    start =
+        Suppliers.memoize(
+            () -> StoreMetadata.of(metadata).getShutdownRecords().consumeRecords(nodeName));
   }
 
   /**
@@ -44,7 +47,10 @@ final class ShutdownRecorder {
         recordedIndex,
         isFirstStart && ownRecord != null ? toState(ownRecord) : null,
         member ->
-            metadata.getShutdownRecords().readRecord(member, group).map(ShutdownRecorder::toState));
+            StoreMetadata.of(metadata)
+                .getShutdownRecords()
+                .readRecord(member, group)
+                .map(ShutdownRecorder::toState));
   }
 
   /** Records the final states of {@code stoppedGroups}. No replica may start after this call. */
@@ -62,7 +68,7 @@ final class ShutdownRecorder {
       return;
     }
     try {
-      metadata.getShutdownRecords().writeRecords(start.get(), records);
+      StoreMetadata.of(metadata).getShutdownRecords().writeRecords(start.get(), records);
       logger.info("Wrote the shutdown records of the groups {}", records.keySet());
     } catch (UnavailableException e) {
       logger.warn("The next start may have to wait for every other voter: {}", e.getMessage());

@@ -4,7 +4,8 @@ import com.google.common.base.Stopwatch;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.metadata.MetadataClient;
-import io.tidemark.metadata.topology.GroupAssignment;
+import io.tidemark.placement.metadata.GroupAssignment;
+import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.replication.Replica;
 import java.time.Duration;
 import java.util.HashMap;
@@ -75,7 +76,10 @@ final class VoterReconciler {
     times.keySet().retainAll(silentVoters);
     for (String voter : silentVoters) {
       Stopwatch silentTime = times.computeIfAbsent(voter, _ -> Stopwatch.createStarted());
-      if (metadata.getShutdownRecords().readRecord(voter, replica.getGroup()).isPresent()) {
+      if (StoreMetadata.of(metadata)
+          .getShutdownRecords()
+          .readRecord(voter, replica.getGroup())
+          .isPresent()) {
         times.remove(voter);
       } else if (silentTime.elapsed().compareTo(demotionDelay) >= 0
           && replica.listCaughtUpMembers().size() >= MIN_VOTER_COUNT) {
@@ -97,7 +101,11 @@ final class VoterReconciler {
   private void promoteLearner(Replica<?> replica, String learner) {
     // A cached table can still name a node that has left the group.
     GroupAssignment assignment =
-        metadata.getGroupTable().readValue().findGroup(replica.getGroup()).orElseThrow();
+        StoreMetadata.of(metadata)
+            .getGroupTable()
+            .readValue()
+            .findGroup(replica.getGroup())
+            .orElseThrow();
     if (!listLearners(replica, assignment).contains(learner)) {
       return;
     }

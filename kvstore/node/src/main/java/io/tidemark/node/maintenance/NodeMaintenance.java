@@ -2,21 +2,18 @@ package io.tidemark.node.maintenance;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
-import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Key;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.metadata.MetadataClient;
-import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.node.batch.Urgency;
 import io.tidemark.node.feed.LockPusher;
 import io.tidemark.node.feed.TimestampCloser;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
+import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.concurrent.PeriodicTask;
-import io.tidemark.runtime.file.DiskReserve;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.SplitRegions;
 import java.time.Duration;
@@ -38,7 +35,6 @@ public final class NodeMaintenance implements AutoCloseable {
   private final HostedGroups groups;
   private final MetadataClient metadata;
   private final long maxRegionBytes;
-  private final BacklogLimiter limiter;
   private final List<PeriodicTask> tasks;
 
   /** Starts the jobs. */
@@ -51,24 +47,12 @@ public final class NodeMaintenance implements AutoCloseable {
     this.groups = groups;
     this.metadata = metadata;
     maxRegionBytes = context.getConfig().store().maxRegionBytes();
-    DiskReserve reserve = context.getDiskReserve();
-    var reclaimer = new SpaceReclaimer(reserve);
-    limiter =
-        new BacklogLimiter(
-            context.getName(),
-            context.getConfig().store(),
-            reserve,
-            metadata.getTaskRegistry(),
-            client::fetchTimestamp);
+    var reclaimer = new SpaceReclaimer(context.getDiskReserve());
     var pusher = new LockPusher(client);
     var commitRecords = new CommitRecordCollector(client, metadata);
     var abortedImports = new AbortedImportCollector(client.getAdmin());
-    var taskCopy = new TaskRecordCopy(metadata.getTaskRegistry(), context.getDataDirectory());
     tasks =
         List.of(
-            PeriodicTask.start("task-copy", SHORT_INTERVAL, () -> reconcileTasks(taskCopy)),
-            PeriodicTask.start(
-                "retention", SHORT_INTERVAL, () -> groups.forEachLedGroup(this::advanceRetention)),
             PeriodicTask.start(
                 "split-by-size",
                 SHORT_INTERVAL,
@@ -82,8 +66,6 @@ public final class NodeMaintenance implements AutoCloseable {
                 "abandoned-locks",
                 SHORT_INTERVAL,
                 () -> groups.forEachLedGroup(pusher::resolveAbandonedLocks)),
-            PeriodicTask.start(
-                "backlog-limit", SHORT_INTERVAL, () -> limiter.enforceLimit(groups.listGroups())),
             PeriodicTask.start(
                 Thread.ofPlatform().name("reclaim-space").daemon(),
                 SHORT_INTERVAL,
@@ -102,43 +84,9 @@ public final class NodeMaintenance implements AutoCloseable {
             PeriodicTask.start("metadata-refresh", LONG_INTERVAL, this::refreshMetadata));
   }
 
-  /** Returns the backlog of one group at which a stalled task would fail on this node. */
-  public long getProjectedBacklogLimitBytes() {
-    return limiter.getProjectedLimitBytes();
-  }
-
   @Override
   public void close() {
     tasks.forEach(PeriodicTask::close);
-  }
-
-  private void advanceRetention(HostedGroup group) {
-    RetentionPropagator.advanceRetention(
-        group,
-        metadata.getTaskRegistry().getCachedState(),
-        incarnation -> !areEndsRecorded() || resolveAbsentTask(group, incarnation));
-  }
-
-  /** Returns whether a task has ended. If no node has its record, the backlog limit ends it. */
-  private boolean resolveAbsentTask(HostedGroup group, IncarnationId incarnation) {
-    TaskRegistry registry = metadata.getTaskRegistry();
-    if (Backlog.measureBacklog(group).retainedBytes() > limiter.getProjectedLimitBytes()
-        && registry.readState().findTask(incarnation).isEmpty()) {
-      registry.recordEnd(incarnation, "lost by the metadata");
-    }
-    return registry.hasRecordedEnd(incarnation);
-  }
-
-  /** A node without replicas may have a disk from another initialization of the cluster. */
-  private void reconcileTasks(TaskRecordCopy taskCopy) {
-    if (areEndsRecorded() && !groups.listGroups().isEmpty()) {
-      taskCopy.reconcileTasks();
-    }
-  }
-
-  /** A coordinator of the first version removes a task without a record. */
-  private boolean areEndsRecorded() {
-    return metadata.getClusterVersion().getActiveVersion().isAtLeast(ProtocolVersion.V2);
   }
 
   private void splitLargeRegions(HostedGroup group) {
@@ -168,7 +116,6 @@ public final class NodeMaintenance implements AutoCloseable {
 
   /** Watches are hints. A read also updates the cached value, in case a notification was lost. */
   private void refreshMetadata() {
-    metadata.getGroupTable().readValue();
-    metadata.getTaskRegistry().readState();
+    StoreMetadata.of(metadata).getGroupTable().readValue();
   }
 }

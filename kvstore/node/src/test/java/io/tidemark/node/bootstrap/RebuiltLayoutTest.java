@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.proto.NodeInventory;
 import io.tidemark.api.proto.StoredReplica;
-import io.tidemark.metadata.topology.GroupAssignment;
-import io.tidemark.metadata.topology.GroupTable;
 import io.tidemark.metadata.zookeeper.MetadataGeneration;
+import io.tidemark.placement.metadata.GroupAssignment;
+import io.tidemark.placement.metadata.GroupTable;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

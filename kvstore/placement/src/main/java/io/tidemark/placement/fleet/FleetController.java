@@ -7,12 +7,12 @@ import io.tidemark.api.proto.FleetStatus;
 import io.tidemark.api.proto.PingNodeResponse;
 import io.tidemark.client.admin.ClusterAdmin;
 import io.tidemark.metadata.MetadataClient;
-import io.tidemark.metadata.task.RestoreReservation;
-import io.tidemark.metadata.topology.GroupAssignment;
-import io.tidemark.metadata.topology.GroupTable;
-import io.tidemark.metadata.topology.LossEvidence;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.placement.metadata.GroupAssignment;
+import io.tidemark.placement.metadata.GroupTable;
+import io.tidemark.placement.metadata.LossEvidence;
+import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.placement.routing.RoutingTable;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.concurrent.PeriodicTask;
@@ -42,6 +42,7 @@ public final class FleetController implements AutoCloseable {
   private final DrainList drainList;
   private final FleetObserver observer;
   private final NodeProbe probe;
+  private final BooleanSupplier restoreCheck;
   private final int groupsPerNode;
   private final PeriodicTask planningTask;
   private final PeriodicTask distributionTask;
@@ -52,10 +53,12 @@ public final class FleetController implements AutoCloseable {
       MetadataClient metadata,
       RoutingTable routingTable,
       ClusterAdmin admin,
-      ServerContext context) {
+      ServerContext context,
+      BooleanSupplier restoreCheck) {
+    this.restoreCheck = restoreCheck;
     StoreConfig config = context.getConfig().store();
     this.metadata = metadata;
-    groupTable = metadata.getGroupTable();
+    groupTable = StoreMetadata.of(metadata).getGroupTable();
     drainList = new DrainList(metadata);
     observer = new FleetObserver(metadata, drainList, routingTable, config.replacementDelay());
     probe = new NodeProbe(context.getChannelPool());
@@ -136,6 +139,7 @@ public final class FleetController implements AutoCloseable {
       metadata.getClusterVersion().requireVersion(ProtocolVersion.V2, "--survivor-disks-intact");
     }
     groupTable.updateValue(table -> dropReplicas(table, node, isForced, hasIntactDisks));
+    StoreMetadata.of(metadata).deleteReplicaProgress(node);
     metadata.getMembership().removeMember(node);
     drainList.removeNode(node);
     logger.info("Removed node {}: isForced={}", node, isForced);
@@ -191,7 +195,9 @@ public final class FleetController implements AutoCloseable {
     return probe.pingNodes(List.copyOf(view.nodes().values())).values().stream()
         .flatMap(Optional::stream)
         .map(PingNodeResponse::getMaxStoredGroup)
-        .reduce(metadata.getShutdownRecords().readGeneration().getMaxEarlierGroupId(), Math::max);
+        .reduce(
+            StoreMetadata.of(metadata).getShutdownRecords().readGeneration().getMaxEarlierGroupId(),
+            Math::max);
   }
 
   private GroupTable planStep(GroupTable table, FleetView view) {
@@ -200,8 +206,7 @@ public final class FleetController implements AutoCloseable {
   }
 
   private boolean isRestoring() {
-    return metadata.getTaskRegistry().readState().restores().stream()
-        .anyMatch(RestoreReservation::isActive);
+    return restoreCheck.getAsBoolean();
   }
 
   private void checkRegistered(String node) {
@@ -245,7 +250,7 @@ public final class FleetController implements AutoCloseable {
     }
     long recordedIndex =
         group.replicas().stream()
-            .map(metadata.getMembership()::readReplicaProgress)
+            .map(StoreMetadata.of(metadata)::readReplicaProgress)
             .map(progress -> progress.durableIndexes().getOrDefault(group.group().value(), 0L))
             .reduce(
                 group.findLossEvidence().map(LossEvidence::recordedIndex).orElse(0L), Math::max);

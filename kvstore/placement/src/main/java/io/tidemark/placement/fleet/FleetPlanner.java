@@ -1,13 +1,13 @@
 package io.tidemark.placement.fleet;
 
-import static io.tidemark.metadata.topology.GroupAssignment.REPLICA_COUNT;
+import static io.tidemark.placement.metadata.GroupAssignment.REPLICA_COUNT;
 import static java.util.Comparator.comparingInt;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import io.tidemark.metadata.topology.GroupAssignment;
-import io.tidemark.metadata.topology.GroupTable;
-import io.tidemark.metadata.topology.ReplicaChange;
+import io.tidemark.placement.metadata.GroupAssignment;
+import io.tidemark.placement.metadata.GroupTable;
+import io.tidemark.placement.metadata.ReplicaChange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,6 +1,6 @@
 package io.tidemark.placement.fleet;
 
-import static io.tidemark.metadata.topology.GroupAssignment.REPLICA_COUNT;
+import static io.tidemark.placement.metadata.GroupAssignment.REPLICA_COUNT;
 
 import io.tidemark.api.GroupId;
 import io.tidemark.api.proto.GroupRoute;

@@ -7,7 +7,7 @@ import io.tidemark.api.proto.GroupRoute;
 import io.tidemark.api.proto.NodeAddress;
 import io.tidemark.api.proto.PingNodeResponse;
 import io.tidemark.api.proto.WaitingReplica;
-import io.tidemark.metadata.topology.GroupAssignment;
+import io.tidemark.placement.metadata.GroupAssignment;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

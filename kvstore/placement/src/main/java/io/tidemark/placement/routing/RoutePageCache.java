@@ -8,7 +8,7 @@ import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Limits;
 import io.tidemark.api.Route;
-import io.tidemark.api.RoutePages;
+import io.tidemark.protocol.RoutePages;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;

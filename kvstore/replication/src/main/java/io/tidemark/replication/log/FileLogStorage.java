@@ -12,7 +12,7 @@ import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
-import io.tidemark.api.DamagedFileException;
+import io.tidemark.protocol.DamagedFileException;
 import io.tidemark.replication.log.LogSegment.PreparedEntry;
 import io.tidemark.runtime.file.LocalFiles;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.tidemark.replication.log;
 
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.google.common.primitives.Longs;
-import io.tidemark.api.DamagedFileException;
+import io.tidemark.protocol.DamagedFileException;
 import io.tidemark.replication.log.LogRecords.DecodedRecord;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;

@@ -8,7 +8,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
-import io.tidemark.api.DamagedFileException;
+import io.tidemark.protocol.DamagedFileException;
 import io.tidemark.runtime.file.LocalFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -7,7 +7,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.util.Endpoint;
-import io.tidemark.api.DamagedFileException;
+import io.tidemark.protocol.DamagedFileException;
 import io.tidemark.replication.transport.PeerCaller;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.config.ScrubSchedule;

@@ -1,6 +1,6 @@
 package io.tidemark.replication.snapshot;
 
-import io.tidemark.api.DamagedFileException;
+import io.tidemark.protocol.DamagedFileException;
 import java.io.IOException;
 import java.nio.file.Path;
 

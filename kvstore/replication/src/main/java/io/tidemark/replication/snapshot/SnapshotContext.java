@@ -1,7 +1,7 @@
 package io.tidemark.replication.snapshot;
 
 import com.alipay.sofa.jraft.entity.LocalStorageOutter.LocalSnapshotPbMeta;
-import io.tidemark.api.DamagedFileException;
+import io.tidemark.protocol.DamagedFileException;
 import java.io.IOException;
 import java.util.function.Consumer;
 

@@ -5,7 +5,7 @@ import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
-import io.tidemark.api.DamagedFileException;
+import io.tidemark.protocol.DamagedFileException;
 import io.tidemark.replication.log.MessageFiles;
 import io.tidemark.runtime.file.LocalFiles;
 import java.io.IOException;

@@ -8,7 +8,6 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.option.RangeOptions;
-import io.tidemark.client.TidemarkClient;
 import io.tidemark.restore.driver.RestoreDriver;
 import io.tidemark.restore.driver.RestoreRequest;
 import io.tidemark.restore.driver.RestoreResult;
@@ -89,8 +88,7 @@ public final class RestoreCommand extends BaseCommand {
     }
     KeyRanges ranges = rangeOptions.getRanges();
     ClusterConfig config = ClusterConfig.load(targetConfig);
-    try (var client = TidemarkClient.connect(config);
-        var driver = new RestoreDriver(config, client.getRestoreTarget())) {
+    try (var driver = new RestoreDriver(config)) {
       if (abort) {
         int count =
             driver.abortRestores(backupOptions.getTask(), backupOptions.getIncarnation(), ranges);

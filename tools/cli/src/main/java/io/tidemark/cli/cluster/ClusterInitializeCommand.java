@@ -5,6 +5,7 @@ import io.tidemark.cli.option.ClusterOption;
 import io.tidemark.launcher.ClusterInitialization;
 import io.tidemark.launcher.plan.SplitKeys;
 import io.tidemark.metadata.MetadataClient;
+import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.runtime.concurrent.Poller;
 import io.tidemark.runtime.config.ClusterConfig;
 import java.nio.file.Path;
@@ -58,7 +59,7 @@ final class ClusterInitializeCommand extends BaseCommand {
           .retryStep(
               "the replication groups",
               () -> initialization.sendRequest(config, metadata.getMembership()));
-      int groupCount = metadata.getGroupTable().readValue().groups().size();
+      int groupCount = StoreMetadata.of(metadata).getGroupTable().readValue().groups().size();
       printResult(
           new Result(groupCount), "All %d replication groups are serving.".formatted(groupCount));
     }

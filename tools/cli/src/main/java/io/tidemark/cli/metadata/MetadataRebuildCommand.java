@@ -4,6 +4,7 @@ import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.option.ClusterOption;
 import io.tidemark.launcher.ClusterInitialization;
 import io.tidemark.metadata.MetadataClient;
+import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.runtime.concurrent.Poller;
 import io.tidemark.runtime.config.ClusterConfig;
 import java.time.Duration;
@@ -45,7 +46,7 @@ final class MetadataRebuildCommand extends BaseCommand {
           .retryStep(
               "the replication groups",
               () -> ClusterInitialization.sendRebuild(config, metadata.getMembership(), nodeCount));
-      int groupCount = metadata.getGroupTable().readValue().groups().size();
+      int groupCount = StoreMetadata.of(metadata).getGroupTable().readValue().groups().size();
       printResult(
           new Result(groupCount), "All %d replication groups are serving.".formatted(groupCount));
     }

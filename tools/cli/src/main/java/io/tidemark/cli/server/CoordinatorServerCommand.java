@@ -14,9 +14,7 @@ import picocli.CommandLine.Command;
 final class CoordinatorServerCommand extends RoleCommand {
   @Override
   protected AutoCloseable startRole(ServerContext context) {
-    Coordinator coordinator =
-        Coordinator.start(
-            context, metadata -> new BundledSourceStore(context, metadata), ObjectStores::open);
+    Coordinator coordinator = Coordinator.start(context, ObjectStores::open);
     return () -> {
       // Stopping the server first makes callers retry elsewhere, instead of meeting closed clients.
       context.getRpcServer().close();

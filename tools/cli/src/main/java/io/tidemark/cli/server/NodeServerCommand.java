@@ -1,14 +1,11 @@
 package io.tidemark.cli.server;
 
 import com.google.common.io.Closer;
-import io.tidemark.agent.BackupAgent;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.topology.Member;
-import io.tidemark.metadata.topology.MemberRole;
-import io.tidemark.node.Node;
-import io.tidemark.restore.worker.RestoreWorkerService;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.text.Addresses;
+import io.tidemark.storeadapter.NodeAdapter;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
@@ -44,15 +41,7 @@ final class NodeServerCommand extends RoleCommand {
     MetadataClient metadata =
         MetadataClient.connectServer(context.getConfig(), MetadataClient.DEFAULT_SESSION_TIMEOUT);
     parts.register(metadata::close);
-    Node node = parts.register(Node.start(context, metadata, createLabels(context)));
-    parts.register(
-        BackupAgent.start(
-            context,
-            metadata.getTaskRegistry(),
-            node.getFeed(),
-            node.getFeed(),
-            () -> metadata.getMembership().getCachedMembers(MemberRole.NODE)));
-    RestoreWorkerService.registerService(context, node.getRestoreSink());
+    parts.register(new NodeAdapter(context, metadata, createLabels(context))).startBackupServices();
     return parts;
   }
 

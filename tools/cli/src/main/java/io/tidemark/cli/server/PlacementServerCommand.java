@@ -2,6 +2,7 @@ package io.tidemark.cli.server;
 
 import io.tidemark.placement.PlacementServer;
 import io.tidemark.runtime.ServerContext;
+import io.tidemark.storeadapter.RegistryHooks;
 import picocli.CommandLine.Command;
 
 /** {@code server placement}. */
@@ -16,6 +17,6 @@ import picocli.CommandLine.Command;
 final class PlacementServerCommand extends RoleCommand {
   @Override
   protected AutoCloseable startRole(ServerContext context) {
-    return new PlacementServer(context);
+    return new PlacementServer(context, RegistryHooks::isRestoring);
   }
 }

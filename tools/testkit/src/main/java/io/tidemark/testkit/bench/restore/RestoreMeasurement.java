@@ -54,8 +54,7 @@ public final class RestoreMeasurement {
     RestoreResult result;
     sinceProgress.start();
     ClusterConfig config = target.loadConfig();
-    try (var client = TidemarkClient.connect(config);
-        var driver = new RestoreDriver(config, client.getRestoreTarget())) {
+    try (var driver = new RestoreDriver(config)) {
       result =
           driver.runRestore(
               store, request, (stage, _) -> enterStage(stage.name().toLowerCase(Locale.ROOT)));

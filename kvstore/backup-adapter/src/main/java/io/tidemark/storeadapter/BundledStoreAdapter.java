@@ -1,0 +1,30 @@
+package io.tidemark.storeadapter;
+
+import io.tidemark.api.restore.RestoreTarget;
+import io.tidemark.api.store.SourceStore;
+import io.tidemark.api.store.StoreAdapter;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.runtime.ServerContext;
+import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.rpc.ChannelPool;
+
+/** Serves every cluster whose configuration names no other source. */
+public final class BundledStoreAdapter implements StoreAdapter {
+  @Override
+  public boolean servesCluster(ClusterConfig config) {
+    return config.source() == null;
+  }
+
+  @Override
+  public SourceStore openSourceStore(ServerContext context, MetadataClient metadata) {
+    return new BundledSourceStore(context, metadata);
+  }
+
+  @Override
+  public RestoreTarget openRestoreTarget(
+      ClusterConfig config, MetadataClient metadata, ChannelPool channels) {
+    return new ClusterRestoreTarget(
+        TidemarkClient.connect(config, channels), config, metadata, channels);
+  }
+}

@@ -1,0 +1,86 @@
+package io.tidemark.storeadapter;
+
+import com.google.common.base.Ticker;
+import io.grpc.stub.StreamObserver;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.proto.BeginRestoreRequest;
+import io.tidemark.api.proto.ClaimDiskSpaceRequest;
+import io.tidemark.api.proto.ClaimDiskSpaceResponse;
+import io.tidemark.api.proto.EndRestoreRequest;
+import io.tidemark.api.proto.GroupAdminResponse;
+import io.tidemark.api.proto.GroupRestoreGrpc;
+import io.tidemark.api.proto.IngestFileRequest;
+import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.group.HostedGroups;
+import io.tidemark.node.ingest.DiskClaims;
+import io.tidemark.node.peer.Redirects;
+import io.tidemark.runtime.file.DiskReserve;
+import io.tidemark.runtime.rpc.RpcErrors;
+import io.tidemark.store.proto.BeginRestore;
+import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.EndRestore;
+
+/** Replicates the commands of a restore in the groups that this node leads. */
+public final class GroupRestoreService extends GroupRestoreGrpc.GroupRestoreImplBase {
+  private final HostedGroups groups;
+  private final StoreRestoreSink sink;
+  private final DiskClaims diskClaims;
+
+  public GroupRestoreService(HostedGroups groups, StoreRestoreSink sink, DiskReserve diskReserve) {
+    this.groups = groups;
+    this.sink = sink;
+    diskClaims = new DiskClaims(diskReserve, Ticker.systemTicker());
+  }
+
+  @Override
+  public void beginRestore(
+      BeginRestoreRequest request, StreamObserver<GroupAdminResponse> observer) {
+    var begin =
+        BeginRestore.newBuilder()
+            .setRestoreId(request.getRestoreId())
+            .addAllReservedRanges(request.getReservedRangesList())
+            .addAllRanges(request.getFencedRangesList());
+    respond(observer, request.getGroup(), Command.newBuilder().setBeginRestore(begin));
+  }
+
+  @Override
+  public void ingestFile(IngestFileRequest request, StreamObserver<GroupAdminResponse> observer) {
+    Redirects.respondOrRedirect(
+        observer,
+        () -> {
+          sink.replicateFile(
+              request.getRestoreId(), new GroupId(request.getGroup()), request.getContents());
+          return GroupAdminResponse.getDefaultInstance();
+        });
+  }
+
+  @Override
+  public void endRestore(EndRestoreRequest request, StreamObserver<GroupAdminResponse> observer) {
+    var end = EndRestore.newBuilder().setRestoreId(request.getRestoreId());
+    if (request.hasEndTs()) {
+      end.setEndTs(request.getEndTs());
+    }
+    respond(observer, request.getGroup(), Command.newBuilder().setEndRestore(end));
+  }
+
+  @Override
+  public void claimDiskSpace(
+      ClaimDiskSpaceRequest request, StreamObserver<ClaimDiskSpaceResponse> observer) {
+    RpcErrors.respond(
+        observer,
+        () ->
+            ClaimDiskSpaceResponse.newBuilder()
+                .setGranted(diskClaims.tryClaim(request.getByteCount()))
+                .build());
+  }
+
+  private void respond(
+      StreamObserver<GroupAdminResponse> observer, int group, Command.Builder command) {
+    Redirects.respondOrRedirect(
+        observer,
+        () -> {
+          groups.getLedGroup(new GroupId(group)).executeCommand(command, Urgency.IMMEDIATE);
+          return GroupAdminResponse.getDefaultInstance();
+        });
+  }
+}

@@ -1,0 +1,41 @@
+package io.tidemark.storeadapter;
+
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.task.RestoreReservation;
+import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.node.BackupHooks;
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Answers the questions that nodes and placement servers have about tasks and restores. */
+public final class RegistryHooks implements BackupHooks {
+  private final TaskRegistry registry;
+  private volatile Supplier<Map<String, Duration>> uploadAges = Map::of;
+
+  RegistryHooks(TaskRegistry registry) {
+    this.registry = registry;
+  }
+
+  public static boolean isRestoring(MetadataClient metadata) {
+    return TaskRegistry.of(metadata).readState().restores().stream()
+        .anyMatch(RestoreReservation::isActive);
+  }
+
+  @Override
+  public void failLiveTasks(String reason) {
+    registry
+        .readState()
+        .listLiveIncarnations()
+        .forEach(incarnation -> registry.failTask(incarnation, reason));
+  }
+
+  @Override
+  public Map<String, Duration> getUploadAges() {
+    return uploadAges.get();
+  }
+
+  void monitorUploads(Supplier<Map<String, Duration>> uploadAges) {
+    this.uploadAges = uploadAges;
+  }
+}

@@ -1,0 +1,82 @@
+package io.tidemark.node.group;
+
+import static io.tidemark.node.InProcessCluster.NODE_NAMES;
+import static io.tidemark.node.InProcessCluster.createValues;
+import static io.tidemark.node.InProcessCluster.waitUpToTimeout;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.proto.DescribeGroupResponse;
+import io.tidemark.node.InProcessCluster;
+import io.tidemark.placement.metadata.GroupAssignment;
+import io.tidemark.placement.metadata.ReplicaChange;
+import io.tidemark.placement.metadata.StoreMetadata;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class StaleGroupTableTest {
+  private static final GroupId GROUP = new GroupId(1);
+
+  @RegisterExtension static final InProcessCluster cluster = new InProcessCluster(Map.of());
+
+  @Test
+  void tableAloneDeletesNoReplica() {
+    var values = createValues("a/", 10, 10);
+    cluster.putValues(values);
+    var groupTable = StoreMetadata.of(cluster.getMetadata()).getGroupTable();
+    GroupAssignment current = groupTable.readValue().findGroup(GROUP).orElseThrow();
+    // Placement leaves a group alone while it has a change in progress.
+    var change = new ReplicaChange(null, null, Set.of(), null);
+    var stale = new GroupAssignment(GROUP, List.of("node-7", "node-8"), "node-7", change, false);
+
+    groupTable.updateValue(table -> table.withAssignment(stale));
+
+    waitUpToTimeout()
+        .during(Duration.ofSeconds(3))
+        .until(
+            () ->
+                cluster.listNodes().stream()
+                    .allMatch(node -> node.getGroups().findGroup(GROUP).isEmpty()));
+    assertThat(NODE_NAMES)
+        .allMatch(name -> Files.exists(cluster.getDataDirectory(name).resolve("raft/group-1")));
+    groupTable.updateValue(table -> table.withAssignment(current));
+    assertThat(cluster.scanPrefix("a/")).isEqualTo(values);
+  }
+
+  @Test
+  void nodeRefusesReplicasOfAnotherInitialization() throws IOException {
+    Path file = cluster.getDataDirectory("node-1").resolve("initialization-id");
+    String id = Files.readString(file);
+    cluster.stopNode("node-1");
+    Files.writeString(file, "earlier");
+
+    assertThatThrownBy(() -> cluster.startNode("node-1"))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("replicas from initialization earlier");
+
+    Files.writeString(file, id);
+    cluster.startNode("node-1");
+  }
+
+  @Test
+  void onlyTheRealGroupProvesARemoval() {
+    var emptyGroup = DescribeGroupResponse.newBuilder().addAllReplicas(List.of("b", "c", "d"));
+
+    assertThat(RemovalCheck.provesRemoval(emptyGroup.build(), "a", List.of("a", "b", "c")))
+        .isTrue();
+    assertThat(RemovalCheck.provesRemoval(emptyGroup.build(), "a", List.of("a", "x", "y")))
+        .isFalse();
+    DescribeGroupResponse group = emptyGroup.setRegionCount(1).build();
+    assertThat(RemovalCheck.provesRemoval(group, "a", List.of())).isTrue();
+    assertThat(RemovalCheck.provesRemoval(group, "b", List.of())).isFalse();
+  }
+}

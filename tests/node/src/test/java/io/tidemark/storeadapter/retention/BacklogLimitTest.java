@@ -1,0 +1,95 @@
+package io.tidemark.storeadapter.retention;
+
+import static io.tidemark.node.InProcessCluster.createValues;
+import static io.tidemark.node.InProcessCluster.waitUpToTimeout;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.metadata.task.TaskIntent;
+import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.node.InProcessCluster;
+import io.tidemark.runtime.file.DiskReserve;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class BacklogLimitTest {
+
+  @RegisterExtension
+  static final InProcessCluster cluster =
+      new InProcessCluster(
+          Map.of("store.max_backlog_bytes", "100000", "store.history_window", "1s"));
+
+  @Test
+  void failsOnlyTaskThatHoldsChangelogWithoutCoordinator() {
+    var group = new GroupId(1);
+    TaskRegistry registry = TaskRegistry.of(cluster.getMetadata());
+    IncarnationId stalled = cluster.registerTask().getIncarnation();
+    cluster.putValues(createValues("a/", 100, 2000));
+    IncarnationId current = cluster.registerTask().getIncarnation();
+
+    waitUpToTimeout()
+        .until(() -> cluster.getAdmin().describeGroup(group).getChangelogFirstOffset() == 100);
+
+    assertThat(registry.readState().listLiveIncarnations()).containsExactly(current);
+    assertThat(registry.readState().findTask(stalled).orElseThrow().failureReason())
+        .contains("group 1", "store.max_backlog_bytes", "100000 bytes");
+    cluster.putValues(createValues("b/", 1, 10));
+  }
+
+  @Test
+  void attributesBacklogToCursorOrCheckpoint() {
+    TaskRecord task = cluster.registerTask();
+    TaskRegistry.of(cluster.getMetadata()).setIntent(task.getIncarnation(), TaskIntent.REMOVE);
+    long holdTs = task.holdTs();
+
+    assertThat(
+            new Backlog(500, 0, holdTs - 1, Map.of(task.getIncarnation(), 101L))
+                .isHeldAboveLimitBy(task, 100))
+        .isTrue();
+    assertThat(
+            new Backlog(500, 0, holdTs - 1, Map.of(task.getIncarnation(), 100L))
+                .isHeldAboveLimitBy(task, 100))
+        .isFalse();
+    assertThat(new Backlog(101, 0, holdTs, Map.of()).isHeldAboveLimitBy(task, 100)).isTrue();
+    assertThat(new Backlog(100, 0, holdTs, Map.of()).isHeldAboveLimitBy(task, 100)).isFalse();
+  }
+
+  @Test
+  void projectsLimitFromTheSpaceBeyondTheReserve() {
+    var backlog = new Backlog(100, 0, 0, Map.of());
+    assertThat(backlog.projectLimitBytes(500, new DiskReserve(240, () -> 9000), 3)).isEqualTo(500);
+    assertThat(backlog.projectLimitBytes(500, new DiskReserve(240, () -> 540), 3)).isEqualTo(200);
+    assertThat(backlog.projectLimitBytes(500, new DiskReserve(2400, () -> 0), 3)).isEqualTo(100);
+  }
+
+  @Test
+  void blamesAFullDiskOnlyOnAStalledTaskThatHoldsMuchOfIt() {
+    TaskRecord task = cluster.registerTask();
+    TaskRegistry.of(cluster.getMetadata()).setIntent(task.getIncarnation(), TaskIntent.REMOVE);
+    long holdTs = task.holdTs();
+    var published = new TaskRecord(task.spec(), 1, TaskIntent.RUN, 1, null, holdTs + 1);
+    var reserve = new DiskReserve(800, () -> 0);
+    var held = new Backlog(40, 20, holdTs + 1, Map.of());
+    long stalledTs = holdTs + 2;
+
+    assertThat(Backlog.isDiskFilledBy(task, List.of(held, held), stalledTs, reserve)).isTrue();
+    assertThat(Backlog.isDiskFilledBy(task, List.of(held), stalledTs, reserve))
+        .as("a small backlog")
+        .isFalse();
+    assertThat(Backlog.isDiskFilledBy(task, List.of(held, held), holdTs, reserve))
+        .as("a task that keeps up")
+        .isFalse();
+    assertThat(Backlog.isDiskFilledBy(published, List.of(held, held), stalledTs, reserve))
+        .as("old versions after the base snapshot")
+        .isFalse();
+    var heldByOther = new Backlog(4000, 0, holdTs - 1, Map.of(task.getIncarnation(), 800L));
+    assertThat(Backlog.isDiskFilledBy(task, List.of(heldByOther), stalledTs, reserve)).isFalse();
+    assertThat(Backlog.isDiskFilledBy(task, List.of(heldByOther, heldByOther), holdTs, reserve))
+        .as("cursors that are stuck")
+        .isTrue();
+  }
+}
