@@ -8,6 +8,7 @@ import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.option.ConfigOverrideOption;
 import io.tidemark.cli.workload.SeedOption;
 import io.tidemark.launcher.plan.ClusterOptions;
+import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.testkit.chaos.ChaosOptions;
 import io.tidemark.testkit.chaos.ChaosResult;
 import io.tidemark.testkit.chaos.ChaosRun;
@@ -51,6 +52,12 @@ public final class ChaosCommand extends BaseCommand {
       paramLabel = "N",
       description = "Storage nodes. Default: ${DEFAULT-VALUE}.")
   private int nodeCount = 5;
+
+  @Option(
+      names = "--metadata-servers",
+      paramLabel = "N",
+      description = "Metadata servers. Default: ${DEFAULT-VALUE}.")
+  private int metadataCount = 3;
 
   @Option(
       names = "--regions",
@@ -110,6 +117,7 @@ public final class ChaosCommand extends BaseCommand {
         new ClusterOptions()
             .setLightweight(true)
             .setNodeCount(nodeCount)
+            .setProcessCount(ProcessRole.METADATA, metadataCount)
             .setTls(tls)
             .setRegionCount(regionCount)
             .addConfigOverrides(ChaosOptions.SCALED_DOWN_CONFIG)
