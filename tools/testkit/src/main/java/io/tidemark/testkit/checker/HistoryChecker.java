@@ -26,11 +26,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.regex.Pattern;
 
 /** Checks a complete recording of a run that began with an empty store. */
 public final class HistoryChecker {
   private static final String WINDOW_NAME = "window";
-  private static final String KEY_RECORD_NAME = "keys";
+  private static final Pattern RESTORE_INPUT_NAME =
+      Pattern.compile("checkpoint\\.json|window|(log|snapshot|compacted)/.+");
 
   private final Recording recording;
   private final Findings findings;
@@ -168,11 +170,13 @@ public final class HistoryChecker {
 
   private List<StorageEvent> listEvents(Task task) {
     return events.stream()
-        .filter(event -> event.objectName().startsWith(task.toDirectory()))
-        .filter(event -> !event.putsObject(KEY_RECORD_NAME))
-        .filter(
-            event ->
-                !event.objectName().contains("/audit/") && !event.objectName().contains("probe"))
+        .filter(event -> isRestoreInput(task.toDirectory(), event.objectName()))
         .toList();
+  }
+
+  /** Returns false for an incarnation's other objects, which need not be block files. */
+  static boolean isRestoreInput(String directory, String objectName) {
+    return objectName.startsWith(directory)
+        && RESTORE_INPUT_NAME.matcher(objectName.substring(directory.length())).matches();
   }
 }
