@@ -3,20 +3,37 @@
 Each entry records one decision: the problem, the options, what was measured and what failed. Entries describe the code
 at that time. The [manual](../README.md#manual) describes it now.
 
+## Start here: the ten decisions that matter most
+
+1. [Watermarks from a replicated changelog](watermarks.md).
+   Why a node's report is true without a lease, and why one changelog is the only capture path.
+2. [Moving a region between groups](region-move-protocol.md).
+   How a region changes groups while its unflushed writes stay behind.
+3. [Ownership, publishing and acknowledging commands](checkpoint-ownership.md).
+   Why conditional writes in the bucket, and not ZooKeeper, fence a deposed owner.
+4. [The owner finds every object, in one state machine](found-objects.md).
+   Why a successful upload proves nothing until the owner has seen the object.
+5. [The coverage map: one shared timestamp per group](coverage-map.md).
+   How the coordinator's work follows churn instead of the number of regions.
+6. [Stored locks and a decision log](decision-log.md).
+   How open transactions stopped holding the checkpoint back, after two earlier designs.
+7. [Combined uploads, and a flush every 250 ms](combined-uploads.md).
+   How 300 nodes flush several times a second without one PUT each.
+8. [Parallel restore](parallel-restore.md).
+   How a restore divides the work among the target's nodes.
+9. [Rejoining with an empty or old disk](replica-rejoin.md).
+   Why a restarted replica cannot trust its disk, as Raft assumes it can.
+10. [What the simulation must do to be able to fail](deterministic-simulation.md).
+    How to detect a checkpoint that is too high for only a moment.
+
+The other entries follow by topic.
+
 ## Safety
 
-- [Watermarks from a replicated changelog](watermarks.md)
-- [Moving a region between groups](region-move-protocol.md)
-- [Moving large regions as files](moves-as-files.md)
-- [Balancing the load](load-balancing.md)
-- [Replacing a full node](snapshot-transfer.md)
 - [How long a commit record must live](commit-record-lifetime.md)
-- [Ownership, publishing and acknowledging commands](checkpoint-ownership.md)
-- [The owner finds every object, in one state machine](found-objects.md)
 - [Three wrong answers that came from an absent or old record](absent-records.md)
 - [One version handshake](version-handshake.md)
 - [One znode for the task registry](metadata-registry.md)
-- [Rejoining with an empty or old disk](replica-rejoin.md)
 - [One dead node and one restart](dead-node-restart.md)
 - [Losing more disks than a group tolerates](disk-rollback.md)
 - [Identity of clusters, processes and disks](process-identity.md)
@@ -30,7 +47,6 @@ at that time. The [manual](../README.md#manual) describes it now.
 
 ## Testing
 
-- [What the simulation must do to be able to fail](deterministic-simulation.md)
 - [Fault injection and the history checker](fault-runs.md)
 - [Checking a backup against what clients saw](ledger-history.md)
 - [Safety audit](audit.md)
@@ -48,8 +64,6 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [Taking lock age out of the lag](early-flush.md)
 - [The backup starved commits](later-commit.md)
 - [Floors instead of pushes](lock-floors.md)
-- [Stored locks and a decision log](decision-log.md)
-- [Combined uploads, and a flush every 250 ms](combined-uploads.md)
 - [An idle task](idle-tasks.md)
 - [An overloaded group stalled the checkpoint](hot-group-overload.md)
 - [Running at full size](full-scale-runs.md)
@@ -60,7 +74,6 @@ at that time. The [manual](../README.md#manual) describes it now.
 
 ## Coordinator
 
-- [The coverage map: one shared timestamp per group](coverage-map.md)
 - [The coordinator at 600,000 and 6 million regions](coordinator-scale.md)
 - [Many tasks and the owner's heap](task-memory.md)
 - [The time of a clean failover](failover-time.md)
@@ -68,7 +81,6 @@ at that time. The [manual](../README.md#manual) describes it now.
 ## Restore and storage
 
 - [The block file format](block-file-format.md)
-- [Parallel restore](parallel-restore.md)
 - [Restoring real agents' data on 4 and 16 machines](restore-scaling.md)
 - [Why a restore scales at 74%](restore-fixed-cost.md)
 - [What a node's fixed cost in a restore is made of](restore-warm-up.md)
@@ -102,6 +114,9 @@ at that time. The [manual](../README.md#manual) describes it now.
 - [Route lookups took placement down at 300 nodes](placement-overload.md)
 - [Routes in pages](route-pages.md)
 - [Fleet operations: placement plans, the group's leader executes](fleet-operations.md)
+- [Moving large regions as files](moves-as-files.md)
+- [Balancing the load](load-balancing.md)
+- [Replacing a full node](snapshot-transfer.md)
 - [Mutual TLS and roles](mutual-tls.md)
 - [Following the manual as a new user](production-trial.md)
 - [Starting a cluster of real processes](launcher.md)
