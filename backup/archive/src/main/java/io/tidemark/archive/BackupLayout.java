@@ -78,6 +78,19 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
     return getRootDirectory() + "window";
   }
 
+  public String getKeyRecordName() {
+    return getRootDirectory() + "keys";
+  }
+
+  public String getAuditDirectory() {
+    return getRootDirectory() + "audit/";
+  }
+
+  /** Returns the name of the object that only a second copy has. */
+  public String getCopyMarkerName() {
+    return getRootDirectory() + "copy.json";
+  }
+
   /** Returns the name of the object in which compactors report damage. */
   public String getDamageReportsName() {
     return getRootDirectory() + "maintenance.json";

@@ -51,7 +51,8 @@ public record AuditLog(ObjectStore store, BackupLayout layout) {
             outcome);
     entry.logEntry();
     String name =
-        "%s%015d-%s.json".formatted(getDirectory(), entry.time().toEpochMilli(), UUID.randomUUID());
+        "%s%015d-%s.json"
+            .formatted(layout.getAuditDirectory(), entry.time().toEpochMilli(), UUID.randomUUID());
     byte[] content =
         Json.MAPPER.writeValueAsBytes(
             Json.MAPPER.<ObjectNode>valueToTree(entry).put("format_version", FORMAT_VERSION));
@@ -64,7 +65,7 @@ public record AuditLog(ObjectStore store, BackupLayout layout) {
 
   /** Reads the stored entries, oldest first. */
   public List<AuditEntry> listEntries() {
-    try (Stream<ObjectSummary> objects = store.listObjects(getDirectory())) {
+    try (Stream<ObjectSummary> objects = store.listObjects(layout.getAuditDirectory())) {
       return objects
           .map(ObjectSummary::name)
           .filter(ENTRY_NAME.asMatchPredicate())
@@ -82,9 +83,5 @@ public record AuditLog(ObjectStore store, BackupLayout layout) {
       throw new DamagedBackupException(
           "audit entry %s is damaged: %s".formatted(name, e.getOriginalMessage()), e);
     }
-  }
-
-  private String getDirectory() {
-    return layout.getRootDirectory() + "audit/";
   }
 }

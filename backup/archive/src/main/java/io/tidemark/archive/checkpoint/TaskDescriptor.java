@@ -18,4 +18,8 @@ public record TaskDescriptor(
     String clusterId,
     long startTs,
     Optional<Duration> retention,
-    boolean encrypted) {}
+    boolean encrypted) {
+  public TaskDescriptor withRetention(Optional<Duration> newRetention) {
+    return new TaskDescriptor(name, incarnation, clusterId, startTs, newRetention, encrypted);
+  }
+}

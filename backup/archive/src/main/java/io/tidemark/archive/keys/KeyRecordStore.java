@@ -254,6 +254,6 @@ public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
   }
 
   private String getName() {
-    return layout.getRootDirectory() + "keys";
+    return layout.getKeyRecordName();
   }
 }

@@ -1,16 +1,21 @@
 package io.tidemark.archive.storage;
 
 import com.google.common.base.Suppliers;
+import io.tidemark.api.InvalidInputException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.profiles.Profile;
 import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.profiles.ProfileProperty;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
@@ -25,29 +30,7 @@ public final class S3Clients {
 
   /** Returns a client for {@code settings}, or for the process's AWS configuration if null. */
   public static S3Client createClient(@Nullable S3Settings settings) {
-    // The SDK's own reloading ignores a replacement with an older modification time.
-    Supplier<ProfileFile> profiles =
-        Suppliers.memoizeWithExpiration(ProfileFile::defaultProfileFile, PROFILE_RELOAD_INTERVAL);
-    S3ClientBuilder builder =
-        S3Client.builder()
-            .httpClientBuilder(
-                Apache5HttpClient.builder()
-                    .maxConnections(MAX_CONNECTIONS)
-                    // Otherwise MinIO fails the request that follows a 412 on the same connection.
-                    .expectContinueEnabled(true))
-            // A hidden retry would report a write that landed as rejected.
-            .overrideConfiguration(
-                override ->
-                    override
-                        .retryStrategy(AwsRetryStrategy.doNotRetry())
-                        .defaultProfileFileSupplier(profiles))
-            // A disaster recovery reads a bucket in another region than its own.
-            .crossRegionAccessEnabled(true)
-            // Readers verify the checksums of the stored formats. Uploads keep the SDK's default
-            // checksum, which lets S3 refuse a damaged one, and which Object Lock requires.
-            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-            .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
-            .endpointProvider(createEndpointProvider());
+    S3ClientBuilder builder = createBuilder();
     if (settings != null) {
       builder
           .endpointOverride(settings.endpoint())
@@ -56,6 +39,55 @@ public final class S3Clients {
               StaticCredentialsProvider.create(
                   AwsBasicCredentials.create(settings.accessKeyId(), settings.secretAccessKey())));
     }
+    return buildClient(builder);
+  }
+
+  /**
+   * Returns a client for the AWS profile {@code name}. Its credentials, region and endpoint replace
+   * those of the environment, which the SDK would prefer.
+   */
+  static S3Client createProfileClient(String name) {
+    Profile profile =
+        ProfileFile.defaultProfileFile()
+            .profile(name)
+            .orElseThrow(
+                () -> new InvalidInputException("AWS profile '%s' does not exist".formatted(name)));
+    S3ClientBuilder builder =
+        createBuilder().credentialsProvider(ProfileCredentialsProvider.create(name));
+    profile.property(ProfileProperty.REGION).map(Region::of).ifPresent(builder::region);
+    profile
+        .property(ProfileProperty.ENDPOINT_URL)
+        .map(URI::create)
+        .ifPresent(builder::endpointOverride);
+    return buildClient(builder);
+  }
+
+  private static S3ClientBuilder createBuilder() {
+    // The SDK's own reloading ignores a replacement with an older modification time.
+    Supplier<ProfileFile> profiles =
+        Suppliers.memoizeWithExpiration(ProfileFile::defaultProfileFile, PROFILE_RELOAD_INTERVAL);
+    return S3Client.builder()
+        .httpClientBuilder(
+            Apache5HttpClient.builder()
+                .maxConnections(MAX_CONNECTIONS)
+                // Otherwise MinIO fails the request that follows a 412 on the same connection.
+                .expectContinueEnabled(true))
+        // A hidden retry would report a write that landed as rejected.
+        .overrideConfiguration(
+            override ->
+                override
+                    .retryStrategy(AwsRetryStrategy.doNotRetry())
+                    .defaultProfileFileSupplier(profiles))
+        // A disaster recovery reads a bucket in another region than its own.
+        .crossRegionAccessEnabled(true)
+        // Readers verify the checksums of the stored formats. Uploads keep the SDK's default
+        // checksum, which lets S3 refuse a damaged one, and which Object Lock requires.
+        .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+        .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
+        .endpointProvider(createEndpointProvider());
+  }
+
+  private static S3Client buildClient(S3ClientBuilder builder) {
     try {
       return builder.build();
     } catch (SdkClientException e) {

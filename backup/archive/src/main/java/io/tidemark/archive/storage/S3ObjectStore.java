@@ -6,6 +6,7 @@ import static io.tidemark.archive.storage.S3Failures.BULK_RETRIES;
 import static io.tidemark.archive.storage.S3Failures.hasErrorCode;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
@@ -21,6 +22,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,8 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsRequest;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
@@ -69,17 +73,29 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public Optional<StoredObject> getObject(String name) {
+    return getObject(name, null);
+  }
+
+  /** Reads version {@code versionId}, or the current one if that is null. */
+  Optional<StoredObject> getObject(String name, @Nullable String versionId) {
     return download(
         name,
-        GetObjectRequest.builder().overrideConfiguration(limitTime(READ_TIMEOUT, 0)),
+        GetObjectRequest.builder()
+            .versionId(versionId)
+            .overrideConfiguration(limitTime(READ_TIMEOUT, 0)),
         BRIEF_RETRIES);
   }
 
   @Override
   public Optional<byte[]> getRange(String name, long offset, int length) {
+    return getRange(name, null, offset, length);
+  }
+
+  Optional<byte[]> getRange(String name, @Nullable String versionId, long offset, int length) {
     checkArgument(offset >= 0 && length > 0, "invalid range: offset=%s, length=%s", offset, length);
     var request =
         GetObjectRequest.builder()
+            .versionId(versionId)
             .range("bytes=" + offset + "-" + (offset + length - 1))
             .overrideConfiguration(limitTime(READ_TIMEOUT, length));
     return download(name, request, BULK_RETRIES).map(StoredObject::content);
@@ -103,7 +119,7 @@ final class S3ObjectStore implements ObjectStore {
       if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
         return Optional.of(new StoredObject(new byte[0], ""));
       }
-      if (hasErrorCode(e, "NoSuchKey")) {
+      if (hasErrorCode(e, "NoSuchKey") || hasErrorCode(e, "NoSuchVersion")) {
         return Optional.empty();
       }
       throw e;
@@ -169,8 +185,7 @@ final class S3ObjectStore implements ObjectStore {
         .filter(object -> !object.key().endsWith("/")) // Directory markers made by copy tools.
         .map(
             object ->
-                new ObjectSummary(
-                    object.key().substring(prefix.length()), object.size(), object.lastModified()));
+                new ObjectSummary(toName(object.key()), object.size(), object.lastModified()));
   }
 
   @Override
@@ -182,33 +197,67 @@ final class S3ObjectStore implements ObjectStore {
         .toList();
   }
 
-  /** Retries each page separately. A page may be short or empty without being the last. */
+  String toName(String key) {
+    return key.substring(prefix.length());
+  }
+
   private Stream<ListObjectsV2Response> listPages(
       String directory, ListObjectsV2Request.Builder request) {
     request
         .bucket(bucket)
         .prefix(prefix + directory)
         .overrideConfiguration(limitTime(READ_TIMEOUT, 0));
+    return streamPages(
+        directory,
+        () -> {
+          ListObjectsV2Response page = client.listObjectsV2(request.build());
+          if (requireField("IsTruncated", page.isTruncated())) {
+            request.continuationToken(
+                requireField("NextContinuationToken", page.nextContinuationToken()));
+          }
+          return page;
+        },
+        ListObjectsV2Response::isTruncated);
+  }
+
+  /** Lists the versions and delete markers of the names that start with {@code namePrefix}. */
+  Stream<ListObjectVersionsResponse> listVersionPages(
+      String namePrefix, String startAfter, ListObjectVersionsRequest.Builder request) {
+    request
+        .bucket(bucket)
+        .prefix(prefix + namePrefix)
+        .keyMarker(startAfter.compareTo(namePrefix) > 0 ? prefix + startAfter : null)
+        .overrideConfiguration(limitTime(READ_TIMEOUT, 0));
+    return streamPages(
+        namePrefix,
+        () -> {
+          ListObjectVersionsResponse page = client.listObjectVersions(request.build());
+          if (requireField("IsTruncated", page.isTruncated())) {
+            request
+                .keyMarker(requireField("NextKeyMarker", page.nextKeyMarker()))
+                .versionIdMarker(Strings.emptyToNull(page.nextVersionIdMarker()));
+          }
+          return page;
+        },
+        ListObjectVersionsResponse::isTruncated);
+  }
+
+  /** Retries each page separately. A page may be short or empty without being the last. */
+  private <T> Stream<T> streamPages(
+      String directory, Supplier<T> fetchNextPage, Predicate<T> isTruncated) {
     return Streams.stream(
-        new AbstractIterator<ListObjectsV2Response>() {
+        new AbstractIterator<T>() {
           private boolean hasNextPage = true;
 
           @Override
-          protected @Nullable ListObjectsV2Response computeNext() {
+          protected @Nullable T computeNext() {
             if (!hasNextPage) {
               return endOfData();
             }
-            return S3Failures.retryRequest(
-                BULK_RETRIES, () -> sendRequest("list", directory, this::fetchPage));
-          }
-
-          private ListObjectsV2Response fetchPage() {
-            ListObjectsV2Response page = client.listObjectsV2(request.build());
-            hasNextPage = requireField("IsTruncated", page.isTruncated());
-            if (hasNextPage) {
-              request.continuationToken(
-                  requireField("NextContinuationToken", page.nextContinuationToken()));
-            }
+            T page =
+                S3Failures.retryRequest(
+                    BULK_RETRIES, () -> sendRequest("list", directory, fetchNextPage));
+            hasNextPage = isTruncated.test(page);
             return page;
           }
         });

@@ -69,7 +69,11 @@ public final class BackupMaintainer {
 
   /** Compacts the log up to the checkpoint of {@code backup}. */
   public Backup compactLog(Backup backup) {
-    return compactor.compactLog(backup, backup.getCheckpointTs());
+    return compactLog(backup, backup.getCheckpointTs());
+  }
+
+  Backup compactLog(Backup backup, long untilTs) {
+    return compactor.compactLog(backup, untilTs);
   }
 
   /** Adds a snapshot at the compacted time, unless there is one. */

@@ -152,6 +152,11 @@ final class BackupWrites {
         etag.isPresent()
             ? backup.store().replaceObject(name, content, etag.get())
             : backup.store().createObject(name, content);
+    checkAccepted(name, result);
+  }
+
+  /** Throws {@link UnavailableException} unless storage has accepted the write of {@code name}. */
+  static void checkAccepted(String name, WriteResult result) {
     switch (result) {
       case WriteResult.Accepted _ -> {}
       case WriteResult.Rejected _ ->

@@ -128,7 +128,7 @@ public record MaintenanceSchedule(
    * holds that time to the newest log. So neither a stalled task nor a jump of one clock, in either
    * direction, shortens the window.
    */
-  private static Backup applyRetention(Backup backup) {
+  static Backup applyRetention(Backup backup) {
     Optional<Duration> retention = findRetention(backup);
     if (retention.isEmpty()
         || retention.get().compareTo(measureCompactedLog(backup, backup.getEarliestTs())) > 0) {

@@ -60,7 +60,7 @@ public final class BackupVerifier {
         pass.verifySteps();
         return pass.getProgress();
       } catch (DamagedBackupException e) {
-        if (!failureMessages.add(String.valueOf(e.getMessage()))) {
+        if (backup.isWindowPinned() || !failureMessages.add(String.valueOf(e.getMessage()))) {
           throw e;
         }
       }

@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       BackupVerifyCommand.class,
       BackupCheckCommand.class,
       BackupChangesCommand.class,
+      BackupCopyCommand.class,
       BackupCompactCommand.class,
       BackupTruncateCommand.class,
       BackupRepairCommand.class,

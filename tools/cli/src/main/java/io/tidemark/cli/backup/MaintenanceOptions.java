@@ -1,8 +1,12 @@
 package io.tidemark.cli.backup;
 
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.restore.maintenance.BackupCopier;
 import io.tidemark.restore.maintenance.BackupMaintainer;
+import io.tidemark.restore.maintenance.MaintenanceSchedule;
 import io.tidemark.runtime.config.MaintenanceConfig;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Optional;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,8 +23,19 @@ final class MaintenanceOptions {
   private Optional<Duration> gracePeriod = Optional.empty();
 
   BackupMaintainer createMaintainer() {
+    return new BackupMaintainer(createConfig(), temporaryDirectory.getResources());
+  }
+
+  BackupCopier createCopier(ObjectStore destination, Optional<Duration> retention) {
+    return new BackupCopier(
+        destination,
+        retention,
+        new MaintenanceSchedule(createMaintainer(), createConfig(), InstantSource.system()),
+        temporaryDirectory.getResources());
+  }
+
+  private MaintenanceConfig createConfig() {
     MaintenanceConfig defaults = MaintenanceConfig.loadDefaults();
-    MaintenanceConfig config = gracePeriod.map(defaults::withGracePeriod).orElse(defaults);
-    return new BackupMaintainer(config, temporaryDirectory.getResources());
+    return gracePeriod.map(defaults::withGracePeriod).orElse(defaults);
   }
 }

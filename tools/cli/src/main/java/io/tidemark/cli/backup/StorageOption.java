@@ -1,7 +1,12 @@
 package io.tidemark.cli.backup;
 
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Timestamps;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.cli.option.TimestampConverter;
+import java.time.Instant;
+import java.util.Optional;
 import picocli.CommandLine.Option;
 
 /** The {@code --storage} option. */
@@ -13,11 +18,33 @@ public class StorageOption {
       description = "The backup storage: s3://BUCKET/PREFIX or file:///DIRECTORY.")
   private String storageUrl;
 
+  @Option(
+      names = "--as-of",
+      paramLabel = "TIME",
+      converter = TimestampConverter.class,
+      description =
+          "Read a versioned bucket as it was at this time, before an overwrite or a deletion.")
+  private Optional<Long> asOfTs = Optional.empty();
+
+  /** Returns a URL with which any process opens the same view as {@link #openStore}. */
   public final String getStorageUrl() {
-    return storageUrl;
+    return asOfTs.map(this::formatUrlAsOf).orElse(storageUrl);
+  }
+
+  private String formatUrlAsOf(long timestamp) {
+    Instant time = Timestamps.toInstant(timestamp);
+    if (time.isAfter(Instant.now())) {
+      throw new InvalidInputException("--as-of %s is in the future".formatted(time));
+    }
+    return ObjectStores.formatUrlAsOf(storageUrl, time);
   }
 
   public final ObjectStore openStore() {
+    return ObjectStores.open(getStorageUrl());
+  }
+
+  /** Opens the storage for writing, whatever {@code --as-of} says. */
+  final ObjectStore openCurrentStore() {
     return ObjectStores.open(storageUrl);
   }
 }

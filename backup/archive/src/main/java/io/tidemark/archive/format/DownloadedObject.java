@@ -1,0 +1,64 @@
+package io.tidemark.archive.format;
+
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.storage.ObjectSummary;
+import io.tidemark.archive.storage.ReadOnlyObjectStore;
+import io.tidemark.archive.storage.StoredObject;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** One object in memory. A reader that finds damage in it cannot read other bytes instead. */
+public final class DownloadedObject implements ReadOnlyObjectStore {
+  private final String objectName;
+  private final byte[] content;
+
+  public DownloadedObject(String objectName, byte[] content) {
+    this.objectName = objectName;
+    this.content = content;
+  }
+
+  /**
+   * Decodes every frame, and returns the object's block files.
+   *
+   * @throws DamagedObjectException if any byte is wrong
+   */
+  public List<BlockFileReader> checkFrames(Encryption encryption) {
+    List<BlockFileReader> files =
+        LogObjects.openSegments(this, objectName, content.length, encryption);
+    for (BlockFileReader file : files) {
+      int blockCount = file.getFooter().getBlocksCount();
+      if (blockCount > 0) {
+        file.readBlocks(0, blockCount).forEachRemaining(_ -> {});
+      }
+      file.checkTransactionFrames();
+    }
+    return files;
+  }
+
+  @Override
+  public Optional<StoredObject> getObject(String name) {
+    return name.equals(objectName) ? Optional.of(new StoredObject(content, "")) : Optional.empty();
+  }
+
+  @Override
+  public Optional<byte[]> getRange(String name, long offset, int length) {
+    int start = Math.clamp(offset, 0, content.length);
+    int end = Math.clamp(offset + length, 0, content.length);
+    return getObject(name).map(_ -> Arrays.copyOfRange(content, start, end));
+  }
+
+  @Override
+  public Stream<ObjectSummary> listObjects(String directory, String startAfter) {
+    throw new UnsupportedOperationException("a downloaded object has no directory");
+  }
+
+  @Override
+  public List<String> listDirectories(String directory) {
+    throw new UnsupportedOperationException("a downloaded object has no directory");
+  }
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,175 @@
+package io.tidemark.cli.backup;
+
+import dev.failsafe.Failsafe;
+import dev.failsafe.RetryPolicy;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.archive.storage.StorageAccessException;
+import io.tidemark.archive.storage.StorageUrl;
+import io.tidemark.cli.command.BaseCommand;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.maintenance.BackupCopier;
+import io.tidemark.runtime.concurrent.Futures;
+import io.tidemark.runtime.text.InputChecks;
+import io.tidemark.runtime.text.JsonTimestamp;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code backup copy}. */
+@Command(
+    name = "copy",
+    description = {
+      "Keep a second copy that is restorable to its own checkpoint at every moment. Running it again resumes.",
+      "It never mirrors a deletion, an overwrite or a lower checkpoint."
+    },
+    footer = {
+      "  tidemark backup copy --storage s3://backups/prod --task payments \\",
+      "      --destination s3://vault/prod --destination-profile vault --follow"
+    })
+final class BackupCopyCommand extends BaseCommand {
+  private record Result(
+      String task,
+      String incarnation,
+      @JsonTimestamp long earliestTs,
+      @JsonTimestamp long checkpointTs,
+      long copiedObjectCount,
+      long copiedBytes) {}
+
+  /** A round that loses a conditional write starts again, and skips what it has copied. */
+  private static final RetryPolicy<Object> RETRY_POLICY =
+      RetryPolicy.builder().handle(UnavailableException.class).build();
+
+  @Mixin private BackupOptions backupOptions;
+
+  @Option(
+      names = "--destination",
+      required = true,
+      paramLabel = "URL",
+      description = "The storage of the copy: s3://BUCKET/PREFIX or file:///DIRECTORY.")
+  private String destinationUrl;
+
+  @Option(
+      names = "--destination-profile",
+      paramLabel = "NAME",
+      description =
+          "The AWS profile with the destination's credentials, region and endpoint_url. Default: the source's settings.")
+  private Optional<String> destinationProfile = Optional.empty();
+
+  @Option(
+      names = "--retention",
+      paramLabel = "DURATION",
+      description =
+          "Set how much history the copy keeps. Default: the task's retention at the first copy.")
+  private Optional<Duration> retention = Optional.empty();
+
+  @Option(
+      names = "--follow",
+      description =
+          "Keep copying, through outages and damage, until stopped. With --json, print JSON Lines.")
+  private boolean isFollowing;
+
+  @Option(
+      names = "--interval",
+      paramLabel = "DURATION",
+      defaultValue = "10s",
+      description = "With --follow, the pause between rounds. Default: ${DEFAULT-VALUE}.")
+  private Duration interval;
+
+  @Mixin private MaintenanceOptions maintenanceOptions;
+
+  @Override
+  protected void execute() throws InterruptedException {
+    StorageUrl.checkNewUrl(destinationUrl);
+    InputChecks.checkPositive("--interval", interval);
+    retention.ifPresent(value -> InputChecks.checkPositive("--retention", value));
+    try (ObjectStore store = backupOptions.openStore();
+        ObjectStore destination =
+            destinationProfile
+                .map(profile -> ObjectStores.openWithProfile(destinationUrl, profile))
+                .orElseGet(() -> ObjectStores.open(destinationUrl))) {
+      Backup source = backupOptions.openBackup(store);
+      BackupCopier copier = maintenanceOptions.createCopier(destination, retention);
+      if (isFollowing) {
+        followSource(copier, source);
+      } else {
+        BackupCopier.Result round = runRound(copier, source);
+        maintainCopy(copier, source);
+        printResult(createResult(round), describeRound(round));
+      }
+    }
+  }
+
+  /** Maintenance has its own thread, because it reads a whole snapshot before some deletions. */
+  private void followSource(BackupCopier copier, Backup source) throws InterruptedException {
+    ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    Future<?> maintenance = executor.submit(() -> {});
+    try {
+      while (true) {
+        try {
+          BackupCopier.Result round = runRound(copier, source);
+          if (isJson()) {
+            printJsonLine(createResult(round));
+            getOut().flush();
+          } else {
+            printProgress(describeRound(round));
+          }
+          if (maintenance.isDone()) {
+            Futures.awaitResult(maintenance);
+            maintenance = executor.submit(() -> maintainCopy(copier, source));
+          }
+        } catch (InvalidInputException e) {
+          throw e;
+        } catch (TidemarkException e) {
+          printProgress("The round failed and will be repeated: " + e.getMessage());
+        }
+        Thread.sleep(interval);
+      }
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  private static BackupCopier.Result runRound(BackupCopier copier, Backup source) {
+    return Failsafe.with(RETRY_POLICY)
+        .get(() -> copier.copyBackup(source.store(), source.layout(), source.encryption()));
+  }
+
+  /** Credentials that may not delete still keep a complete copy. */
+  private void maintainCopy(BackupCopier copier, Backup source) {
+    try {
+      copier.maintainCopy(source.layout(), source.encryption());
+    } catch (StorageAccessException | UnavailableException e) {
+      printProgress("The copy's expired objects were not deleted: " + e.getMessage());
+    }
+  }
+
+  private static Result createResult(BackupCopier.Result round) {
+    Backup copy = round.copy();
+    return new Result(
+        copy.layout().task().value(),
+        copy.layout().incarnation().value(),
+        copy.getEarliestTs(),
+        copy.getCheckpointTs(),
+        round.copied().objectCount(),
+        round.copied().storedBytes());
+  }
+
+  private static String describeRound(BackupCopier.Result round) {
+    return "Copied %,d objects (%,d bytes). The copy is restorable from %s to %s."
+        .formatted(
+            round.copied().objectCount(),
+            round.copied().storedBytes(),
+            Timestamps.format(round.copy().getEarliestTs()),
+            Timestamps.format(round.copy().getCheckpointTs()));
+  }
+}
