@@ -19,6 +19,8 @@ import java.util.regex.Pattern;
 
 /** The names of one incarnation's objects, relative to the storage URL. */
 public record BackupLayout(TaskName task, IncarnationId incarnation) {
+  private static final String CHECKPOINT_NAME = "checkpoint.json";
+
   /**
    * The most seal time between a delta report in a footer and the full report that it derives from.
    * It bounds how long a segment can be needed as the parent of another.
@@ -71,7 +73,11 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
   }
 
   public String getCheckpointName() {
-    return getRootDirectory() + "checkpoint.json";
+    return getRootDirectory() + CHECKPOINT_NAME;
+  }
+
+  public static boolean isCheckpointName(String name) {
+    return name.endsWith("/" + CHECKPOINT_NAME);
   }
 
   public String getWindowName() {

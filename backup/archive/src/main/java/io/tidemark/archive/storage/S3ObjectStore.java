@@ -64,6 +64,7 @@ final class S3ObjectStore implements ObjectStore {
   private final S3Client client;
   private final String bucket;
   private final String prefix;
+  private final CheckpointVersionLocks locks = new CheckpointVersionLocks();
 
   S3ObjectStore(S3Client client, String bucket, String prefix) {
     this.client = client;
@@ -113,8 +114,10 @@ final class S3ObjectStore implements ObjectStore {
       return Optional.of(
           client.getObject(
               request,
-              (response, body) ->
-                  new StoredObject(readBody(body, response.contentLength()), response.eTag())));
+              (response, body) -> {
+                locks.observeRead(request.key(), response);
+                return new StoredObject(readBody(body, response.contentLength()), response.eTag());
+              }));
     } catch (S3Exception e) {
       if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
         return Optional.of(new StoredObject(new byte[0], ""));
@@ -157,7 +160,8 @@ final class S3ObjectStore implements ObjectStore {
         RequestBody.fromContentProvider(
             () -> new ByteArrayInputStream(content), content.length, "application/octet-stream");
     try {
-      return sendRequest("write", name, () -> putObject(request.build(), body));
+      return locks.sendWrite(
+          request.build(), put -> sendRequest("write", name, () -> putObject(put, body)));
     } catch (UnavailableException e) {
       return new WriteResult.Unknown(e);
     }

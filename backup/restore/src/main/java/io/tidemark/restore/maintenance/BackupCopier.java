@@ -1,5 +1,7 @@
 package io.tidemark.restore.maintenance;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Timestamps;
@@ -65,7 +67,7 @@ public record BackupCopier(
     Backup copy =
         Backup.open(sourceStore, layout, encryption)
             .readWithCurrentWindow(source -> extendCopy(source, stored, copied));
-    return new Result(copy, copied.get());
+    return new Result(copy, requireNonNull(copied.get()));
   }
 
   /** Applies the copy's retention, and deletes what the copy's own window has replaced. */
@@ -100,6 +102,7 @@ public record BackupCopier(
         current
             .map(base -> CopyTransitions.extendWindow(base, source.window()))
             .orElseGet(() -> CopyTransitions.createWindow(source.window()));
+    CopyTransitions.checkContinuity(window, source.window());
     Backup staged =
         new Backup(destination, layout, source.encryption(), next, window).pinWindow(window);
     var objects = new ObjectCopier(source, staged, copied);

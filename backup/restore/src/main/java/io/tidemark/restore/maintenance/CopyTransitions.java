@@ -39,6 +39,20 @@ final class CopyTransitions {
     return next;
   }
 
+  /**
+   * Throws {@link DamagedBackupException} if {@code source} has expired what {@code copy} lacks.
+   */
+  static void checkContinuity(Window copy, Window source) {
+    if (source.getCompactedLogsCount() > 0
+        && source.getCompactedLogs(0).getAfterTs() > getCompactedTs(copy)) {
+      throw new DamagedBackupException(
+          "the source no longer has its log from %s to %s, so this copy cannot continue; it stays restorable. Start another copy with a new --destination"
+              .formatted(
+                  Timestamps.format(getCompactedTs(copy)),
+                  Timestamps.format(source.getCompactedLogs(0).getAfterTs())));
+    }
+  }
+
   static long getCompactedTs(Window window) {
     return window.getCompactedLogsCount() == 0
         ? window.getSnapshots(0).getSnapshotTs()

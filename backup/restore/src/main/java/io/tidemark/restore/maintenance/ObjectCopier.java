@@ -1,6 +1,5 @@
 package io.tidemark.restore.maintenance;
 
-import com.google.common.collect.Iterables;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.DamagedObjectException;
@@ -36,7 +35,7 @@ import org.slf4j.LoggerFactory;
 final class ObjectCopier {
   private static final Logger logger = LoggerFactory.getLogger(ObjectCopier.class);
   private static final int PARALLEL_COPIES = 64;
-  private static final int BUFFER_KIBIBYTES = (int) (Runtime.getRuntime().maxMemory() / 8 >> 10);
+  private static final int BUFFER_KIBIBYTES = (int) (Runtime.getRuntime().maxMemory() / 8 / 1024);
 
   private final Backup source;
   private final Backup copy;
@@ -110,7 +109,7 @@ final class ObjectCopier {
             copyBlockFile(
                 file.getName(),
                 file.getSizeBytes(),
-                readers -> Iterables.getOnlyElement(readers).checkFileId(file.getFileId())));
+                readers -> readers.getFirst().checkFileId(file.getFileId())));
     if (!present.contains(manifestName)) {
       uploadObject(
           manifestName,

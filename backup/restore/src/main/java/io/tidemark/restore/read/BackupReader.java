@@ -1,7 +1,10 @@
 package io.tidemark.restore.read;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import io.tidemark.api.Change;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.InvalidInputException;
@@ -23,9 +26,11 @@ import io.tidemark.restore.sort.SortResources;
 import io.tidemark.restore.sort.VersionPolicy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a backup in this process, in bounded memory. Every method proves its result complete before
@@ -171,6 +176,45 @@ public final class BackupReader {
         consumer.accept(CommitOrder.removePrefix(cursor.decodeChange()));
       }
     }
+  }
+
+  /**
+   * As {@link #exportChanges}, with the value that each write replaced, or null if the key was
+   * absent. It also reads the state at {@code afterTs}.
+   */
+  public void exportChangesWithPreviousValues(
+      long afterTs,
+      long untilTs,
+      KeyRanges ranges,
+      BiConsumer<Change, @Nullable ByteString> consumer) {
+    checkInterval(backup, afterTs, untilTs);
+    try (ExternalSorter versions =
+            backup.readWithCurrentWindow(
+                current -> sortHistory(current, afterTs, untilTs, ranges));
+        ExternalSorter pairs =
+            fillSorter(
+                VersionPolicy.ALL,
+                output ->
+                    CommitOrder.pairVersions(versions.openCursor(KeyRange.ALL), afterTs, output))) {
+      for (RecordCursor cursor = pairs.openCursor(KeyRange.ALL); cursor.advanceRecord(); ) {
+        Change write = CommitOrder.removePrefix(cursor.decodeChange());
+        checkState(cursor.advanceRecord(), "no previous value follows %s", write);
+        consumer.accept(write, cursor.decodeChange().value());
+      }
+    }
+  }
+
+  private ExternalSorter sortHistory(Backup current, long afterTs, long untilTs, KeyRanges ranges) {
+    return fillSorter(
+        VersionPolicy.ALL,
+        sorter -> {
+          runScan(current, ranges, sorter::addSequence, scan -> scan.scanState(afterTs));
+          runScan(
+              current,
+              ranges,
+              sorter::addSequence,
+              scan -> scan.scanLog(afterTs, untilTs, BackupScan.Strictness.NEEDED_OBJECTS));
+        });
   }
 
   private ExternalSorter sortChanges(Backup current, long afterTs, long untilTs, KeyRanges ranges) {

@@ -313,7 +313,10 @@ final class AgentWrittenBackup {
 
     for (long timestamp :
         List.of(
-            earliestTs, (earliestTs + checkpointTs) / 2, backup.getCompactedTs(), checkpointTs)) {
+            earliestTs,
+            (earliestTs + checkpointTs) / 2,
+            Math.min(backup.getCompactedTs(), checkpointTs),
+            checkpointTs)) {
       var expected = new TreeMap<Key, Change>();
       history.stream()
           .filter(change -> change.commitTs() <= timestamp)

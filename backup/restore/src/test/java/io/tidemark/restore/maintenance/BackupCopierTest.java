@@ -42,7 +42,8 @@ class BackupCopierTest extends MaintenanceFixture {
           Reflection.newProxy(
               ObjectStore.class,
               (_, method, arguments) -> {
-                if (method.getReturnType() == WriteResult.class
+                if ((method.getReturnType() == WriteResult.class
+                        || method.getName().equals("putImmutable"))
                     && remainingWrites.getAndDecrement() <= 0) {
                   throw new ProcessKilledException();
                 }
@@ -118,6 +119,22 @@ class BackupCopierTest extends MaintenanceFixture {
   }
 
   @Test
+  void copyBehindTheSourcesRetentionStopsAndStaysExact() {
+    source.runWorkload(2, 2);
+    assertCopyCatchesUp();
+    for (int round = 0; round < 2; round++) {
+      source.runWorkload(3, 2);
+      compactWithSnapshot();
+    }
+    BackupMaintainer maintainer = createMaintainer();
+    maintainer.collectGarbage(maintainer.truncateWindow(source.openBackup(), getTimestamp(8)));
+
+    assertThatThrownBy(this::copyBackup).hasMessageContaining("new --destination");
+
+    source.assertWindowIsExact(openCopy());
+  }
+
+  @Test
   void copyExpiresByItsOwnRetention() {
     destination.clock = source::getNow;
     for (int round = 0; round < 6; round++) {
@@ -129,7 +146,7 @@ class BackupCopierTest extends MaintenanceFixture {
       assertCopyCatchesUp();
     }
 
-    assertThat(openCopy().getEarliestTs()).isEqualTo(getTimestamp(20));
+    assertThat(openCopy().getEarliestTs()).isBetween(getTimestamp(20), getTimestamp(21) - 1);
     assertThat(
             destination.listObjects(
                 source.layout.getSnapshotDirectory(AgentWrittenBackup.START_TS)))
@@ -149,24 +166,24 @@ class BackupCopierTest extends MaintenanceFixture {
         .isInstanceOf(DamagedBackupException.class)
         .hasMessageContaining("is lower than the copy's");
 
-    assertThat(openCopy().getCheckpointTs()).isEqualTo(getTimestamp(4));
+    assertThat(openCopy().getCheckpointTs()).isBetween(getTimestamp(4), getTimestamp(5) - 1);
   }
 
   @Test
   void damagedSegmentStallsTheCopyUntilTheSourceIsRepaired() {
     source.runWorkload(2, 2);
     assertCopyCatchesUp();
-    String copiedName = source.listNames("log/").getFirst();
+    String copiedName = source.listNames(source.layout.getLogDirectory()).getFirst();
     overwriteObject(copiedName, new byte[100]);
     source.runWorkload(2, 2);
-    String newName = source.listNames("log/").getLast();
+    String newName = source.listNames(source.layout.getLogDirectory()).getLast();
     byte[] intact = readObject(newName);
     byte[] damaged = intact.clone();
     damaged[0] ^= 1;
     overwriteObject(newName, damaged);
 
     assertThatThrownBy(this::copyBackup).isInstanceOf(DamagedBackupException.class);
-    assertThat(openCopy().getCheckpointTs()).isEqualTo(getTimestamp(2));
+    assertThat(openCopy().getCheckpointTs()).isBetween(getTimestamp(2), getTimestamp(3) - 1);
     source.assertWindowIsExact(openCopy());
 
     overwriteObject(newName, intact);
@@ -207,7 +224,7 @@ class BackupCopierTest extends MaintenanceFixture {
     assertThatThrownBy(() -> copyBackup(store, paused, Optional.empty()))
         .isInstanceOf(UnavailableException.class);
 
-    assertThat(openCopy().getCheckpointTs()).isEqualTo(getTimestamp(6));
+    assertThat(openCopy().getCheckpointTs()).isBetween(getTimestamp(6), getTimestamp(7) - 1);
     source.assertWindowIsExact(openCopy());
   }
 

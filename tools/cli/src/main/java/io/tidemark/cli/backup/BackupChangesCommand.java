@@ -1,21 +1,26 @@
 package io.tidemark.cli.backup;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Change;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.command.BaseCommand;
-import io.tidemark.cli.option.Encoding;
 import io.tidemark.cli.option.RangeOptions;
 import io.tidemark.cli.option.TimestampConverter;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.runtime.text.JsonTimestamp;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -28,11 +33,25 @@ import picocli.CommandLine.Option;
     },
     footer = {
       "  tidemark backup changes --storage s3://backups/prod --task payments \\",
-      "      --from -10m --to latest --prefix account/42"
+      "      --from -10m --to latest --key account/42 --previous",
+      "  tidemark backup changes --storage s3://backups/prod --task payments \\",
+      "      --from earliest --to latest --prefix tenant/7/ --count-by 1m"
     })
 final class BackupChangesCommand extends BaseCommand {
   private record Write(
       @JsonTimestamp long commitTs, String commitTime, String key, @Nullable String value) {}
+
+  private record Replacement(@JsonUnwrapped Write write, @Nullable String previousValue) {}
+
+  /** Converts {@code earliest} to an empty result. */
+  static final class FromConverter implements ITypeConverter<OptionalLong> {
+    @Override
+    public OptionalLong convert(String text) {
+      return text.equals("earliest")
+          ? OptionalLong.empty()
+          : OptionalLong.of(new TimestampConverter().convert(text));
+    }
+  }
 
   @Mixin private BackupOptions backupOptions;
 
@@ -40,9 +59,10 @@ final class BackupChangesCommand extends BaseCommand {
       names = "--from",
       required = true,
       paramLabel = "TS",
-      converter = TimestampConverter.class,
-      description = "Print the writes after this time: " + TimestampConverter.FORMATS + ".")
-  private long fromTs;
+      converter = FromConverter.class,
+      description =
+          "Print the writes after this time: 'earliest', " + TimestampConverter.FORMATS + ".")
+  private OptionalLong fromTs;
 
   @Option(
       names = "--to",
@@ -53,15 +73,41 @@ final class BackupChangesCommand extends BaseCommand {
   private RecoveryTarget target;
 
   @Mixin private RangeOptions rangeOptions;
+
+  @Option(
+      names = "--key",
+      paramLabel = "KEY",
+      description = "Exactly this key, besides any ranges. Repeatable.")
+  private List<String> keyArguments = new ArrayList<>();
+
+  @Option(
+      names = "--previous",
+      description =
+          "Add previous_value, which is null if the key was absent. It also reads the state of the selected keys at --from.")
+  private boolean printsPreviousValues;
+
+  @Option(
+      names = "--count-by",
+      paramLabel = "DURATION",
+      description =
+          "Print only the number of transactions, puts and deletes of each such interval that has any.")
+  private @Nullable Duration countInterval;
+
   @Mixin private TemporaryDirectoryOption temporaryDirectory;
 
   @Override
   protected void execute() {
-    KeyRanges ranges = rangeOptions.getRanges();
+    if (countInterval != null && printsPreviousValues) {
+      throw createUsageError("--count-by and --previous are mutually exclusive");
+    }
+    if (countInterval != null && countInterval.toMillis() < 1) {
+      throw createUsageError("--count-by must be at least 1ms");
+    }
+    KeyRanges ranges = rangeOptions.getRangesWithKeys(keyArguments);
     try (ObjectStore store = backupOptions.openStore()) {
       RecoveryPoint.readTarget(
           store,
-          backupOptions.selectLocation(store, OptionalLong.of(fromTs), target.findTimestamp()),
+          backupOptions.selectLocation(store, fromTs, target.findTimestamp()),
           target,
           ranges,
           point -> {
@@ -76,18 +122,39 @@ final class BackupChangesCommand extends BaseCommand {
         "Listing the writes of incarnation %s up to %s"
             .formatted(
                 point.backup().layout().incarnation(), Timestamps.format(point.timestamp())));
-    new BackupReader(point.backup(), temporaryDirectory.getResources())
-        .exportChanges(fromTs, point.timestamp(), point.ranges(), this::printChange);
+    if (countInterval == null) {
+      readChanges(point, change -> printJsonLine(formatWrite(change)));
+    } else {
+      var counter = new ChangeCounter(countInterval, this::printJsonLine);
+      readChanges(point, counter::addChange);
+      counter.finishInterval();
+    }
   }
 
-  private void printChange(Change change) {
-    Encoding encoding = rangeOptions.getEncoding();
-    ByteString value = change.value();
-    printJsonLine(
-        new Write(
-            change.commitTs(),
-            Timestamps.toInstant(change.commitTs()).toString(),
-            encoding.formatKey(change.key()),
-            value == null ? null : encoding.formatBytes(value.toByteArray())));
+  private void readChanges(RecoveryPoint point, Consumer<Change> consumer) {
+    var reader = new BackupReader(point.backup(), temporaryDirectory.getResources());
+    long afterTs = fromTs.orElse(point.backup().getEarliestTs());
+    if (printsPreviousValues) {
+      reader.exportChangesWithPreviousValues(
+          afterTs,
+          point.timestamp(),
+          point.ranges(),
+          (change, previous) ->
+              printJsonLine(new Replacement(formatWrite(change), formatValue(previous))));
+    } else {
+      reader.exportChanges(afterTs, point.timestamp(), point.ranges(), consumer);
+    }
+  }
+
+  private Write formatWrite(Change change) {
+    return new Write(
+        change.commitTs(),
+        Timestamps.toInstant(change.commitTs()).toString(),
+        rangeOptions.getEncoding().formatKey(change.key()),
+        formatValue(change.value()));
+  }
+
+  private @Nullable String formatValue(@Nullable ByteString value) {
+    return value == null ? null : rangeOptions.getEncoding().formatBytes(value.toByteArray());
   }
 }

@@ -124,8 +124,9 @@ final class BackupCopyCommand extends BaseCommand {
             printProgress(describeRound(round));
           }
           if (maintenance.isDone()) {
-            Futures.awaitResult(maintenance);
+            Future<?> finished = maintenance;
             maintenance = executor.submit(() -> maintainCopy(copier, source));
+            Futures.awaitResult(finished);
           }
         } catch (InvalidInputException e) {
           throw e;

@@ -8,6 +8,7 @@ import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.option.RangeOptions;
 import io.tidemark.cli.option.TimestampConverter;
 import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.scan.ScanTotals;
 import io.tidemark.restore.verify.BackupVerifier;
 import io.tidemark.restore.verify.Shard;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,7 +46,8 @@ final class BackupVerifyCommand extends BaseCommand {
       String shard,
       long objectCount,
       long recordCount,
-      long logicalBytes) {}
+      long logicalBytes,
+      @Nullable String checksum) {}
 
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
 
@@ -104,6 +107,10 @@ final class BackupVerifyCommand extends BaseCommand {
       VerificationProgress result = verifyBackup(backup, request);
       String incarnation = backup.layout().incarnation().value();
       ScanTotals totals = result.totals();
+      Optional<String> checksum = computeChecksum(backup, result.toTs());
+      String description =
+          describeResult(incarnation, result)
+              + checksum.map(value -> " Checksum at the last time: " + value).orElse("");
       printResult(
           new Result(
               backup.layout().task().value(),
@@ -114,9 +121,23 @@ final class BackupVerifyCommand extends BaseCommand {
               shard.toString(),
               totals.objectCount(),
               totals.recordCount(),
-              totals.logicalBytes()),
-          describeResult(incarnation, result));
+              totals.logicalBytes(),
+              checksum.orElse(null)),
+          description);
     }
+  }
+
+  /** The checksum needs a second read of the state, which can be neither shared nor resumed. */
+  private Optional<String> computeChecksum(Backup backup, long timestamp) {
+    if (isStructural || !shard.equals(Shard.ALL) || progressPath.isPresent()) {
+      return Optional.empty();
+    }
+    printProgress("Computing the checksum at " + Timestamps.format(timestamp));
+    Backup current = Backup.open(backup.store(), backup.layout(), backup.encryption());
+    return Optional.of(
+        new BackupReader(current, temporaryDirectory.getResources())
+            .computeChecksum(timestamp, rangeOptions.getRanges())
+            .toString());
   }
 
   private VerificationProgress verifyBackup(Backup backup, VerificationRequest request)

@@ -1,16 +1,23 @@
 package io.tidemark.cli.backup;
 
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.cli.option.TimestampConverter;
 import java.time.Instant;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
 /** The {@code --storage} option. */
 public class StorageOption {
+  private static final Logger logger = LoggerFactory.getLogger(StorageOption.class);
+
   @Option(
       names = "--storage",
       required = true,
@@ -43,8 +50,12 @@ public class StorageOption {
     return ObjectStores.open(getStorageUrl());
   }
 
-  /** Opens the storage for writing, whatever {@code --as-of} says. */
-  final ObjectStore openCurrentStore() {
-    return ObjectStores.open(storageUrl);
+  /** Writes an audit entry if the credentials allow it, whatever {@code --as-of} says. */
+  final void recordCommand(BackupLayout layout, String command, String outcome) {
+    try (ObjectStore store = ObjectStores.open(storageUrl)) {
+      new AuditLog(store, layout).recordCommand(System.getProperty("user.name"), command, outcome);
+    } catch (TidemarkException e) {
+      logger.warn("Cannot write the audit entry of '{}': {}", command, e.getMessage());
+    }
   }
 }

@@ -39,12 +39,23 @@ public final class RangeOptions extends EncodingOption {
 
   /** Returns the union of the given ranges, or all keys if none was given. */
   public KeyRanges getRanges() {
+    return getRangesWithKeys(List.of());
+  }
+
+  /** As {@link #getRanges}, for a command that also takes single keys as {@code --key}. */
+  public KeyRanges getRangesWithKeys(List<String> keyArguments) {
     List<KeyRange> ranges =
         new ArrayList<>(parseOption("--range", rangeArguments, this::parseRange));
     ranges.addAll(
         parseOption(
             "--prefix", prefixArguments, text -> KeyRange.ofPrefix(getEncoding().parseKey(text))));
-    return isSpecified() ? new KeyRanges(ranges) : KeyRanges.ALL;
+    ranges.addAll(parseOption("--key", keyArguments, this::parseSingleKey));
+    return ranges.isEmpty() ? KeyRanges.ALL : new KeyRanges(ranges);
+  }
+
+  private KeyRange parseSingleKey(String text) {
+    Key key = getEncoding().parseKey(text);
+    return new KeyRange(key, key.getSuccessor());
   }
 
   private List<KeyRange> parseOption(
