@@ -54,7 +54,7 @@ class ArchitectureTest {
 
   @ArchTest
   static final ArchRule ZOOKEEPER_IS_ENCAPSULATED =
-      restrictLibrary("org.apache.(zookeeper|curator)..", "metadata");
+      restrictLibrary("org.apache.(zookeeper|curator)..", "metadata|placement.metadata");
 
   @ArchTest
   static final ArchRule S3_IS_ENCAPSULATED =
