@@ -24,6 +24,7 @@
     <module>backup/coverage</module>
     <module>backup/archive</module>
     <module>backup/agent</module>
+    <module>backup/sidecar</module>
     <module>backup/coordinator</module>
     <module>backup/restore</module>
     <module>kvstore/protocol</module>

@@ -18,7 +18,7 @@ is_build_current() {
   for jar in "$build_library_directory"/tidemark-*.jar; do
     [[ $jar -nt $newest_jar ]] && newest_jar=$jar
   done
-  [[ -z $(find "$root_directory"/{pom.xml,*/*/pom.xml,*/*/src/main} -newer "$newest_jar" -print -quit) ]]
+  [[ -z $(find "$root_directory"/{pom.xml,{common,backup,kvstore,tools}/*/{pom.xml,src/main}} -newer "$newest_jar" -print -quit) ]]
 }
 
 # Builds the JAR files unless they are current. Concurrent callers wait for one build.
@@ -30,7 +30,7 @@ build_program() {
     local goals=(package)
     # An incremental build keeps the generated source of a deleted message, which does not compile.
     if [[ ! -d $build_library_directory ||
-      -n $(find "$root_directory"/*/*/src/main/protobuf -newer "$build_library_directory") ]]; then
+      -n $(find "$root_directory"/{common,backup,kvstore}/*/src/main/protobuf -newer "$build_library_directory") ]]; then
       goals=(clean package)
     fi
     # Deleting, unlike overwriting, leaves intact the files that running processes have open.
@@ -40,4 +40,37 @@ build_program() {
       exit 1
     fi
   } 9<"$root_directory/mvnw"
+}
+
+# Publishes the libraries that an adapter is compiled and tested with to the Maven repository $1.
+publish_adapter_libraries() {
+  rm -rf "$1"
+  run_maven --quiet --projects backup/contract-tests --also-make -Pquick \
+    -Dmaven.install.skip -Dspotless.check.skip \
+    -DaltDeploymentRepository="staging::file://$1" deploy >&2
+}
+
+# Runs Maven on the adapter $1, which sees only the artifacts in the Maven repository $2. They are
+# used in place, so that the user's local repository never keeps a stale copy.
+run_adapter_maven() {
+  run_maven --file "adapters/$1/pom.xml" -Dmaven.repo.local.tail="$2" "${@:3}"
+}
+
+# Builds each adapter that has been built before, or whose URL scheme occurs in the arguments.
+build_adapters() {
+  local directory name jar repository=$root_directory/dist/maven-repository
+  for directory in "$root_directory"/adapters/*; do
+    name=${directory##*/}
+    jar=$directory/target/tidemark-$name.jar
+    [[ -f $jar || $* == *"$name://"* ]] || continue
+    {
+      flock 9
+      if [[ ! -f $jar || -e $root_directory/.git &&
+        -n $(find "$directory"/{pom.xml,src/main} -newer "$jar" -print -quit) ]]; then
+        echo "Building the $name adapter..." >&2
+        publish_adapter_libraries "$repository"
+        run_adapter_maven "$name" "$repository" --quiet -Pquick clean package >&2
+      fi
+    } 9<"$root_directory/mvnw"
+  done
 }

@@ -50,6 +50,12 @@ select_minio() {
   command -v minio >/dev/null || install_conda_package minio-server "$tools_directory/minio"
 }
 
+# Puts etcd and etcdctl on PATH for the tests of its adapter, and installs them if necessary.
+select_etcd() {
+  export PATH=$PATH:$tools_directory/etcd/bin
+  type etcd etcdctl &>/dev/null || install_conda_package etcd "$tools_directory/etcd"
+}
+
 # Prints the path of the JVM's ahead-of-time cache for the JAR files in the directory $1, and creates
 # the cache if it is out of date. Fails if there is none; the program then only starts more slowly.
 # shellcheck disable=SC2094  # The directory is opened only to lock it.

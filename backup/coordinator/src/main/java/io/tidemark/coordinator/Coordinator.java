@@ -1,8 +1,12 @@
 package io.tidemark.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ticker;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidemark.api.proto.TaskQueryGrpc;
+import io.tidemark.api.store.EmbeddedAdapter;
+import io.tidemark.api.store.SidecarAdapter;
 import io.tidemark.api.store.StoreAdapter;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.coordinator.admin.TaskAdminService;
@@ -19,6 +23,7 @@ import io.tidemark.coordinator.status.StatusReader;
 import io.tidemark.coordinator.status.TaskMetrics;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.election.Candidate;
+import io.tidemark.metadata.timeline.TimelineSourceStore;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
 import io.tidemark.metadata.watchdog.TermWatchdog;
@@ -89,7 +94,7 @@ public final class Coordinator implements AutoCloseable {
   public static Coordinator start(
       ServerContext server, Function<String, ObjectStore> storeFactory) {
 
-    StoreAdapter adapter = StoreAdapter.loadAdapter(server.getConfig());
+    StoreAdapter adapter = StoreAdapter.loadAdapter(server.getConfig().source());
     MetadataClient metadata =
         MetadataClient.connectServer(server.getConfig(), MetadataClient.ELECTION_SESSION_TIMEOUT);
     return new Coordinator(
@@ -99,7 +104,12 @@ public final class Coordinator implements AutoCloseable {
             metadata,
             server.getChannelPool(),
             new StorageCache(storeFactory),
-            adapter.openSourceStore(server, metadata)));
+            switch (adapter) {
+              case EmbeddedAdapter embedded -> embedded.openSourceStore(server, metadata);
+              case SidecarAdapter sidecar ->
+                  new TimelineSourceStore(
+                      metadata, sidecar.openSource(requireNonNull(server.getConfig().source())));
+            }));
   }
 
   /** Leaves the election first, so that a successor takes over without waiting for a timeout. */

@@ -4,6 +4,10 @@ package io.tidemark.api;
 public final class Limits {
   public static final int MAX_KEY_BYTES = 4096;
   public static final int MAX_VALUE_BYTES = 1 << 20;
+
+  /** The largest value in a backup. Other stores allow more than {@link #MAX_VALUE_BYTES}. */
+  public static final int MAX_BACKUP_VALUE_BYTES = 16 << 20;
+
   public static final int MAX_TRANSACTION_KEYS = 100_000;
   public static final long MAX_TRANSACTION_BYTES = 64L << 20;
 
@@ -31,6 +35,13 @@ public final class Limits {
 
   public static void checkValueSize(int byteCount) {
     checkLimit("value", byteCount, MAX_VALUE_BYTES, "bytes");
+  }
+
+  /** Allows the empty key, under which a backup records the versions of its source. */
+  public static void checkBackupRecord(Change change) {
+    int keyBytes = change.key().size();
+    checkLimit("key", keyBytes, MAX_KEY_BYTES, "bytes");
+    checkLimit("value", change.getLogicalBytes() - keyBytes, MAX_BACKUP_VALUE_BYTES, "bytes");
   }
 
   public static void checkTransactionSize(int keyCount, long byteCount) {

@@ -14,16 +14,19 @@ import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
 import io.tidemark.metadata.topology.ServerRegistration;
 import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.metadata.zookeeper.DocumentDirectory;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.RunProbe;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -164,7 +167,13 @@ public final class MetadataClient implements AutoCloseable {
 
   /** Returns the election among the processes of {@code role}. */
   public Election getElection(MemberRole role) {
-    return new Election(session, "/elections/" + role.name().toLowerCase(Locale.ROOT));
+    return getElection(role.name().toLowerCase(Locale.ROOT));
+  }
+
+  /** Returns an election that another module defines. */
+  public Election getElection(String name) {
+    Names.checkName("election name", name);
+    return new Election(session, "/elections/" + name);
   }
 
   /** Joins the election of {@code role} as a standby that deposes a leader which has stopped. */
@@ -192,6 +201,27 @@ public final class MetadataClient implements AutoCloseable {
   public <T> Document<T> openDocument(String name, Class<T> type, T initialValue) {
     Names.checkName("document name", name);
     return new Document<>(session, "/documents/" + name, type, initialValue);
+  }
+
+  /** As {@link #openDocument}, for a set of named records. */
+  public <T> DocumentDirectory<T> openDirectory(String name, Class<T> type) {
+    Names.checkName("directory name", name);
+    return new DocumentDirectory<>(session, "/documents/" + name, type);
+  }
+
+  /** Returns the time on the leading metadata server, which stamps a write with it. */
+  public Instant readServerTime() {
+    var stat = new Stat();
+    session.runOperation(
+        "read the time",
+        curator ->
+            curator
+                .create()
+                .orSetData()
+                .storingStatIn(stat)
+                .creatingParentsIfNeeded()
+                .forPath("/clock"));
+    return Instant.ofEpochMilli(stat.getMtime());
   }
 
   @Override

@@ -1,8 +1,8 @@
 package io.tidemark.storeadapter;
 
 import io.tidemark.api.restore.RestoreTarget;
+import io.tidemark.api.store.EmbeddedAdapter;
 import io.tidemark.api.store.SourceStore;
-import io.tidemark.api.store.StoreAdapter;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.runtime.ServerContext;
@@ -10,10 +10,10 @@ import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
 
 /** Serves every cluster whose configuration names no other source. */
-public final class BundledStoreAdapter implements StoreAdapter {
+public final class BundledStoreAdapter implements EmbeddedAdapter {
   @Override
-  public boolean servesCluster(ClusterConfig config) {
-    return config.source() == null;
+  public String getScheme() {
+    return DEFAULT_SCHEME;
   }
 
   @Override

@@ -1,6 +1,8 @@
 package io.tidemark.store;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Key;
 import io.tidemark.api.Limits;
 import io.tidemark.store.mvcc.Version;
 import io.tidemark.store.proto.IngestFile;
@@ -22,6 +24,14 @@ public final class IngestFileWriter implements AutoCloseable {
       int valueOffset,
       int valueLength,
       long commitTs) {
+    if (valueLength > Limits.MAX_VALUE_BYTES) {
+      throw new InvalidInputException(
+          "the target cannot hold key '%s': its value has %d bytes, and the limit is %d bytes"
+              .formatted(
+                  Key.of(ByteString.copyFrom(key, keyOffset, keyLength)),
+                  valueLength,
+                  Limits.MAX_VALUE_BYTES));
+    }
     int rowBytes = Version.HEADER_BYTES + valueLength;
     if (valueBuffer.capacity() < rowBytes) {
       valueBuffer = ByteBuffer.allocateDirect(2 * rowBytes);

@@ -152,8 +152,7 @@ public final class FeedChecker {
 
   private static void checkSize(GroupId group, Change change) {
     try {
-      Limits.checkKeySize(change.key().size());
-      Limits.checkValueSize(change.getLogicalBytes() - change.key().size());
+      Limits.checkBackupRecord(change);
     } catch (InvalidInputException e) {
       throw new FeedViolationException(group, change, "cannot be stored: " + e.getMessage());
     }

@@ -259,7 +259,7 @@ public final class FlushRun {
     ChangeBatch batch = reader.readChanges(watermark.group(), requested, maxBytes);
     checkState(
         batch.firstOffset() == requested.first()
-            && !batch.changes().isEmpty()
+            && batch.getNextOffset() > requested.first()
             && batch.getNextOffset() <= requested.last(),
         "group %s returned offsets [%s, %s); expected a non-empty prefix of %s",
         watermark.group(),

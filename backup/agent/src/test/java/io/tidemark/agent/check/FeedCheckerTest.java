@@ -83,7 +83,7 @@ class FeedCheckerTest {
 
   @Test
   void refusesRecordThatNoFileCanHold() {
-    Change oversized = createPut("a", 1, "v".repeat(Limits.MAX_VALUE_BYTES + 1));
+    Change oversized = createPut("a", 1, "v".repeat(Limits.MAX_BACKUP_VALUE_BYTES + 1));
     assertViolation(() -> checker.checkChange(GROUP, oversized), "cannot be stored");
   }
 

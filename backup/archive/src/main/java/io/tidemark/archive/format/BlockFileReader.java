@@ -3,6 +3,7 @@ package io.tidemark.archive.format;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.tidemark.api.Change;
+import io.tidemark.api.Limits;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.proto.DecisionBlock;
@@ -28,7 +29,8 @@ import java.util.stream.IntStream;
 public final class BlockFileReader {
   static final int MAX_FOOTER_BYTES = 256 << 20;
 
-  private static final int MAX_BLOCK_BYTES = 2 << 20;
+  private static final int MAX_BLOCK_BYTES = Limits.MAX_BACKUP_VALUE_BYTES + (1 << 20);
+  private static final int MAX_INDEX_PREFETCH_BYTES = 2 << 20;
   private static final int BYTES_PER_INDEX_BYTE = 1024;
   public static final int FOOTER_PREFETCH_BYTES = 16 << 10;
 
@@ -64,7 +66,7 @@ public final class BlockFileReader {
   /** Returns a prefetch size that usually includes the footer of an object of {@code sizeBytes}. */
   public static int estimateFooterBytes(long sizeBytes) {
     return FOOTER_PREFETCH_BYTES
-        + (int) Math.min(sizeBytes / BYTES_PER_INDEX_BYTE, MAX_BLOCK_BYTES);
+        + (int) Math.min(sizeBytes / BYTES_PER_INDEX_BYTE, MAX_INDEX_PREFETCH_BYTES);
   }
 
   /**

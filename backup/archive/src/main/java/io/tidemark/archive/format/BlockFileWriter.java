@@ -47,14 +47,16 @@ public final class BlockFileWriter {
   private int lastRecordOffset;
   private long storedBytes;
 
+  /** Whether release 0.4.0 would take one of the records for damage. */
+  private boolean hasExtendedRecord;
+
   public BlockFileWriter(IncarnationId incarnation, Encryption encryption) {
     this.incarnation = incarnation;
     this.codec = new FrameCodec(FILE_IDS.nextLong(), encryption);
   }
 
   public void addChange(Change change) {
-    Limits.checkKeySize(change.key().size());
-    Limits.checkValueSize(change.getLogicalBytes() - change.key().size());
+    Limits.checkBackupRecord(change);
     int offset = block.getSize();
     block.addChange(change);
     finishRecord(offset);
@@ -77,6 +79,9 @@ public final class BlockFileWriter {
               .formatted(Records.getCommitTs(block.getData(), offset)));
     }
     lastRecordOffset = offset;
+    hasExtendedRecord |=
+        Records.getKeyLength(block.getData(), offset) == 0
+            || Records.getValueLength(block.getData(), offset) > Limits.MAX_VALUE_BYTES;
     if (block.getSize() >= TARGET_BLOCK_BYTES) {
       finishBlock();
     }
@@ -192,7 +197,11 @@ public final class BlockFileWriter {
         BlockFileReader.MAX_FOOTER_BYTES);
     int footerBytes = appendFrame(encodedFooter, encodedFooter.length);
     frames.add(
-        new Trailer(codec.fileId(), footerBytes, codec.encryption().isEnabled(), formatVersion)
+        new Trailer(
+                codec.fileId(),
+                footerBytes,
+                codec.encryption().isEnabled(),
+                hasExtendedRecord ? EXTENDED_VERSION : formatVersion)
             .encode());
     byte[] content = Bytes.concat(frames.toArray(byte[][]::new));
     return new SealedFile(content, new FileMetadata(codec.fileId(), content.length, footer));

@@ -186,10 +186,9 @@ public final class Records {
     while (offset <= data.length - HEADER_BYTES) {
       int keyLength = getKeyLength(data, offset);
       int valueTag = getValueTag(data, offset);
-      if (keyLength == 0
-          || keyLength > Limits.MAX_KEY_BYTES
+      if (keyLength > Limits.MAX_KEY_BYTES
           || valueTag < 0
-          || valueTag > Limits.MAX_VALUE_BYTES + 1) {
+          || valueTag > Limits.MAX_BACKUP_VALUE_BYTES + 1) {
         return false;
       }
       offset += getSize(data, offset);

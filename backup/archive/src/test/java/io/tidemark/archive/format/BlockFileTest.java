@@ -50,7 +50,7 @@ class BlockFileTest {
         new Change(
             Key.parseHex("ff".repeat(Limits.MAX_KEY_BYTES)),
             1,
-            ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES])));
+            ByteString.copyFrom(new byte[Limits.MAX_BACKUP_VALUE_BYTES])));
 
     BlockFileReader reader = openFile(sealFile(changes, Encryption.NONE), Encryption.NONE);
 

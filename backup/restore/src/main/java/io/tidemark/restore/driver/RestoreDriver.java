@@ -12,6 +12,7 @@ import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.api.store.EmbeddedAdapter;
 import io.tidemark.api.store.StoreAdapter;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.metadata.MetadataClient;
@@ -57,7 +58,11 @@ public final class RestoreDriver implements AutoCloseable {
 
   /** Connects to the cluster of {@code config}, and to its store through the store's adapter. */
   public RestoreDriver(ClusterConfig config) {
-    StoreAdapter adapter = StoreAdapter.loadAdapter(config);
+    if (!(StoreAdapter.loadAdapter(config.source()) instanceof EmbeddedAdapter adapter)) {
+      throw new InvalidInputException(
+          "cluster '%s' only backs up %s; name the store to restore into with --target=URL"
+              .formatted(config.clusterId(), config.source()));
+    }
     var metadata = MetadataClient.connect(config);
     var channels = new ChannelPool(config);
     cluster =

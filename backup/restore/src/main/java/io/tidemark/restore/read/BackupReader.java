@@ -12,6 +12,7 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.StateChecksum;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.source.VersionRecords;
 import io.tidemark.archive.format.Records;
 import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.restore.catalog.Backup;
@@ -26,6 +27,7 @@ import io.tidemark.restore.sort.SortResources;
 import io.tidemark.restore.sort.VersionPolicy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -88,9 +90,24 @@ public final class BackupReader {
                           formatPage.apply(
                               Records.decodeChanges(block).stream()
                                   .filter(change -> change.value() != null)
+                                  .filter(change -> !VersionRecords.isVersionRecord(change))
                                   .toList())))
               .forEachOrdered(consumer);
         });
+  }
+
+  /** Returns the version that the source had at {@code timestamp}, if an adapter connected it. */
+  public OptionalLong findSourceVersion(long timestamp) {
+    if (!backup.selectRanges(KeyRanges.ALL).encloses(VersionRecords.RANGE)) {
+      return OptionalLong.empty();
+    }
+    try (ExternalSorter sorter =
+        sortVersions(KeyRanges.of(VersionRecords.RANGE), scan -> scan.scanState(timestamp))) {
+      RecordCursor cursor = sorter.openCursor(KeyRange.ALL);
+      return cursor.advanceLiveRecord()
+          ? OptionalLong.of(VersionRecords.parseVersion(cursor.decodeChange()))
+          : OptionalLong.empty();
+    }
   }
 
   /** Returns the checksum that the source cluster had at {@code timestamp}. */
@@ -102,8 +119,7 @@ public final class BackupReader {
         sorter -> {
           long keyCount = 0;
           long hashSum = 0;
-          for (RecordCursor cursor = sorter.openCursor(KeyRange.ALL);
-              cursor.advanceLiveRecord(); ) {
+          for (RecordCursor cursor = sorter.openCursor(KeyRange.ALL); cursor.advanceRow(); ) {
             keyCount++;
             hashSum += Records.hashPair(cursor.getBlock(), cursor.getOffset());
           }
@@ -173,7 +189,10 @@ public final class BackupReader {
     try (ExternalSorter sorter =
         backup.readWithCurrentWindow(current -> sortChanges(current, afterTs, untilTs, ranges))) {
       for (RecordCursor cursor = sorter.openCursor(KeyRange.ALL); cursor.advanceRecord(); ) {
-        consumer.accept(CommitOrder.removePrefix(cursor.decodeChange()));
+        Change change = CommitOrder.removePrefix(cursor.decodeChange());
+        if (!VersionRecords.isVersionRecord(change)) {
+          consumer.accept(change);
+        }
       }
     }
   }
@@ -199,7 +218,9 @@ public final class BackupReader {
       for (RecordCursor cursor = pairs.openCursor(KeyRange.ALL); cursor.advanceRecord(); ) {
         Change write = CommitOrder.removePrefix(cursor.decodeChange());
         checkState(cursor.advanceRecord(), "no previous value follows %s", write);
-        consumer.accept(write, cursor.decodeChange().value());
+        if (!VersionRecords.isVersionRecord(write)) {
+          consumer.accept(write, cursor.decodeChange().value());
+        }
       }
     }
   }

@@ -82,6 +82,16 @@ public final class RecordCursor {
     return false;
   }
 
+  /** As {@link #advanceLiveRecord}, also skipping the record of the source's version. */
+  public boolean advanceRow() {
+    while (advanceLiveRecord()) {
+      if (Records.getKeyLength(block, offset) > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean isSuperseded(MergeInput input) {
     if (input.highPrefix != highPrefix
         || input.lowPrefix != lowPrefix

@@ -72,7 +72,7 @@ final class SliceLoader {
     long[] keyCounts = new long[routes.size()];
     long[] hashSums = new long[routes.size()];
     int routeIndex = 0;
-    while (cursor.advanceLiveRecord()) {
+    while (cursor.advanceRow()) {
       byte[] block = cursor.getBlock();
       int offset = cursor.getOffset();
       while (Records.compareKey(block, offset, routes.get(routeIndex).range().endKey()) >= 0) {

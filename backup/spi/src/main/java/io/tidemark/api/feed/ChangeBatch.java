@@ -5,17 +5,23 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive changelog records. Each record takes one offset.
+ * The changelog records of the offsets {@code [firstOffset, nextOffset)}. An offset may hold any
+ * number of records.
  *
  * @param decisions those of {@code changes}; null if the store never returns an {@link OpenLock}
  */
 public record ChangeBatch(
-    long firstOffset, List<Change> changes, @Nullable List<Decision> decisions) {
+    long firstOffset, long nextOffset, List<Change> changes, @Nullable List<Decision> decisions) {
+  /** Creates a batch in which each record takes one offset. */
+  public ChangeBatch(long firstOffset, List<Change> changes, @Nullable List<Decision> decisions) {
+    this(firstOffset, firstOffset + changes.size(), changes, decisions);
+  }
+
   public ChangeBatch(long firstOffset, List<Change> changes) {
     this(firstOffset, changes, /* decisions= */ null);
   }
 
   public long getNextOffset() {
-    return firstOffset + changes.size();
+    return nextOffset;
   }
 }

@@ -1,42 +1,36 @@
 package io.tidemark.api.store;
 
 import io.tidemark.api.InvalidInputException;
-import io.tidemark.api.restore.RestoreTarget;
-import io.tidemark.metadata.MetadataClient;
-import io.tidemark.runtime.ServerContext;
-import io.tidemark.runtime.config.ClusterConfig;
-import io.tidemark.runtime.rpc.ChannelPool;
+import java.util.List;
 import java.util.ServiceLoader;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Connects the coordinator and the restore command to the store of a cluster. A JAR file provides
- * an adapter through {@code META-INF/services/io.tidemark.api.store.StoreAdapter}. The caller owns
- * the {@link MetadataClient} and the channels that it passes, and closes them last.
+ * Connects the backup to one kind of store. A JAR file provides an adapter through {@code
+ * META-INF/services/io.tidemark.api.store.StoreAdapter}.
  */
-public interface StoreAdapter {
-  /** Returns whether {@code config} describes a cluster of this adapter's store. */
-  boolean servesCluster(ClusterConfig config);
+public sealed interface StoreAdapter permits SidecarAdapter, EmbeddedAdapter {
+  /** The scheme of the store of a cluster whose configuration has no {@code source}. */
+  String DEFAULT_SCHEME = "tidemark";
 
-  SourceStore openSourceStore(ServerContext context, MetadataClient metadata);
+  /** Returns the scheme of the URLs of this adapter's stores, such as {@code etcd}. */
+  String getScheme();
 
-  /** Opens the store for a restore by file ingestion, which a store need not support. */
-  default RestoreTarget openRestoreTarget(
-      ClusterConfig config, MetadataClient metadata, ChannelPool channels) {
-    throw new InvalidInputException(
-        "cluster '%s' has source '%s', which cannot be restored through a cluster file"
-            .formatted(config.clusterId(), config.source()));
-  }
-
-  /** Returns the first adapter on the class path that serves the cluster of {@code config}. */
-  static StoreAdapter loadAdapter(ClusterConfig config) {
-    return ServiceLoader.load(StoreAdapter.class).stream()
-        .map(ServiceLoader.Provider::get)
-        .filter(adapter -> adapter.servesCluster(config))
+  /**
+   * Returns the adapter on the class path for the scheme of {@code url}, or for {@link
+   * #DEFAULT_SCHEME} if it is null.
+   */
+  static StoreAdapter loadAdapter(@Nullable String url) {
+    String text = url == null ? DEFAULT_SCHEME + "://" : url;
+    List<StoreAdapter> adapters =
+        ServiceLoader.load(StoreAdapter.class).stream().map(ServiceLoader.Provider::get).toList();
+    return adapters.stream()
+        .filter(adapter -> text.startsWith(adapter.getScheme() + "://"))
         .findFirst()
         .orElseThrow(
             () ->
                 new InvalidInputException(
-                    "no store adapter on the class path serves cluster '%s' with source '%s'"
-                        .formatted(config.clusterId(), config.source())));
+                    "no adapter serves the URL '%s'; those on the class path have the schemes %s"
+                        .formatted(text, adapters.stream().map(StoreAdapter::getScheme).toList())));
   }
 }

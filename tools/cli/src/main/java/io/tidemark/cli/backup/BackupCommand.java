@@ -5,9 +5,12 @@ import picocli.CommandLine.Command;
 /** The {@code backup} command group. */
 @Command(
     name = "backup",
-    description = "Inspect and maintain backups. These commands need only the storage.",
+    description =
+        "Start, inspect and maintain backups. Except for start, these need only the storage.",
     subcommands = {
+      BackupStartCommand.class,
       BackupListCommand.class,
+      BackupResolveCommand.class,
       BackupDescribeCommand.class,
       BackupAuditCommand.class,
       BackupVerifyCommand.class,

@@ -5,12 +5,16 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Stopwatch;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.source.BatchTarget;
+import io.tidemark.api.store.SidecarAdapter;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.option.RangeOptions;
+import io.tidemark.restore.batch.BatchRestore;
 import io.tidemark.restore.driver.RestoreDriver;
 import io.tidemark.restore.driver.RestoreRequest;
 import io.tidemark.restore.driver.RestoreResult;
+import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.restore.scan.ScanTotals;
 import io.tidemark.runtime.config.ClusterConfig;
@@ -33,7 +37,8 @@ import picocli.CommandLine.Option;
       "  tidemark restore --storage s3://backups/prod --task payments --to latest --cluster new.toml",
       "  tidemark restore --storage s3://backups/prod --task payments --cluster new.toml \\",
       "      --to 2027-01-08T02:00:00Z --prefix account/ --dry-run",
-      "  tidemark restore --storage s3://backups/prod --task payments --cluster new.toml --abort"
+      "  tidemark restore --storage s3://backups/prod --task payments --cluster new.toml --abort",
+      "  tidemark restore --storage s3://backups/prod --task etcd --to -10m --target etcd://new:2379"
     })
 public final class RestoreCommand extends BaseCommand {
   private record Result(
@@ -47,16 +52,34 @@ public final class RestoreCommand extends BaseCommand {
       double elapsedSeconds,
       boolean dryRun) {}
 
+  private record AdapterResult(
+      String incarnation,
+      @JsonTimestamp long restoredTs,
+      @Nullable Long sourceVersion,
+      String checksum,
+      long keyCount,
+      long writtenBytes,
+      double elapsedSeconds,
+      boolean dryRun) {}
+
   private record AbortResult(int abortedCount) {}
 
   @Mixin private BackupOptions backupOptions;
 
   @Option(
       names = "--cluster",
-      required = true,
       paramLabel = "FILE",
       description = "The target cluster's configuration. Never taken from the environment.")
-  private Path targetConfig;
+  private @Nullable Path targetConfig;
+
+  @Option(
+      names = "--target",
+      paramLabel = "URL",
+      description =
+          "Instead of --cluster, a store that an adapter connects, such as etcd://HOST:PORT. This process reads the backup.")
+  private @Nullable String targetUrl;
+
+  @Mixin private TemporaryDirectoryOption temporaryDirectory;
 
   @Option(
       names = "--to",
@@ -87,6 +110,16 @@ public final class RestoreCommand extends BaseCommand {
       throw createUsageError("Missing required option: '--to=TS'");
     }
     KeyRanges ranges = rangeOptions.getRanges();
+    if (targetUrl != null) {
+      if (targetConfig != null || abort) {
+        throw createUsageError("--target excludes --cluster and --abort");
+      }
+      restoreThroughAdapter(targetUrl, requireNonNull(target), ranges);
+      return;
+    }
+    if (targetConfig == null) {
+      throw createUsageError("Missing required option: '--cluster=FILE' or '--target=URL'");
+    }
     ClusterConfig config = ClusterConfig.load(targetConfig);
     try (var driver = new RestoreDriver(config)) {
       if (abort) {
@@ -100,6 +133,51 @@ public final class RestoreCommand extends BaseCommand {
       } else {
         restoreBackup(driver, requireNonNull(target), ranges);
       }
+    }
+  }
+
+  private void restoreThroughAdapter(String url, RecoveryTarget requested, KeyRanges ranges) {
+    var stopwatch = Stopwatch.createStarted();
+    try (BatchTarget batchTarget = SidecarAdapter.loadAdapter(url).openTarget(url);
+        ObjectStore store = backupOptions.openStore()) {
+      var restore =
+          new BatchRestore(
+              batchTarget,
+              temporaryDirectory.getResources(),
+              keyCount -> printProgress("Restored %,d keys so far.".formatted(keyCount)));
+      RecoveryTarget time = restore.selectTime(requested);
+      AdapterResult result =
+          RecoveryPoint.readTarget(
+              store,
+              backupOptions.selectLocation(store, time.findTimestamp()),
+              time,
+              ranges,
+              point -> {
+                BatchRestore.Result restored =
+                    dryRun ? restore.runDryRun(point) : restore.runRestore(point);
+                return new AdapterResult(
+                    point.backup().layout().incarnation().value(),
+                    point.timestamp(),
+                    restored.sourceVersion().stream().boxed().findFirst().orElse(null),
+                    restored.checksum().toString(),
+                    restored.checksum().keyCount(),
+                    restored.writtenBytes(),
+                    stopwatch.elapsed().toMillis() / 1e3,
+                    dryRun);
+              });
+      printResult(
+          result,
+          "%s %,d keys at %s in %.1f s.%nIncarnation: %s%nChecksum: %s%s"
+              .formatted(
+                  dryRun ? "Would restore" : "Restored",
+                  result.keyCount(),
+                  Timestamps.format(result.restoredTs()),
+                  result.elapsedSeconds(),
+                  result.incarnation(),
+                  result.checksum(),
+                  result.sourceVersion() == null
+                      ? ""
+                      : "\nSource version: " + result.sourceVersion()));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.tidemark.cli.cluster;
 
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.store.SidecarAdapter;
 import io.tidemark.cli.option.ConfigOverrideOption;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.HostList;
@@ -24,6 +25,13 @@ final class NewClusterOptions {
       paramLabel = "N",
       description = "The number of storage nodes. Default: 3.")
   private @Nullable Integer nodeCount;
+
+  @Option(
+      names = "--source",
+      paramLabel = "URL",
+      description =
+          "Run only the backup, with two sidecar agents, for a store that an adapter connects, such as etcd://HOST:PORT.")
+  private @Nullable String sourceUrl;
 
   @Option(
       names = "--coordinators",
@@ -136,6 +144,13 @@ final class NewClusterOptions {
             .setLightweight(lightweight)
             .addConfigOverrides(overrideOption.getOverrides());
     applyProcessCounts(options);
+    if (sourceUrl != null) {
+      if (nodeCount != null || placementCount != null) {
+        throw new InvalidInputException("--source excludes --nodes and --placement-servers");
+      }
+      SidecarAdapter.loadAdapter(sourceUrl).openSource(sourceUrl).close();
+      options.setSource(sourceUrl);
+    }
     applyRegions(options);
     applyHosts(options);
     if (clusterId != null) {

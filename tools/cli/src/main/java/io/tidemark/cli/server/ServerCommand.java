@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       PlacementServerCommand.class,
       NodeServerCommand.class,
+      AgentServerCommand.class,
       MetadataServerCommand.class,
       CompactorServerCommand.class,
       CoordinatorServerCommand.class,

@@ -38,6 +38,7 @@ public final class ClusterOptions {
   String clusterId = UUID.randomUUID().toString();
   HostList hostList = HostList.LOOPBACK;
   String localHost = Addresses.LOOPBACK_HOST;
+  @Nullable String source;
   @Nullable Path objectStoreDirectory;
   @Nullable CertificateAuthority authority;
   boolean insecure;
@@ -57,11 +58,19 @@ public final class ClusterOptions {
     return this;
   }
 
+  /** Backs up the store at {@code url} with two sidecar agents, instead of running a store. */
+  public ClusterOptions setSource(String url) {
+    source = url;
+    processCounts.putAll(
+        Map.of(ProcessRole.NODE, 0, ProcessRole.PLACEMENT, 0, ProcessRole.AGENT, 2));
+    return this;
+  }
+
   /** Sets the number of processes of {@code role} on all machines together. */
   public ClusterOptions setProcessCount(ProcessRole role, int count) {
     int minimum =
         switch (role) {
-          case METADATA, PLACEMENT, NODE -> 1;
+          case METADATA, PLACEMENT, NODE, AGENT -> 1;
           case OBJECT_STORE, COORDINATOR, COMPACTOR -> 0;
         };
     checkRange(

@@ -67,6 +67,7 @@ public final class ClusterPlanner {
         .withTls(
             options.authority == null ? null : options.authority.getFiles(Role.ADMIN.toString()))
         .withOverrides(machine.selectConfigOverrides(localNodeCount))
+        .withOverrides(options.source == null ? Map.of() : Map.of("source", options.source))
         .withOverrides(options.configOverrides);
   }
 
@@ -120,7 +121,7 @@ public final class ClusterPlanner {
     return switch (role) {
       case OBJECT_STORE -> 1;
       case METADATA -> 4; // Clients, HTTP, quorum and election.
-      case PLACEMENT, NODE, COORDINATOR, COMPACTOR -> 2; // RPC and HTTP.
+      case PLACEMENT, NODE, AGENT, COORDINATOR, COMPACTOR -> 2; // RPC and HTTP.
     };
   }
 

@@ -12,6 +12,7 @@ public enum ProcessRole {
   METADATA,
   PLACEMENT,
   NODE,
+  AGENT,
   COORDINATOR,
   COMPACTOR;
 

@@ -1,0 +1,175 @@
+package io.tidemark.etcd;
+
+import com.google.protobuf.ByteString;
+import io.grpc.ChannelCredentials;
+import io.grpc.Grpc;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.BlockingClientCall;
+import io.grpc.stub.MetadataUtils;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.feed.HistoryUnavailableException;
+import io.tidemark.api.source.Row;
+import io.tidemark.etcd.proto.KVGrpc;
+import io.tidemark.etcd.proto.RangeRequest;
+import io.tidemark.etcd.proto.RangeResponse;
+import io.tidemark.etcd.proto.ResponseHeader;
+import io.tidemark.etcd.proto.WatchGrpc;
+import io.tidemark.etcd.proto.WatchRequest;
+import io.tidemark.etcd.proto.WatchResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+
+/** Sends requests to one member, and moves to the next when it fails. Thread-safe. */
+final class EtcdClient implements AutoCloseable {
+  /** The lowest key of etcd. As the end of a range, it means that the range is unbounded. */
+  static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
+
+  static final long CURRENT_REVISION = 0;
+  static final Duration SHORT_TIMEOUT = Duration.ofSeconds(2);
+  static final Duration LONG_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final int MAX_RESPONSE_BYTES = 32 << 20;
+  private static final int MAX_PAGE_ROW_COUNT = 50_000;
+
+  /** A request or its response exceeds a size limit. */
+  static final class TooLargeException extends TidemarkException {
+    TooLargeException(String message) {
+      super(message);
+    }
+  }
+
+  private final EtcdUrl url;
+  private final List<ManagedChannel> channels;
+  private final AtomicInteger memberIndex = new AtomicInteger();
+
+  /** etcd limits a page by rows, so the limit in bytes is met through the previous page's mean. */
+  private volatile long meanRowBytes = 64 << 10;
+
+  EtcdClient(EtcdUrl url) {
+    this.url = url;
+    ChannelCredentials credentials = url.loadCredentials();
+    // A member that has no leader then refuses calls and cancels watches, instead of stalling.
+    var headers = new Metadata();
+    headers.put(Metadata.Key.of("hasleader", Metadata.ASCII_STRING_MARSHALLER), "true");
+    channels =
+        url.endpoints().stream()
+            .<ManagedChannel>map(
+                endpoint ->
+                    Grpc.newChannelBuilderForAddress(
+                            endpoint.getHost(), endpoint.getPort(), credentials)
+                        .maxInboundMessageSize(MAX_RESPONSE_BYTES)
+                        .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+                        .build())
+            .toList();
+  }
+
+  /**
+   * Returns the header of a linearizable read.
+   *
+   * @throws HistoryUnavailableException if {@code revision} has been compacted
+   */
+  ResponseHeader readHeader(long revision) {
+    var request = RangeRequest.newBuilder().setKey(ZERO_BYTE).setCountOnly(true);
+    return readRange(request, revision, SHORT_TIMEOUT).getHeader();
+  }
+
+  /** Returns the first rows of {@code range}, up to about {@code maxBytes}. */
+  List<Row> scanRows(long revision, KeyRange range, int maxBytes) {
+    ByteString endKey = range.endKey().toByteString();
+    if (endKey.equals(ZERO_BYTE)) {
+      return List.of();
+    }
+    var request =
+        RangeRequest.newBuilder()
+            .setKey(range.startKey().size() == 0 ? ZERO_BYTE : range.startKey().toByteString())
+            .setRangeEnd(endKey.isEmpty() ? ZERO_BYTE : endKey)
+            .setLimit(Math.clamp(maxBytes / meanRowBytes, 1, MAX_PAGE_ROW_COUNT));
+    while (true) {
+      try {
+        RangeResponse response = readRange(request, revision, LONG_TIMEOUT);
+        if (response.getKvsCount() > 0) {
+          meanRowBytes = response.getSerializedSize() / response.getKvsCount();
+        }
+        return response.getKvsList().stream()
+            .map(pair -> new Row(Key.of(pair.getKey()), pair.getValue()))
+            .toList();
+      } catch (TooLargeException e) {
+        if (request.getLimit() == 1) {
+          throw e;
+        }
+        request.setLimit(Math.ceilDiv(request.getLimit(), 16));
+      }
+    }
+  }
+
+  RangeResponse readRange(RangeRequest.Builder request, long revision, Duration timeout) {
+    try {
+      return callMember(timeout, stub -> stub.range(request.setRevision(revision).build()));
+    } catch (HistoryUnavailableException _) {
+      throw new HistoryUnavailableException("etcd has compacted revision " + revision);
+    }
+  }
+
+  /** Tries each member once. The request must be safe to repeat. */
+  <T> T callMember(Duration timeout, Function<KVGrpc.KVBlockingStub, T> call) {
+    for (int attempt = 1; ; attempt++) {
+      int index = memberIndex.get();
+      ManagedChannel channel = channels.get(index);
+      try {
+        return call.apply(KVGrpc.newBlockingStub(channel).withDeadlineAfter(timeout));
+      } catch (StatusRuntimeException e) {
+        TidemarkException failure = convertStatus(e.getStatus(), index);
+        if (!(failure instanceof UnavailableException) || Thread.currentThread().isInterrupted()) {
+          throw failure;
+        }
+        channel.resetConnectBackoff();
+        memberIndex.compareAndSet(index, (index + 1) % channels.size());
+        if (attempt == channels.size()) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  /** Opens a watch stream to the member that answered last. */
+  BlockingClientCall<WatchRequest, WatchResponse> openWatch() {
+    return WatchGrpc.newBlockingV2Stub(channels.get(memberIndex.get())).watch();
+  }
+
+  private TidemarkException convertStatus(Status status, int index) {
+    String description = String.valueOf(status.getDescription());
+    String message =
+        "etcd at %s: %s%s"
+            .formatted(
+                url.endpoints().get(index),
+                description,
+                status.getCause() == null ? "" : ": " + status.getCause().getMessage());
+    // etcd's clients also tell its errors apart by their text.
+    if (description.contains("has been compacted")) {
+      return new HistoryUnavailableException(message);
+    } else if (description.matches(".*(too large|larger than max|exceeds maximum size).*")) {
+      return new TooLargeException(message);
+    } else if (description.contains("database space exceeded")) {
+      return new InvalidInputException(message + "; raise its --quota-backend-bytes");
+    }
+    return switch (status.getCode()) {
+      case INVALID_ARGUMENT, PERMISSION_DENIED, UNAUTHENTICATED ->
+          new InvalidInputException(message);
+      default -> new UnavailableException(message);
+    };
+  }
+
+  @Override
+  public void close() {
+    channels.forEach(ManagedChannel::shutdownNow);
+  }
+}

@@ -1,0 +1,307 @@
+package io.tidemark.etcd;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.base.Splitter;
+import com.google.errorprone.annotations.FormatMethod;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.Key;
+import io.tidemark.api.Timestamps;
+import io.tidemark.etcd.Programs.Result;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backs up a three-member etcd under load and faults, through the documented commands alone. */
+class EtcdBackupIT {
+  private static final String PROGRAM = Path.of("../../bin/tidemark").toAbsolutePath().toString();
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final int LARGE_VALUE_BYTES = 1_500_000;
+
+  /** A restorable time, and bounds on its revision from reads before and after it. */
+  private record Sample(String time, long minRevision, long maxRevision) {}
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  private EtcdCluster source;
+
+  @AfterEach
+  void stopProcesses() {
+    for (String cluster : List.of("backup", "bundled")) {
+      runProgram("cluster down --directory=%s", directory.resolve(cluster));
+    }
+    source.close();
+  }
+
+  @Test
+  void restoresExactlyAfterFaultsAndFailsWhenHistoryIsLost() throws Exception {
+    source = new EtcdCluster(directory, 3);
+    writeInitialKeys();
+    List<Sample> samples = new ArrayList<>();
+    try (var _ = new WriteLoad(source)) {
+      startBackup();
+      assertThat(readStatus().getField("state")).isEqualTo("running");
+      samples.add(sampleWallTime());
+      source.commitWrites(
+          Map.of(Key.ofUtf8("large/log"), WriteLoad.createValue(new Random(2), LARGE_VALUE_BYTES)));
+
+      // The resumed sidecar briefly uploads what its successor has uploaded.
+      String sidecar = findActiveSidecar();
+      sendSignal(sidecar, "STOP");
+      waitUntilRestorable();
+      sendSignal(sidecar, "CONT");
+      killAndReplace(findActiveSidecar());
+      samples.add(waitUntilRestorable());
+
+      killAndReplace(readStatus().getField("owner"));
+      int leader = source.killLeader();
+      waitUntilRestorable();
+      source.startMember(leader);
+      samples.add(waitUntilRestorable());
+    }
+
+    checkRestoreIntoEtcd(samples.get(0));
+    checkRestoreIntoBundledStore(samples.get(1));
+    runProgram("backup compact %s --snapshot --grace-period=0s", getBackupOptions()).checkSuccess();
+    runProgram("backup verify %s", getBackupOptions()).checkSuccess();
+    checkResumedRestore(samples.get(2));
+    checkCompactions();
+    checkErasedSource();
+  }
+
+  private void writeInitialKeys() {
+    var random = new Random(1);
+    Map<Key, Optional<ByteString>> writes = new HashMap<>();
+    for (int index = 0; index < WriteLoad.KEY_COUNT; index++) {
+      writes.put(WriteLoad.createKey(index), WriteLoad.createValue(random, 500));
+      if (writes.size() == 100) {
+        source.commitWrites(writes);
+        writes.clear();
+      }
+    }
+    source.commitWrites(
+        Map.of(
+            Key.ofUtf8("large/snapshot"), WriteLoad.createValue(random, LARGE_VALUE_BYTES),
+            Key.parseHex("00"), Optional.of(ByteString.EMPTY),
+            Key.parseHex("ffff"), Optional.of(ByteString.EMPTY)));
+  }
+
+  private void startBackup() throws IOException {
+    Files.createDirectories(directory.resolve("storage"));
+    runProgram(
+            "backup start --source=%s %s --directory=%s",
+            source.getUrl(), getBackupOptions(), directory.resolve("backup"))
+        .checkSuccess();
+  }
+
+  /** A wall time has no later write, and every write that an earlier checkpoint had. */
+  private Sample sampleWallTime() {
+    Sample earlier = waitUntilRestorable();
+    Instant time = Instant.now();
+    long maxRevision = source.readRevision();
+    waitUntilRestorable();
+    return new Sample(time.toString(), earlier.minRevision(), maxRevision);
+  }
+
+  private Sample waitUntilRestorable() {
+    long minRevision = source.readRevision();
+    long checkpointTs = runTask("wait etcd --until=now --timeout=2m").getNumber("checkpoint_ts");
+    assertThat(Timestamps.toInstant(checkpointTs)).isBefore(Instant.now());
+    return new Sample(Long.toString(checkpointTs), minRevision, source.readRevision());
+  }
+
+  private void checkRestoreIntoEtcd(Sample sample) throws IOException {
+    try (var target = new EtcdCluster(directory, 1)) {
+      checkState(sample, restoreInto(target, sample.time()).checkSuccess(), target);
+
+      Result repeated = restoreInto(target, sample.time());
+      assertThat(repeated.status()).isEqualTo(1);
+      assertThat(repeated.errors()).contains("the target is not empty");
+    }
+  }
+
+  /** The first attempt stops at a value that the target refuses. */
+  private void checkResumedRestore(Sample sample) throws IOException {
+    try (var target = new EtcdCluster(directory, 1, "--max-request-bytes=1000000")) {
+      assertThat(restoreInto(target, sample.time()).errors())
+          .contains("cannot hold key 'large/", LARGE_VALUE_BYTES + " bytes", "--max-request-bytes");
+      assertThat(restoreInto(target, readStatus().getField("start_ts")).errors())
+          .contains("unfinished restore");
+      target.restartMembers("--max-request-bytes=2000000");
+
+      checkState(sample, restoreInto(target, "latest").checkSuccess(), target);
+    }
+  }
+
+  private void checkState(Sample sample, Result restore, EtcdCluster target) {
+    long revision = restore.getNumber("source_version");
+    assertThat(revision).isBetween(sample.minRevision(), sample.maxRevision());
+    SortedMap<Key, ByteString> expected = source.readState("", revision);
+    assertThat(restore.getNumber("key_count")).isEqualTo(expected.size()).isGreaterThan(5000);
+    assertThat(target.readState("", 0)).containsExactlyEntriesOf(expected);
+  }
+
+  private void checkRestoreIntoBundledStore(Sample sample) {
+    Path cluster = directory.resolve("bundled");
+    runProgram(
+            "cluster up --directory=%s --nodes=1 --metadata-servers=1 --placement-servers=1"
+                + " --coordinators=0 --compactors=0 --no-object-store --lightweight",
+            cluster)
+        .checkSuccess();
+    String options = "%s --to=%s".formatted(getBackupOptions(), sample.time());
+    String target = "--cluster=" + cluster.resolve("cluster.toml");
+    assertThat(runProgram("restore %s %s --dry-run", options, target).errors())
+        .contains("cannot hold key 'large/", LARGE_VALUE_BYTES + " bytes");
+    runProgram("restore %s %s --range=..large/", options, target).checkSuccess();
+
+    long revision =
+        runProgram("backup resolve %s --json", options).checkSuccess().getNumber("source_version");
+    assertThat(revision).isBetween(sample.minRevision(), sample.maxRevision());
+    SortedMap<Key, ByteString> actual = new TreeMap<>();
+    runProgram("kv scan %s --encoding=hex", target)
+        .checkSuccess()
+        .output()
+        .lines()
+        .forEach(
+            line ->
+                actual.put(
+                    Key.parseHex(Programs.findField(line, "key")),
+                    ByteString.fromHex(Programs.findField(line, "value"))));
+    assertThat(actual)
+        .containsExactlyEntriesOf(source.readState("", revision).headMap(Key.ofUtf8("large/")));
+    runProgram("cluster down --directory=%s", cluster).checkSuccess();
+  }
+
+  /** A compaction fails a paused task only if it passes the task's cursor. */
+  private void checkCompactions() throws IOException {
+    long revision = waitUntilRestorable().maxRevision();
+    SortedMap<Key, ByteString> expected = source.readState("", revision);
+    runTask("pause etcd");
+    source.compactHistory(revision);
+    runTask("resume etcd");
+    waitUntilRestorable();
+
+    runTask("pause etcd");
+    source.compactHistory(source.commitWrites(Map.of(Key.parseHex("00"), Optional.empty())));
+    assertThat(waitForFailure()).contains("lost history", "compacted revision " + revision);
+    try (var target = new EtcdCluster(directory, 1)) {
+      assertThat(restoreInto(target, "latest").checkSuccess().getNumber("source_version"))
+          .isEqualTo(revision);
+      assertThat(target.readState("", 0)).containsExactlyEntriesOf(expected);
+    }
+  }
+
+  /** An etcd that has gone back reuses its revisions, which must not continue the backup. */
+  private void checkErasedSource() throws IOException {
+    runTask("remove etcd");
+    startBackup();
+    source.eraseMembers();
+    assertThat(waitForFailure()).contains("lost history", "replaced or restored");
+
+    runTask("remove etcd");
+    source.commitWrites(Map.of(Key.ofUtf8("new"), Optional.of(ByteString.EMPTY)));
+    startBackup();
+    String incarnation = readStatus().getField("incarnation");
+    assertThat(
+            runProgram("export %s --incarnation=%s --to=latest", getBackupOptions(), incarnation)
+                .checkSuccess()
+                .output())
+        .isEqualTo("{\"key\":\"new\",\"value\":\"\"}\n");
+  }
+
+  private String waitForFailure() {
+    return await()
+        .atMost(TIMEOUT)
+        .until(this::readStatus, status -> status.getField("state").equals("failed"))
+        .output();
+  }
+
+  private String findActiveSidecar() {
+    return await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                Stream.of("agent-1", "agent-2")
+                    .filter(name -> readLastAssignment(name).contains("reads partition"))
+                    .toList(),
+            names -> names.size() == 1)
+        .getFirst();
+  }
+
+  private String readLastAssignment(String sidecar) {
+    try (Stream<String> lines = Files.lines(directory.resolve("backup/logs/" + sidecar + ".log"))) {
+      return lines
+          .filter(line -> line.contains("PartitionAssignment"))
+          .reduce("", (_, last) -> last);
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  /** The checkpoint must advance before the process returns. */
+  private void killAndReplace(String name) {
+    sendSignal(name, "KILL");
+    waitUntilRestorable();
+    runProgram("cluster start-process %s --directory=%s", name, directory.resolve("backup"))
+        .checkSuccess();
+  }
+
+  private void sendSignal(String name, String signal) {
+    String status =
+        runProgram("cluster status --directory=%s --json", directory.resolve("backup")).output();
+    String pid = Programs.findField(status.substring(status.indexOf('"' + name + '"')), "pid");
+    Programs.runCommand(List.of("bash", "-c", "kill -%s %s".formatted(signal, pid))).checkSuccess();
+  }
+
+  private Result restoreInto(EtcdCluster target, String time) {
+    return runProgram(
+        "restore %s --to=%s --target=%s --json", getBackupOptions(), time, target.getUrl());
+  }
+
+  private Result readStatus() {
+    return runProgram("task status etcd --json --cluster=%s", getConfigFile());
+  }
+
+  private Result runTask(String arguments) {
+    return runProgram("task %s --json --cluster=%s", arguments, getConfigFile()).checkSuccess();
+  }
+
+  private Path getConfigFile() {
+    return directory.resolve("backup/cluster.toml");
+  }
+
+  private String getBackupOptions() {
+    return "--storage=file://%s --task=etcd".formatted(directory.resolve("storage"));
+  }
+
+  @FormatMethod
+  private static Result runProgram(String format, Object... values) {
+    List<String> command = new ArrayList<>(List.of(PROGRAM));
+    command.addAll(Splitter.on(' ').splitToList(format.formatted(values)));
+    long startNanos = System.nanoTime();
+    Result result = Programs.runCommand(command);
+    System.out.printf(
+        "%5d ms, status %d: %s%n",
+        Duration.ofNanos(System.nanoTime() - startNanos).toMillis(),
+        result.status(),
+        String.join(" ", command.subList(1, 3)));
+    return result;
+  }
+}

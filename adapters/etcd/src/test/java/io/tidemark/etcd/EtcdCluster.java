@@ -1,0 +1,200 @@
+package io.tidemark.etcd;
+
+import static java.util.stream.Collectors.joining;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.Key;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.etcd.proto.DeleteRangeRequest;
+import io.tidemark.etcd.proto.PutRequest;
+import io.tidemark.etcd.proto.TxnRequest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A real etcd cluster on loopback ports. Its reference reads use etcd's own client. */
+final class EtcdCluster implements AutoCloseable {
+  private static final Pattern PAIR =
+      Pattern.compile("\\{\"key\":\"([^\"]*)\"[^}]*?(?:\"value\":\"([^\"]*)\")?}");
+
+  private final Path directory;
+  private final List<String> clientAddresses = new ArrayList<>();
+  private final List<String> peerUrls = new ArrayList<>();
+  private final Map<Integer, Process> processes = new HashMap<>();
+  private final EtcdClient client;
+  private List<String> options;
+
+  EtcdCluster(Path parentDirectory, int memberCount, String... options) throws IOException {
+    directory = Files.createTempDirectory(parentDirectory, "etcd");
+    this.options = List.of(options);
+    for (int index = 0; index < memberCount; index++) {
+      clientAddresses.add(findFreeAddress());
+      peerUrls.add("http://" + findFreeAddress());
+    }
+    IntStream.range(0, memberCount).forEach(this::startMember);
+    client = new EtcdClient(EtcdUrl.parse(getUrl()));
+    try {
+      readRevision();
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** Stays below the ephemeral range, in which a connection could take the port meanwhile. */
+  private static String findFreeAddress() {
+    while (true) {
+      int port = ThreadLocalRandom.current().nextInt(2400, 7000);
+      try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        return "127.0.0.1:" + port;
+      } catch (IOException _) {
+        // The port is in use.
+      }
+    }
+  }
+
+  String getUrl() {
+    return "etcd://" + String.join(",", clientAddresses);
+  }
+
+  void startMember(int index) {
+    String members =
+        IntStream.range(0, peerUrls.size())
+            .mapToObj(member -> "member-" + member + "=" + peerUrls.get(member))
+            .collect(joining(","));
+    Stream<String> command =
+        Stream.of(
+            "etcd",
+            "--name=member-" + index,
+            "--data-dir=" + directory.resolve("member-" + index),
+            "--listen-client-urls=http://" + clientAddresses.get(index),
+            "--advertise-client-urls=http://" + clientAddresses.get(index),
+            "--listen-peer-urls=" + peerUrls.get(index),
+            "--initial-advertise-peer-urls=" + peerUrls.get(index),
+            "--initial-cluster=" + members);
+    try {
+      processes.put(
+          index,
+          new ProcessBuilder(Stream.concat(command, options.stream()).toList())
+              .redirectErrorStream(true)
+              .redirectOutput(directory.resolve("member-" + index + ".log").toFile())
+              .start());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Kills the leader, and returns its index. */
+  int killLeader() {
+    for (int index : processes.keySet()) {
+      Programs.Result status = runEtcdctl(clientAddresses.get(index), "endpoint", "status");
+      if (status.getField("member_id").equals(status.getField("leader"))) {
+        processes.get(index).destroyForcibly().onExit().join();
+        return index;
+      }
+    }
+    throw new AssertionError("no member of " + getUrl() + " leads");
+  }
+
+  void restartMembers(String... newOptions) {
+    killMembers();
+    options = List.of(newOptions);
+    IntStream.range(0, peerUrls.size()).forEach(this::startMember);
+  }
+
+  /** Starts all members again with empty disks. The cluster ID stays the same. */
+  void eraseMembers() throws IOException {
+    killMembers();
+    for (int index = 0; index < peerUrls.size(); index++) {
+      Files.move(directory.resolve("member-" + index), directory.resolve("erased-" + index));
+      startMember(index);
+    }
+  }
+
+  long readRevision() {
+    return await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptionsInstanceOf(UnavailableException.class)
+        .until(() -> client.readHeader(EtcdClient.CURRENT_REVISION), _ -> true)
+        .getRevision();
+  }
+
+  /** Commits one transaction, and returns its revision. An absent value deletes its key. */
+  long commitWrites(Map<Key, Optional<ByteString>> writes) {
+    var request = TxnRequest.newBuilder();
+    writes.forEach(
+        (key, value) -> {
+          if (value.isPresent()) {
+            request
+                .addSuccessBuilder()
+                .setPut(PutRequest.newBuilder().setKey(key.toByteString()).setValue(value.get()));
+          } else {
+            request
+                .addSuccessBuilder()
+                .setDeleteRange(DeleteRangeRequest.newBuilder().setKey(key.toByteString()));
+          }
+        });
+    return client
+        .callMember(EtcdClient.LONG_TIMEOUT, stub -> stub.txn(request.build()))
+        .getHeader()
+        .getRevision();
+  }
+
+  void compactHistory(long revision) {
+    runEtcdctl(String.join(",", clientAddresses), "compaction", "--physical", "" + revision);
+  }
+
+  /** Returns the keys under {@code prefix} at {@code revision}, or now if that is zero. */
+  SortedMap<Key, ByteString> readState(String prefix, long revision) {
+    String json =
+        runEtcdctl(
+                String.join(",", clientAddresses), "get", "--prefix", prefix, "--rev=" + revision)
+            .output();
+    SortedMap<Key, ByteString> state = new TreeMap<>();
+    Base64.Decoder decoder = Base64.getDecoder();
+    PAIR.matcher(json)
+        .results()
+        .forEach(
+            pair ->
+                state.put(
+                    Key.wrap(decoder.decode(pair.group(1))),
+                    ByteString.copyFrom(
+                        decoder.decode(pair.group(2) == null ? "" : pair.group(2)))));
+    return state;
+  }
+
+  private static Programs.Result runEtcdctl(String endpoints, String... arguments) {
+    Stream<String> command =
+        Stream.of(
+            "etcdctl", "--endpoints=" + endpoints, "--write-out=json", "--command-timeout=60s");
+    return Programs.runCommand(Stream.concat(command, Stream.of(arguments)).toList())
+        .checkSuccess();
+  }
+
+  private void killMembers() {
+    processes.values().forEach(process -> process.destroyForcibly().onExit().join());
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    killMembers();
+  }
+}

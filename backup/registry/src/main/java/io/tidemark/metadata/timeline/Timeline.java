@@ -1,0 +1,182 @@
+package io.tidemark.metadata.timeline;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.feed.HistoryUnavailableException;
+import io.tidemark.api.source.ChangeSource;
+import io.tidemark.api.source.SourceWatermark;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.timeline.TimelinePage.Interval;
+import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.metadata.zookeeper.DocumentDirectory;
+import java.time.InstantSource;
+import java.util.Optional;
+
+/**
+ * The one mapping between the versions of a source and timestamps. Thread-safe.
+ *
+ * <p>Any process may append to it, by compare-and-set on the metadata servers, and nothing that it
+ * has mapped ever changes. A timestamp is used only after it is stored. Therefore all agents
+ * produce identical records for a version, also across a failover and with wrong clocks.
+ */
+public final class Timeline {
+  private static final int MAX_CACHED_PAGE_COUNT = 64;
+
+  private final ChangeSource source;
+  private final InstantSource clock;
+  private final Document<TimelinePage> newestPage;
+  private final DocumentDirectory<TimelinePage> fullPages;
+
+  /** The index of the oldest full page that may exist. */
+  private final Document<Long> firstIndex;
+
+  private final Cache<Long, TimelinePage> pageCache =
+      CacheBuilder.newBuilder().maximumSize(MAX_CACHED_PAGE_COUNT).build();
+
+  /** Takes its times from the metadata servers, so that the clock of no other process matters. */
+  public Timeline(MetadataClient metadata, ChangeSource source) {
+    this(metadata, source, metadata::readServerTime);
+  }
+
+  Timeline(MetadataClient metadata, ChangeSource source, InstantSource clock) {
+    this.source = source;
+    this.clock = clock;
+    newestPage = metadata.openDocument("timeline", TimelinePage.class, TimelinePage.EMPTY);
+    fullPages = metadata.openDirectory("timeline-pages", TimelinePage.class);
+    firstIndex = metadata.openDocument("timeline-first-page", Long.class, 0L);
+  }
+
+  /** Returns the highest timestamp that any process has closed. */
+  public long readClosedTs() {
+    return newestPage.readValue().closedTs();
+  }
+
+  /** Returns a timestamp at which the source has the version of a snapshot that it has begun. */
+  long beginSnapshot() {
+    TimelinePage before = advanceTimeline();
+    long version = source.beginSnapshot();
+    TimelinePage after = advanceTimeline();
+    if (version == before.getLastEntry().version()) {
+      return before.closedTs();
+    }
+    Interval interval = readInterval(before.closedTs());
+    while (interval.end().version() < Math.min(version, after.getLastEntry().version())) {
+      interval = readInterval(interval.end().timestamp());
+    }
+    if (version <= interval.start().version() || version > interval.end().version()) {
+      throw new UnavailableException(
+          "the source began a snapshot at version %d; expected a version from %d to %d"
+              .formatted(version, before.getLastEntry().version(), after.getLastEntry().version()));
+    }
+    return interval.getTimestamp(version);
+  }
+
+  /** Maps every version that the source has committed, and returns the newest page. */
+  @CanIgnoreReturnValue
+  public TimelinePage advanceTimeline() {
+    // In this order, a lower version proves that the source went back, and no commit gets a time
+    // before it happened.
+    TimelinePage before = newestPage.readValue();
+    SourceWatermark watermark = source.readWatermark();
+    long nowTs = Timestamps.fromInstant(clock.instant());
+    if (before.isFull()) {
+      fullPages.putValue(Long.toString(before.index()), before);
+    }
+    TimelinePage after =
+        newestPage.updateValue(
+            page -> {
+              if (page.originTs() != before.originTs()) {
+                return page;
+              } else if (!before.isContinuedBy(watermark)) {
+                return page.startHistory(watermark, nowTs);
+              } else if (!page.isFull()) {
+                return page.addWatermark(watermark, nowTs);
+              }
+              boolean isStored = before.isFull() && page.index() == before.index();
+              return isStored ? page.startNextPage().addWatermark(watermark, nowTs) : page;
+            });
+    boolean isMapped =
+        after.historyId().equals(watermark.historyId())
+            && after.getLastEntry().version() >= watermark.version();
+    return isMapped ? after : advanceTimeline();
+  }
+
+  /** Returns a possibly stale page without I/O. */
+  public TimelinePage getCachedPage() {
+    return newestPage.getCachedValue();
+  }
+
+  /**
+   * Returns the interval that starts at the last entry at or before {@code timestamp}.
+   *
+   * @throws HistoryUnavailableException if that entry is deleted or belongs to another history
+   */
+  public Interval readInterval(long timestamp) {
+    TimelinePage newest = getCachedPage();
+    if (newest.entries().isEmpty() || timestamp >= newest.getLastEntry().timestamp()) {
+      newest = newestPage.readValue();
+    }
+    checkOrigin(newest, timestamp);
+    long newestIndex = newest.index();
+    return newest
+        .findInterval(timestamp)
+        .or(() -> findInFullPages(timestamp, newestIndex))
+        .orElseThrow(
+            () ->
+                new HistoryUnavailableException(
+                    "the metadata servers have no version of the source for "
+                        + Timestamps.format(timestamp)));
+  }
+
+  /** Throws {@link HistoryUnavailableException} if {@code timestamp} precedes the history. */
+  public static void checkOrigin(TimelinePage page, long timestamp) {
+    if (timestamp < page.originTs()) {
+      throw new HistoryUnavailableException(
+          ("the source's known history begins at %s, after %s: the source was replaced or restored"
+                  + " from a snapshot, or no task ran then")
+              .formatted(Timestamps.format(page.originTs()), Timestamps.format(timestamp)));
+    }
+  }
+
+  /** Deletes the pages that {@link #readInterval} needs for no time from {@code timestamp} on. */
+  public void deletePagesBefore(long timestamp) {
+    long newestIndex = newestPage.readValue().index();
+    for (long index = firstIndex.readValue(); index < newestIndex; index++) {
+      if (readPage(index).filter(page -> page.getLastEntry().timestamp() > timestamp).isPresent()) {
+        return;
+      }
+      fullPages.deleteValue(Long.toString(index));
+      long nextIndex = index + 1;
+      firstIndex.updateValue(current -> Math.max(current, nextIndex));
+    }
+  }
+
+  /** Searches by bisection. A missing page is older than every page that a task needs. */
+  private Optional<Interval> findInFullPages(long timestamp, long newestIndex) {
+    long lowIndex = 0;
+    long highIndex = newestIndex;
+    while (lowIndex < highIndex) {
+      long index = (lowIndex + highIndex) >>> 1;
+      Optional<TimelinePage> page = readPage(index);
+      if (page.isEmpty() || page.get().getLastEntry().timestamp() <= timestamp) {
+        lowIndex = index + 1;
+      } else if (page.get().entries().getFirst().timestamp() > timestamp) {
+        highIndex = index;
+      } else {
+        return page.get().findInterval(timestamp);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<TimelinePage> readPage(long index) {
+    Optional<TimelinePage> page =
+        Optional.ofNullable(pageCache.getIfPresent(index))
+            .or(() -> fullPages.readValue(Long.toString(index)));
+    page.ifPresent(found -> pageCache.put(index, found));
+    return page;
+  }
+}

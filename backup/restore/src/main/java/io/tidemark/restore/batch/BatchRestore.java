@@ -1,0 +1,212 @@
+package io.tidemark.restore.batch;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.api.Change;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.StateChecksum;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.source.BatchTarget;
+import io.tidemark.api.source.Row;
+import io.tidemark.api.source.VersionRecords;
+import io.tidemark.restore.read.BackupReader;
+import io.tidemark.restore.read.RecoveryPoint;
+import io.tidemark.restore.read.RecoveryTarget;
+import io.tidemark.restore.sort.SortResources;
+import io.tidemark.runtime.concurrent.Poller;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.Semaphore;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+
+/**
+ * One attempt to restore into a {@link BatchTarget}. The target's progress record exists from
+ * before the first write until the target has been read back and found equal to the backup.
+ */
+public final class BatchRestore {
+  private static final Poller RETRIES = new Poller(Duration.ofSeconds(30));
+  private static final int MAX_PARALLEL_WRITES = 16;
+  private static final int PROGRESS_INTERVAL_BYTES = 4 << 20;
+  private static final int SCAN_PAGE_BYTES = 8 << 20;
+
+  /**
+   * The restored state.
+   *
+   * @param sourceVersion empty for a backup of the bundled store
+   * @param writtenBytes the keys and values that this attempt has written
+   */
+  public record Result(StateChecksum checksum, OptionalLong sourceVersion, long writtenBytes) {}
+
+  private record WrittenPage(StateChecksum checksum, List<Row> rows) {}
+
+  private final BatchTarget target;
+  private final SortResources resources;
+  private final LongConsumer keyCountListener;
+  private final Semaphore writePermits = new Semaphore(MAX_PARALLEL_WRITES);
+  private final Optional<BatchProgress> unfinished;
+
+  /** The target's progress record. Guarded by this object. */
+  private Optional<BatchProgress> progress;
+
+  private StateChecksum checksum = StateChecksum.EMPTY;
+  private long writtenBytes;
+
+  /** {@code keyCountListener} receives the number of restored keys from time to time. */
+  public BatchRestore(BatchTarget target, SortResources resources, LongConsumer keyCountListener) {
+    this.target = target;
+    this.resources = resources;
+    this.keyCountListener = keyCountListener;
+    unfinished = retryCall(target::readProgress).map(BatchProgress::parse);
+    progress = unfinished;
+  }
+
+  /** Returns the time of the unfinished restore if {@code requested} names no exact time. */
+  public RecoveryTarget selectTime(RecoveryTarget requested) {
+    return unfinished.isPresent() && requested.findTimestamp().isEmpty()
+        ? new RecoveryTarget.At(unfinished.get().timestamp())
+        : requested;
+  }
+
+  /** Checks the target and reads the backup, but writes nothing. */
+  public Result runDryRun(RecoveryPoint point) {
+    checkTarget(point);
+    var reader = new BackupReader(point.backup(), resources);
+    return new Result(
+        reader.computeChecksum(point.timestamp(), point.ranges()),
+        reader.findSourceVersion(point.timestamp()),
+        0);
+  }
+
+  /** Restores {@code point} into empty ranges, or resumes its unfinished restore. */
+  public Result runRestore(RecoveryPoint point) {
+    checkTarget(point);
+    var reader = new BackupReader(point.backup(), resources);
+    OptionalLong sourceVersion = reader.findSourceVersion(point.timestamp());
+    Key resumeKey = unfinished.map(it -> Key.parseHex(it.nextKeyHex())).orElse(Key.MINIMUM);
+    reader.exportState(
+        point.timestamp(),
+        point.ranges(),
+        changes -> writePage(point, changes, resumeKey),
+        this::recordPage);
+    StateChecksum actual = computeTargetChecksum(point.ranges());
+    if (!actual.equals(checksum)) {
+      throw new TidemarkException(
+          ("the target has %d keys with checksum %s; expected %d keys with checksum %s. Another"
+                  + " client may have written to it; restore into an empty target")
+              .formatted(actual.keyCount(), actual, checksum.keyCount(), checksum));
+    }
+    replaceProgress(Optional.empty());
+    return new Result(checksum, sourceVersion, writtenBytes);
+  }
+
+  private synchronized void checkTarget(RecoveryPoint point) {
+    if (progress.isPresent() && unfinished.isEmpty()) {
+      throw new TidemarkException(
+          "the backup proved to be damaged after the first write; restore into an empty target");
+    }
+    if (unfinished.isPresent()) {
+      unfinished.get().checkResumes(point);
+      return;
+    }
+    for (KeyRange range : listRowRanges(point.ranges())) {
+      List<Row> rows = retryCall(() -> target.scanRows(range, 1));
+      if (!rows.isEmpty()) {
+        throw new InvalidInputException(
+            "the target is not empty: it has key '%s' in the range %s"
+                .formatted(rows.getFirst().key(), range));
+      }
+    }
+  }
+
+  /**
+   * Runs in parallel. A backup that cannot be proven has no page, and leaves the target as it is.
+   */
+  private WrittenPage writePage(RecoveryPoint point, List<Change> changes, Key resumeKey) {
+    claimTarget(point);
+    List<Row> rows =
+        changes.stream()
+            .map(change -> new Row(change.key(), requireNonNull(change.value())))
+            .toList();
+    List<Row> missingRows =
+        rows.stream().filter(row -> row.key().compareTo(resumeKey) >= 0).toList();
+    if (!missingRows.isEmpty()) {
+      writePermits.acquireUninterruptibly();
+      try {
+        RETRIES.retryStep("the target", () -> target.writeRows(missingRows));
+      } finally {
+        writePermits.release();
+      }
+    }
+    return new WrittenPage(computeChecksum(rows), missingRows);
+  }
+
+  /** Runs in key order. */
+  private synchronized void recordPage(WrittenPage page) {
+    checksum = checksum.plus(page.checksum());
+    long previousInterval = writtenBytes / PROGRESS_INTERVAL_BYTES;
+    writtenBytes += page.rows().stream().mapToLong(Row::getLogicalBytes).sum();
+    if (writtenBytes / PROGRESS_INTERVAL_BYTES > previousInterval) {
+      Key nextKey = page.rows().getLast().key().getSuccessor();
+      replaceProgress(progress.map(current -> current.withNextKey(nextKey)));
+      keyCountListener.accept(checksum.keyCount());
+    }
+  }
+
+  private synchronized void claimTarget(RecoveryPoint point) {
+    if (progress.isEmpty()) {
+      replaceProgress(Optional.of(BatchProgress.createInitial(point)));
+    }
+  }
+
+  private synchronized void replaceProgress(Optional<BatchProgress> replacement) {
+    Optional<String> expectedText = progress.map(BatchProgress::toJson);
+    Optional<String> newText = replacement.map(BatchProgress::toJson);
+    // An attempt whose reply was lost may already have replaced the record.
+    if (!retryCall(
+        () ->
+            target.replaceProgress(expectedText, newText)
+                || target.readProgress().equals(newText))) {
+      throw new InvalidInputException(
+          "another restore is using the target; its progress record is "
+              + retryCall(target::readProgress).orElse("deleted"));
+    }
+    progress = replacement;
+  }
+
+  private StateChecksum computeTargetChecksum(KeyRanges ranges) {
+    StateChecksum total = StateChecksum.EMPTY;
+    for (KeyRange range : listRowRanges(ranges)) {
+      Key startKey = range.startKey();
+      while (range.contains(startKey)) {
+        var remaining = new KeyRange(startKey, range.endKey());
+        List<Row> rows = retryCall(() -> target.scanRows(remaining, SCAN_PAGE_BYTES));
+        total = total.plus(computeChecksum(rows));
+        startKey = rows.isEmpty() ? range.endKey() : rows.getLast().key().getSuccessor();
+      }
+    }
+    return total;
+  }
+
+  private static KeyRanges listRowRanges(KeyRanges ranges) {
+    return ranges.subtract(KeyRanges.of(VersionRecords.RANGE));
+  }
+
+  private static StateChecksum computeChecksum(List<Row> rows) {
+    return rows.stream()
+        .map(row -> StateChecksum.of(row.key().getBytes(), row.value().toByteArray()))
+        .reduce(StateChecksum.EMPTY, StateChecksum::plus);
+  }
+
+  private static <T> T retryCall(Supplier<T> call) {
+    List<T> result = new ArrayList<>();
+    RETRIES.retryStep("the target", () -> result.add(call.get()));
+    return result.getFirst();
+  }
+}

@@ -1,0 +1,100 @@
+package io.tidemark.sidecar;
+
+import com.google.common.base.Stopwatch;
+import io.tidemark.api.GroupId;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.election.Candidate;
+import io.tidemark.metadata.election.ElectionListener;
+import io.tidemark.metadata.election.Term;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Elects one sidecar for each partition. That only avoids duplicate uploads, so no write is fenced.
+ * Thread-safe.
+ */
+final class PartitionAssignment implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(PartitionAssignment.class);
+
+  /** A sidecar gives way after it has been unable to read the source or to upload for this long. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
+
+  private record Lease(Term term, Stopwatch age) {}
+
+  private final Map<GroupId, Lease> leases = new ConcurrentHashMap<>();
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final List<Candidate> candidates;
+  private volatile Supplier<Map<String, Duration>> uploadAges = Map::of;
+
+  PartitionAssignment(MetadataClient metadata, String processName, int partitionCount) {
+    candidates =
+        IntStream.range(0, partitionCount)
+            .mapToObj(
+                partition ->
+                    metadata
+                        .getElection("partition-" + partition)
+                        .joinElection(processName, createListener(toGroup(partition))))
+            .toList();
+  }
+
+  static GroupId toGroup(int partition) {
+    return new GroupId(partition + 1);
+  }
+
+  static int toPartition(GroupId group) {
+    return group.value() - 1;
+  }
+
+  Set<GroupId> listGroups() {
+    return Set.copyOf(leases.keySet());
+  }
+
+  void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  void monitorUploads(Supplier<Map<String, Duration>> ages) {
+    uploadAges = ages;
+  }
+
+  /** Rejoins the elections behind the other sidecars if this one has stalled for every task. */
+  void resignIfStalled(Duration sourceOutage) {
+    Duration uploadAge =
+        uploadAges.get().values().stream().min(Duration::compareTo).orElse(Duration.ZERO);
+    if (sourceOutage.compareTo(STALL_TIMEOUT) > 0 || uploadAge.compareTo(STALL_TIMEOUT) > 0) {
+      leases.values().stream()
+          .filter(lease -> lease.age().elapsed().compareTo(STALL_TIMEOUT) > 0)
+          .forEach(lease -> lease.term().resignLeadership());
+    }
+  }
+
+  @Override
+  public void close() {
+    candidates.forEach(Candidate::close);
+  }
+
+  private ElectionListener createListener(GroupId group) {
+    return new ElectionListener() {
+      @Override
+      public void startTerm(Term term) {
+        logger.info("This sidecar reads partition {}", toPartition(group));
+        leases.put(group, new Lease(term, Stopwatch.createStarted()));
+        listeners.forEach(Runnable::run);
+      }
+
+      @Override
+      public void endTerm(Term term) {
+        logger.info("This sidecar stands by for partition {}", toPartition(group));
+        leases.remove(group);
+      }
+    };
+  }
+}

@@ -1,0 +1,188 @@
+package io.tidemark.sidecar;
+
+import io.tidemark.api.Change;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.RegionSet;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.feed.ChangeBatch;
+import io.tidemark.api.feed.ChangeFeed;
+import io.tidemark.api.feed.HistoryUnavailableException;
+import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.api.feed.SnapshotPage;
+import io.tidemark.api.feed.SnapshotSource;
+import io.tidemark.api.feed.Watermark;
+import io.tidemark.api.source.ChangeSource;
+import io.tidemark.api.source.Row;
+import io.tidemark.api.source.VersionRecords;
+import io.tidemark.metadata.timeline.Timeline;
+import io.tidemark.metadata.timeline.TimelinePage;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Presents each partition of a source as a group with one region. Safety does not depend on the
+ * assignment: every process that reads a partition returns the same records. Thread-safe.
+ */
+final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseable {
+  private final ChangeSource source;
+  private final Timeline timeline;
+  private final SourceStreams streams;
+  private final PartitionAssignment assignment;
+  private final ReaderPool readers;
+
+  /** The size of the latest batch for each of its commits, from which a backlog is estimated. */
+  private volatile long bytesPerVersion = 1;
+
+  SourceFeed(
+      ChangeSource source,
+      Timeline timeline,
+      SourceStreams streams,
+      PartitionAssignment assignment) {
+    this.source = source;
+    this.timeline = timeline;
+    this.streams = streams;
+    this.assignment = assignment;
+    readers = new ReaderPool();
+  }
+
+  @Override
+  public Set<GroupId> listLedGroups() {
+    return assignment.listGroups();
+  }
+
+  @Override
+  public void addLeadershipListener(Runnable listener) {
+    assignment.addListener(listener);
+  }
+
+  @Override
+  public void monitorUploads(Supplier<Map<String, Duration>> uploadAges) {
+    assignment.monitorUploads(uploadAges);
+  }
+
+  @Override
+  public OffsetRange openStream(
+      GroupId group, IncarnationId incarnation, long registryVersion, long floorTs) {
+    return streams.openStream(group, incarnation);
+  }
+
+  @Override
+  public void commitCursor(GroupId group, IncarnationId incarnation, long offset) {
+    streams.raiseCursor(group, incarnation, offset);
+  }
+
+  @Override
+  public Watermark closeTimestamp(GroupId group) {
+    return createWatermark(group, timeline.advanceTimeline());
+  }
+
+  @Override
+  public Watermark closeTimestamp(GroupId group, long floorTs) {
+    TimelinePage page = timeline.advanceTimeline();
+    Timeline.checkOrigin(page, floorTs);
+    return createWatermark(group, page);
+  }
+
+  private Watermark createWatermark(GroupId group, TimelinePage page) {
+    return new Watermark(
+        group,
+        page.getLastEntry().timestamp(),
+        page.closedTs(),
+        /* retentionTs= */ page.originTs(),
+        RegionSet.of(getRange(group)),
+        List.of(),
+        List.of(),
+        List.of());
+  }
+
+  @Override
+  public ChangeBatch readChanges(GroupId group, OffsetRange offsets, int maxBytes) {
+    int partition = PartitionAssignment.toPartition(group);
+    PartitionReader reader =
+        readers
+            .takeReader(partition, offsets.first())
+            .orElseGet(() -> new PartitionReader(source, timeline, partition, offsets.first()));
+    ChangeBatch batch;
+    try {
+      batch = reader.readBatch(offsets, maxBytes);
+    } catch (RuntimeException e) {
+      reader.close();
+      throw e;
+    }
+    readers.returnReader(reader);
+    long commitCount = batch.changes().stream().mapToLong(Change::commitTs).distinct().count();
+    long byteCount = batch.changes().stream().mapToLong(Change::getLogicalBytes).sum();
+    bytesPerVersion = Math.max(1, byteCount / Math.max(1, commitCount));
+    return batch;
+  }
+
+  /** Counts only the versions in the newest page of the timeline, so that it needs no I/O. */
+  @Override
+  public long estimateBacklogBytes(GroupId group, long offset) {
+    TimelinePage page = timeline.getCachedPage();
+    if (page.entries().isEmpty()) {
+      return 0;
+    }
+    long version =
+        page.findInterval(offset)
+            .map(interval -> interval.getVersion(offset))
+            .orElse(page.entries().getFirst().version() - 1);
+    return (page.getLastEntry().version() - version) * bytesPerVersion;
+  }
+
+  @Override
+  public SnapshotPage scanSnapshot(GroupId group, KeyRanges ranges, long snapshotTs, int maxBytes) {
+    List<KeyRange> parts = ranges.clip(getRange(group));
+    if (parts.isEmpty()) {
+      return new SnapshotPage(KeyRanges.of(), List.of());
+    }
+    try {
+      return scanRange(parts.getFirst(), snapshotTs, maxBytes);
+    } catch (HistoryUnavailableException e) {
+      streams.failTasksStartedAt(snapshotTs, e);
+      throw e;
+    }
+  }
+
+  private SnapshotPage scanRange(KeyRange range, long snapshotTs, int maxBytes) {
+    long version = timeline.readInterval(snapshotTs).getVersion(snapshotTs);
+    if (range.encloses(VersionRecords.RANGE)) {
+      return new SnapshotPage(
+          KeyRanges.of(VersionRecords.RANGE),
+          List.of(VersionRecords.createRecord(version, snapshotTs)));
+    }
+    List<Row> rows = source.scanSnapshot(version, range, maxBytes);
+    // A store that was replaced meanwhile may have answered for its own version of that number.
+    Timeline.checkOrigin(timeline.advanceTimeline(), snapshotTs);
+    Key endKey = rows.isEmpty() ? range.endKey() : rows.getLast().key().getSuccessor();
+    return new SnapshotPage(
+        KeyRanges.of(new KeyRange(range.startKey(), endKey)),
+        rows.stream().map(row -> new Change(row.key(), snapshotTs, row.value())).toList());
+  }
+
+  private KeyRange getRange(GroupId group) {
+    int partition = PartitionAssignment.toPartition(group);
+    List<KeyRange> ranges = source.listPartitions();
+    if (partition < 0 || partition >= ranges.size()) {
+      throw new UnavailableException(
+          "the source has no group %s; it has groups 1 to %d".formatted(group, ranges.size()));
+    }
+    return ranges.get(partition);
+  }
+
+  void closeIdleReaders() {
+    readers.closeIdleReaders();
+  }
+
+  @Override
+  public void close() {
+    readers.close();
+  }
+}

@@ -1,0 +1,128 @@
+package io.tidemark.sidecar;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.feed.HistoryUnavailableException;
+import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.api.source.ChangeSource;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.task.TaskIntent;
+import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.metadata.timeline.Timeline;
+import io.tidemark.metadata.zookeeper.Document;
+import java.time.Duration;
+import java.util.Set;
+
+/** The cursors of all tasks, and the history that they need. Thread-safe. */
+final class SourceStreams {
+  /** Lets a task that is being registered find its start time. */
+  private static final Duration MIN_HISTORY = Duration.ofMinutes(5);
+
+  private final ChangeSource source;
+  private final Timeline timeline;
+  private final TaskRegistry registry;
+  private final Document<StreamCursors> cursors;
+
+  SourceStreams(MetadataClient metadata, ChangeSource source, Timeline timeline) {
+    this.source = source;
+    this.timeline = timeline;
+    registry = TaskRegistry.of(metadata);
+    cursors = metadata.openDocument("stream-cursors", StreamCursors.class, StreamCursors.EMPTY);
+  }
+
+  /**
+   * Opens the stream unless it is open, and returns its stored offsets. Fails the task if the
+   * source cannot continue from the cursor.
+   */
+  OffsetRange openStream(GroupId group, IncarnationId incarnation) {
+    TaskRecord task =
+        registry
+            .readState()
+            .findTask(incarnation)
+            .filter(TaskRecord::isLive)
+            .orElseThrow(
+                () -> new UnavailableException("incarnation " + incarnation + " has ended"));
+    try {
+      OffsetRange offsets =
+          cursors
+              .readValue()
+              .findStream(incarnation, group)
+              .orElseGet(() -> createStream(group, task));
+      int partition = PartitionAssignment.toPartition(group);
+      source.openReader(partition, timeline.readInterval(offsets.last()).start()).close();
+      return offsets;
+    } catch (HistoryUnavailableException e) {
+      failTask(task, e);
+      throw e;
+    }
+  }
+
+  /** Starts at an entry, so that the offset of no later watermark is below the first offset. */
+  private OffsetRange createStream(GroupId group, TaskRecord task) {
+    long offset = timeline.readInterval(task.spec().startTs()).startTs();
+    return cursors
+        .updateValue(current -> current.openStream(task.getIncarnation(), group, offset))
+        .findStream(task.getIncarnation(), group)
+        .orElseThrow();
+  }
+
+  void raiseCursor(GroupId group, IncarnationId incarnation, long offset) {
+    cursors.updateValue(current -> current.raiseCursor(incarnation, group, offset));
+  }
+
+  /** Fails the tasks whose base snapshot is at {@code startTs}. */
+  void failTasksStartedAt(long startTs, HistoryUnavailableException cause) {
+    registry.readState().listLiveTasks().stream()
+        .filter(task -> task.spec().startTs() == startTs)
+        .forEach(task -> failTask(task, cause));
+  }
+
+  /** Fails the tasks that cannot notice their loss of history by reading {@code groups}. */
+  void checkTasks(Set<GroupId> groups) {
+    long originTs = timeline.getCachedPage().originTs();
+    for (TaskRecord task : registry.getCachedState().listLiveTasks()) {
+      if (task.intent() == TaskIntent.PAUSE || task.spec().startTs() < originTs) {
+        groups.forEach(group -> openStream(group, task.getIncarnation()));
+      }
+    }
+  }
+
+  /** Drops the cursors of ended tasks, and the history that precedes every remaining cursor. */
+  void releaseHistory() {
+    long limitTs = Timestamps.minus(timeline.readClosedTs(), MIN_HISTORY);
+    // The registry is read after the cursors, so it knows the task of each.
+    StreamCursors current =
+        cursors.updateValue(
+            stored -> {
+              Set<IncarnationId> live = registry.readState().listLiveIncarnations();
+              return stored.removeStreams(incarnation -> !live.contains(incarnation));
+            });
+    for (TaskRecord task : registry.readState().listLiveTasks()) {
+      for (int partition = 0; partition < source.listPartitions().size(); partition++) {
+        long neededTs =
+            current
+                .findStream(task.getIncarnation(), PartitionAssignment.toGroup(partition))
+                .map(OffsetRange::last)
+                .orElse(task.spec().startTs());
+        limitTs = Math.min(limitTs, neededTs);
+      }
+      if (task.holdsOldVersions()) {
+        limitTs = Math.min(limitTs, task.spec().startTs());
+      }
+    }
+    if (limitTs >= timeline.getCachedPage().originTs()) {
+      source.releaseHistory(timeline.readInterval(limitTs).start());
+    }
+    timeline.deletePagesBefore(limitTs);
+  }
+
+  private void failTask(TaskRecord task, HistoryUnavailableException cause) {
+    registry.failTask(
+        task.getIncarnation(),
+        "the source has lost history that the task needs: %s; start a new task"
+            .formatted(cause.getMessage()));
+  }
+}

@@ -1,0 +1,43 @@
+package io.tidemark.api.source;
+
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.UnavailableException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A store that the restore command fills through ordinary writes.
+ *
+ * <p>Implementations are thread-safe. Every call returns within a bounded time, or throws {@link
+ * UnavailableException}; the caller then repeats it.
+ */
+public interface BatchTarget extends AutoCloseable {
+  /**
+   * Returns the first rows of {@code range}, in key order and up to about {@code maxBytes}. The
+   * result is empty only if the range has no row. The progress record is not a row.
+   */
+  List<Row> scanRows(KeyRange range, int maxBytes);
+
+  /**
+   * Durably writes {@code rows}, which are in key order. It need not be atomic, and writing a row
+   * again is harmless.
+   *
+   * @throws InvalidInputException naming the key and the limit, if the store cannot hold a row
+   */
+  void writeRows(List<Row> rows);
+
+  /** Returns the progress record: a short text that exists while a restore is unfinished. */
+  Optional<String> readProgress();
+
+  /**
+   * Atomically and durably replaces the progress record if it equals {@code expected}. An empty
+   * argument means that there is no record.
+   *
+   * @return whether the record was replaced
+   */
+  boolean replaceProgress(Optional<String> expected, Optional<String> replacement);
+
+  @Override
+  void close();
+}

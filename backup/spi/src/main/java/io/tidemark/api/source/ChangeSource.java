@@ -1,0 +1,65 @@
+package io.tidemark.api.source;
+
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.feed.HistoryUnavailableException;
+import java.util.List;
+
+/**
+ * A store that a sidecar agent backs up.
+ *
+ * <p>A <em>version</em> is a non-negative number that orders the commits of the whole store, such
+ * as a revision or a log sequence number. All writes of a transaction share one. Versions need not
+ * be consecutive or contain a time, but must rise by less than 262,144 per millisecond on average.
+ *
+ * <p>Implementations are thread-safe, and several processes use one store at once. Every call
+ * returns within a few seconds, or throws {@link UnavailableException}.
+ */
+public interface ChangeSource extends AutoCloseable {
+  /**
+   * Returns the key range of each partition. The ranges are in order, cover all keys and never
+   * change. Each partition has its own log, and one agent reads it. Does no I/O.
+   */
+  default List<KeyRange> listPartitions() {
+    return List.of(KeyRange.ALL);
+  }
+
+  /**
+   * Returns a watermark whose version is at least that of every commit acknowledged, and of every
+   * watermark returned to any process, before this call.
+   */
+  SourceWatermark readWatermark();
+
+  /**
+   * Opens a reader of the commits of {@code partition} above the version of {@code after}. The
+   * reader may also return earlier commits, which the caller skips.
+   *
+   * @throws HistoryUnavailableException if the store has discarded any of those commits
+   */
+  CommitReader openReader(int partition, SourceWatermark after);
+
+  /**
+   * Returns the version of a new task's base snapshot, which is at least that of every earlier
+   * watermark. A store that cannot scan at an arbitrary recent version pins a snapshot here.
+   */
+  default long beginSnapshot() {
+    return readWatermark().version();
+  }
+
+  /**
+   * Returns the first rows of {@code range} at {@code version}, in key order and up to about {@code
+   * maxBytes}. The result is empty only if the range has no row.
+   *
+   * @throws HistoryUnavailableException if the store can no longer read that version
+   */
+  List<Row> scanSnapshot(long version, KeyRange range, int maxBytes);
+
+  /**
+   * Tells a store that can hold its history, as a replication slot does, that no task needs the
+   * commits up to {@code watermark}. Calls can arrive out of order.
+   */
+  default void releaseHistory(SourceWatermark watermark) {}
+
+  @Override
+  void close();
+}

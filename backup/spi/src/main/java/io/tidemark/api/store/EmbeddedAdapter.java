@@ -1,0 +1,21 @@
+package io.tidemark.api.store;
+
+import io.tidemark.api.feed.ChangeFeed;
+import io.tidemark.api.restore.RestoreSink;
+import io.tidemark.api.restore.RestoreTarget;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.runtime.ServerContext;
+import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.rpc.ChannelPool;
+
+/**
+ * Connects a store that issues timestamps, and whose nodes run the agent on a {@link ChangeFeed}
+ * and the restore worker on a {@link RestoreSink}. The caller owns the {@link MetadataClient} and
+ * the channels that it passes, and closes them last.
+ */
+public non-sealed interface EmbeddedAdapter extends StoreAdapter {
+  SourceStore openSourceStore(ServerContext context, MetadataClient metadata);
+
+  RestoreTarget openRestoreTarget(
+      ClusterConfig config, MetadataClient metadata, ChannelPool channels);
+}

@@ -1,0 +1,126 @@
+package io.tidemark.cli.backup;
+
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.TaskName;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.source.ChangeSource;
+import io.tidemark.api.store.SidecarAdapter;
+import io.tidemark.cli.command.BaseCommand;
+import io.tidemark.coordinator.client.TaskAdminClient;
+import io.tidemark.coordinator.client.TaskOptions;
+import io.tidemark.launcher.LocalCluster;
+import io.tidemark.launcher.plan.ClusterOptions;
+import io.tidemark.launcher.plan.ProcessRole;
+import io.tidemark.runtime.text.JsonTimestamp;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code backup start}. */
+@Command(
+    name = "start",
+    description = {
+      "Back up a store that an adapter connects, such as etcd, continuously from this machine.",
+      "Starts the backup's processes in the background and the task, and returns when the current time is restorable. Run it again after a reboot."
+    },
+    footer = {
+      "  tidemark backup start --source etcd://10.0.0.1:2379,10.0.0.2:2379,10.0.0.3:2379 \\",
+      "      --storage s3://backups/prod --task etcd --directory /var/lib/tidemark --retention 35d"
+    })
+final class BackupStartCommand extends BaseCommand {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
+
+  private record Result(String name, @JsonTimestamp long checkpointTs, Path configFile) {}
+
+  @Option(names = "--source", required = true, paramLabel = "URL", description = "The store.")
+  private String sourceUrl;
+
+  @Option(
+      names = "--storage",
+      required = true,
+      paramLabel = "URL",
+      description = "s3://BUCKET/PREFIX or file:///DIRECTORY.")
+  private String storageUrl;
+
+  @Option(names = "--task", required = true, paramLabel = "NAME", description = "The backup task.")
+  private TaskName task;
+
+  @Option(
+      names = "--directory",
+      required = true,
+      paramLabel = "DIRECTORY",
+      description = "Where the backup's processes keep their configuration, state and logs.")
+  private Path directory;
+
+  @Option(
+      names = "--retention",
+      paramLabel = "DURATION",
+      description = "The length of the restorable window, such as 35d. Default: keep everything.")
+  private @Nullable Duration retention;
+
+  @Option(
+      names = "--encryption-keyset",
+      paramLabel = "FILE",
+      description = "Encrypt with this Tink keyset.")
+  private @Nullable Path keysetFile;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      description = "How long to wait for the base snapshot. Default: 1h.")
+  private Duration timeout = Duration.ofHours(1);
+
+  @Override
+  protected void execute() {
+    try (ChangeSource source = SidecarAdapter.loadAdapter(sourceUrl).openSource(sourceUrl)) {
+      printProgress("The source is at version %d.".formatted(source.readWatermark().version()));
+    }
+    LocalCluster cluster = openCluster();
+    printProgress("Starting %d processes...".formatted(cluster.listProcesses().size()));
+    cluster.startCluster();
+    try (var client = TaskAdminClient.connect(cluster.loadConfig())) {
+      if (client.listTasks().stream().anyMatch(status -> status.getName().equals(task.value()))) {
+        printProgress(
+            "Task %s exists, and keeps the options that it started with.".formatted(task));
+      } else {
+        TaskOptions options = TaskOptions.of(task, storageUrl);
+        options = retention == null ? options : options.withRetention(retention);
+        options = keysetFile == null ? options : options.withEncryptionKeyset(keysetFile);
+        client.startTask(options, REQUEST_TIMEOUT);
+      }
+      cluster.detachProcesses();
+      long checkpointTs = client.waitForCheckpoint(task, OptionalLong.empty(), timeout);
+      printResult(
+          new Result(task.value(), checkpointTs, cluster.getConfigFile()),
+          """
+          Task %s is running, and is restorable up to %s.
+          To see its status: tidemark task status %s --cluster %s\
+          """
+              .formatted(task, Timestamps.format(checkpointTs), task, cluster.getConfigFile()));
+    }
+  }
+
+  private LocalCluster openCluster() {
+    if (!LocalCluster.exists(directory)) {
+      return LocalCluster.create(
+          directory,
+          new ClusterOptions()
+              .setSource(sourceUrl)
+              .setObjectStore(false)
+              .setLightweight(true)
+              .setProcessCount(ProcessRole.METADATA, 1)
+              .setProcessCount(ProcessRole.COORDINATOR, 2));
+    }
+    LocalCluster cluster = LocalCluster.open(directory);
+    String configuredUrl = cluster.loadConfig().source();
+    if (!sourceUrl.equals(configuredUrl)) {
+      throw new InvalidInputException(
+          "--source is %s, but %s has the source %s; change that file or use another --directory"
+              .formatted(sourceUrl, cluster.getConfigFile(), configuredUrl));
+    }
+    return cluster;
+  }
+}
