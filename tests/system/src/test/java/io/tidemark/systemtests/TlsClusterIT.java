@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,6 +61,15 @@ class TlsClusterIT {
     client.run("region", "split", "key").assertFailure(ExitCode.FAILURE, "requires the role admin");
     reader.run("task", "status", "roles").assertSuccess();
     reader.run("kv", "get", "key").assertFailure(ExitCode.FAILURE, "requires the role client");
+  }
+
+  @Test
+  void otherLocalUsersCannotReadData() throws IOException {
+    Path nodeDirectory = cluster.getDataDirectory("node-1");
+    var expectedPermissions = PosixFilePermissions.fromString("rwx------");
+    assertThat(Files.getPosixFilePermissions(nodeDirectory)).isEqualTo(expectedPermissions);
+    assertThat(Files.getPosixFilePermissions(nodeDirectory.getParent()))
+        .isEqualTo(expectedPermissions);
   }
 
   @Test

@@ -8,8 +8,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 
-/** Positional reads, syncs and deletions of local files. */
+/** Positional reads, syncs, directories and deletions on the local file system. */
 public final class LocalFiles {
   /** The JDK caches a direct buffer of the size of each thread's largest read. */
   private static final int MAX_READ_BYTES = 1 << 20;
@@ -36,6 +37,13 @@ public final class LocalFiles {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }
+  }
+
+  /** Creates {@code directory} and its parents with mode 0700. An existing one keeps its mode. */
+  public static Path createPrivateDirectories(Path directory) throws IOException {
+    return Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
   }
 
   /** Deletes a file or a directory with its contents, if it exists. It follows no link. */

@@ -8,6 +8,7 @@ import io.tidemark.cli.logging.LogFormat;
 import io.tidemark.cli.logging.Logging;
 import io.tidemark.runtime.ServerSettings;
 import io.tidemark.runtime.config.TlsConfig;
+import io.tidemark.runtime.file.LocalFiles;
 import io.tidemark.runtime.rpc.TlsCredentials;
 import io.tidemark.runtime.text.Addresses;
 import picocli.CommandLine.Mixin;
@@ -30,6 +31,7 @@ abstract class ProcessCommand extends BaseCommand {
       String address = requireNonNullElse(settings.advertisedAddress(), settings.listenAddress());
       TlsCredentials.forConfig(tls).addAdvertisedHost(Addresses.parseAddress(address).getHost());
     }
+    LocalFiles.createPrivateDirectories(settings.dataDirectory());
     runServer(settings);
   }
 }

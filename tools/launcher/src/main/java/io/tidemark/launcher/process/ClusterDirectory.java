@@ -10,6 +10,7 @@ import io.tidemark.launcher.plan.ProcessSpec;
 import io.tidemark.launcher.plan.SplitKeys;
 import io.tidemark.metadata.server.MetadataServer;
 import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.file.LocalFiles;
 import io.tidemark.runtime.file.TextFiles;
 import io.tidemark.runtime.text.Json;
 import java.io.IOException;
@@ -52,6 +53,14 @@ public final class ClusterDirectory {
             "cannot create a cluster in %s: %s already exists".formatted(root, path.getFileName()));
       }
     }
+    try {
+      LocalFiles.createPrivateDirectories(getDataRoot());
+      if (!plan.hasObjectStore()) {
+        LocalFiles.createPrivateDirectories(root.resolve(BACKUP_DIRECTORY));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     TextFiles.writeText(getConfigFile(), config.toToml());
     TextFiles.writeText(getEnvironmentFile(), formatExports(plan));
     TextFiles.writeText(
@@ -59,13 +68,6 @@ public final class ClusterDirectory {
     plan.processes().stream()
         .filter(process -> process.role() == ProcessRole.METADATA)
         .forEach(process -> MetadataServer.bootstrapDirectory(getDataDirectory(plan, process)));
-    if (!plan.hasObjectStore()) {
-      try {
-        Files.createDirectories(root.resolve(BACKUP_DIRECTORY));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
     writePlan(plan);
   }
 

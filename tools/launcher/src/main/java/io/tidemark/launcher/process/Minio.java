@@ -6,9 +6,9 @@ import io.tidemark.archive.storage.S3Clients;
 import io.tidemark.archive.storage.S3Settings;
 import io.tidemark.launcher.plan.ClusterPlan;
 import io.tidemark.launcher.plan.ProcessSpec;
+import io.tidemark.runtime.file.LocalFiles;
 import io.tidemark.runtime.text.Addresses;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +56,8 @@ public final class Minio {
       ProcessBuilder builder, ClusterDirectory directory, ClusterPlan plan, ProcessSpec process)
       throws IOException {
     checkInstalled();
-    Path dataDirectory = Files.createDirectories(directory.getDataDirectory(plan, process));
+    Path dataDirectory =
+        LocalFiles.createPrivateDirectories(directory.getDataDirectory(plan, process));
     enableDirectorySync(dataDirectory);
 
     S3Settings settings = S3Settings.fromEnvironment(plan.environment());
