@@ -1,0 +1,33 @@
+package io.tidemark.node.feed;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.api.feed.SnapshotSource;
+import io.tidemark.api.restore.RestoreSink;
+import io.tidemark.api.restore.RestoreTarget;
+import io.tidemark.feedcontract.EmbeddedStoreContract;
+import io.tidemark.node.InProcessCluster;
+import java.util.Map;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class BundledStoreContractTest extends EmbeddedStoreContract {
+  @RegisterExtension static final InProcessCluster cluster = new InProcessCluster(Map.of());
+
+  BundledStoreContractTest() {
+    super(new ClusterHarness(cluster));
+  }
+
+  @Override
+  protected SnapshotSource getSnapshotSource(GroupId group) {
+    return cluster.getAdapter(cluster.awaitLeader(group)).getFeed();
+  }
+
+  @Override
+  protected RestoreTarget getTarget() {
+    return cluster.getRestoreTarget();
+  }
+
+  @Override
+  protected RestoreSink getSink() {
+    return cluster.listAdapters().getFirst().getRestoreSink();
+  }
+}
