@@ -27,9 +27,5 @@
       <artifactId>curator-test</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>dev.failsafe</groupId>
-      <artifactId>failsafe</artifactId>
-    </dependency>
   </dependencies>
 </project>

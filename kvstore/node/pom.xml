@@ -37,9 +37,5 @@
       <artifactId>tidemark-placement</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>dev.failsafe</groupId>
-      <artifactId>failsafe</artifactId>
-    </dependency>
   </dependencies>
 </project>

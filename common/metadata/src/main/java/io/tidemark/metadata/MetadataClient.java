@@ -1,7 +1,5 @@
 package io.tidemark.metadata;
 
-import dev.failsafe.Failsafe;
-import dev.failsafe.RetryPolicy;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Names;
 import io.tidemark.api.ProtocolVersion;
@@ -17,6 +15,7 @@ import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.metadata.zookeeper.DocumentDirectory;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import io.tidemark.runtime.ServerContext;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.RunProbe;
 import java.time.Duration;
@@ -89,14 +88,13 @@ public final class MetadataClient implements AutoCloseable {
             ClusterIdentity.class,
             new ClusterIdentity(ProtocolVersion.LATEST.getNumber(), null));
     try {
-      Failsafe.with(
-              RetryPolicy.builder()
-                  .handle(UnavailableException.class)
-                  .abortIf((_, _) -> Thread.currentThread().isInterrupted())
-                  .withMaxAttempts(-1)
-                  .withMaxDuration(connectTimeout)
-                  .build())
-          .run(() -> checkIdentity(claimIdentity(identity, clusterId), clusterId));
+      RetryPolicy.ofFixedDelay(Duration.ZERO)
+          .withTimeout(connectTimeout)
+          .withCondition(
+              (failure, _) ->
+                  failure instanceof UnavailableException
+                      && !Thread.currentThread().isInterrupted())
+          .runWithRetries(() -> checkIdentity(claimIdentity(identity, clusterId), clusterId));
       session.requireIdentity(
           IDENTITY_PATH, ClusterIdentity.class, actual -> checkIdentity(actual, clusterId));
       return new MetadataClient(session, clusterId, identity);

@@ -13,9 +13,9 @@ import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.LockInfo;
 import io.tidemark.api.proto.NodeAddress;
 import io.tidemark.client.routing.RouteCache;
-import io.tidemark.runtime.concurrent.Backoff;
 import io.tidemark.runtime.concurrent.ConcurrentCalls;
 import io.tidemark.runtime.concurrent.Deadlines;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.ClientConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
 import java.time.Duration;
@@ -75,7 +75,7 @@ final class KvDispatcher implements AutoCloseable {
   @CanIgnoreReturnValue
   KvResult executeAtGroup(
       GroupId firstGroup, Supplier<KvOperation.Builder> factory, Deadline deadline) {
-    var backoff = Backoff.forClientTraffic(deadline);
+    var backoff = RetryPolicy.CLIENT_TRAFFIC.startLoop(deadline);
     GroupId group = firstGroup;
     while (true) {
       List<KvResult> results =
@@ -97,7 +97,7 @@ final class KvDispatcher implements AutoCloseable {
   List<Reply> executeRequest(
       KeyedRequest request, Collection<Key> keys, LockHandler lockHandler, Deadline deadline) {
     List<Reply> replies = new ArrayList<>();
-    var backoff = Backoff.forClientTraffic(deadline);
+    var backoff = RetryPolicy.CLIENT_TRAFFIC.startLoop(deadline);
     List<Key> pendingKeys = List.copyOf(keys);
     while (!pendingKeys.isEmpty()) {
       List<List<Key>> partitions = new ArrayList<>();
@@ -232,7 +232,9 @@ final class KvDispatcher implements AutoCloseable {
 
   /** Waits for placement to name another group, rather than asking the old one repeatedly. */
   private void awaitRouteChanges(List<Call> calls, List<KvResult> results, Deadline deadline) {
-    var backoff = new Backoff(deadline.minimum(Deadlines.createDeadline(ROUTE_CHANGE_TIMEOUT)));
+    var backoff =
+        RetryPolicy.ROUTING.startLoop(
+            deadline.minimum(Deadlines.createDeadline(ROUTE_CHANGE_TIMEOUT)));
     for (int index = 0; index < results.size(); index++) {
       KvError error = results.get(index).getError();
       if (error.getCode() == KvError.Code.WRONG_GROUP) {

@@ -14,7 +14,7 @@ import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.ScanRequest;
 import io.tidemark.api.proto.ScanResponse;
-import io.tidemark.runtime.concurrent.Backoff;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -72,7 +72,7 @@ final class RangeReader {
    */
   List<ScanResponse> readResponses(int maxGroupCount) {
     Deadline deadline = context.createOperationDeadline();
-    var backoff = new Backoff(deadline);
+    var backoff = RetryPolicy.ROUTING.startLoop(deadline);
     Key firstUnreadKey = findFirstUnreadKey();
     List<ScanResponse> responses = new ArrayList<>();
     // Retries ask only the first group, so that responses do not accumulate while it is down.

@@ -3,7 +3,8 @@ package io.tidemark.client;
 import com.google.errorprone.annotations.CheckReturnValue;
 import io.grpc.Deadline;
 import io.tidemark.api.Key;
-import io.tidemark.runtime.concurrent.Backoff;
+import io.tidemark.runtime.concurrent.RetryLoop;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionAttempts implements AutoCloseable {
   private final ClientContext context;
   private final Deadline deadline;
-  private final Backoff backoff;
+  private final RetryLoop backoff;
   private long reservationId;
   private @Nullable Key reservedKey;
   private @Nullable Transaction lastAttempt;
@@ -36,7 +37,7 @@ public final class TransactionAttempts implements AutoCloseable {
   TransactionAttempts(ClientContext context) {
     this.context = context;
     deadline = context.createOperationDeadline();
-    backoff = Backoff.forClientTraffic(deadline);
+    backoff = RetryPolicy.CLIENT_TRAFFIC.startLoop(deadline);
   }
 
   /** Starts the next attempt, which sees every transaction committed so far. */

@@ -4,7 +4,7 @@ import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.Status;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.UnavailableException;
-import io.tidemark.runtime.concurrent.Poller;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -51,6 +51,6 @@ record LeadershipTransfer(
   }
 
   private static boolean waitUntil(BooleanSupplier condition, Duration timeout) {
-    return new Poller(timeout, POLL_INTERVAL).waitUntil(condition);
+    return RetryPolicy.forPolling(timeout, POLL_INTERVAL).waitUntil(condition);
   }
 }

@@ -16,7 +16,7 @@ import io.tidemark.launcher.process.ProcessControl;
 import io.tidemark.launcher.process.ProcessControl.CpuPriority;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.zookeeper.Document;
-import io.tidemark.runtime.concurrent.Poller;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.ClusterConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -140,7 +140,7 @@ final class Startup {
   }
 
   private void waitFor(String description, Runnable step) {
-    new Poller(stepTimeout)
+    RetryPolicy.forPolling(stepTimeout)
         .retryStep(
             description,
             () -> {

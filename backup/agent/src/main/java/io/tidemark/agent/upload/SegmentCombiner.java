@@ -4,8 +4,6 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
-import dev.failsafe.Failsafe;
-import dev.failsafe.RetryPolicy;
 import io.tidemark.agent.metrics.AgentCounters;
 import io.tidemark.agent.metrics.FlushStage;
 import io.tidemark.api.TidemarkException;
@@ -14,6 +12,7 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.RelaySegmentRequest;
 import io.tidemark.archive.format.LogObjects;
 import io.tidemark.runtime.concurrent.Futures;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -45,12 +44,8 @@ public final class SegmentCombiner implements AutoCloseable {
   private static final Duration LOCATION_CHECK_INTERVAL = Duration.ofSeconds(2);
 
   /** A throttled PUT is repeated here, so that it does not send the whole team elsewhere. */
-  private static final RetryPolicy<Object> RETRY_POLICY =
-      RetryPolicy.builder()
-          .handle(UnavailableException.class)
-          .withMaxAttempts(3)
-          .withDelay(Duration.ofMillis(20))
-          .build();
+  private static final RetryPolicy RETRY_POLICY =
+      RetryPolicy.ofFixedDelay(Duration.ofMillis(20)).withMaxAttempts(3);
 
   /** The segments of one object. */
   private static final class Batch {
@@ -175,8 +170,8 @@ public final class SegmentCombiner implements AutoCloseable {
                 node,
                 Set.copyOf(Lists.transform(batch.segments, RelaySegmentRequest::getRunId)));
     try (var _ = FlushStage.PUT.startTimer()) {
-      Failsafe.with(RETRY_POLICY)
-          .run(() -> uploader.attemptUpload(name, content, Uploader.Mode.LOW_LATENCY));
+      RETRY_POLICY.runWithRetries(
+          () -> uploader.attemptUpload(name, content, Uploader.Mode.LOW_LATENCY));
     }
     AgentCounters.COMBINED_OBJECTS.inc();
     return uploader.getLayout().toRelativeName(name);

@@ -2,10 +2,6 @@ package io.tidemark.agent.upload;
 
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.RateLimiter;
-import dev.failsafe.Failsafe;
-import dev.failsafe.RetryPolicy;
-import dev.failsafe.function.CheckedRunnable;
-import dev.failsafe.function.CheckedSupplier;
 import io.tidemark.agent.metrics.AgentCounters;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
@@ -17,6 +13,7 @@ import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.keys.WriteKeySelector;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.BackupConfig;
 import java.time.Duration;
 import java.util.Comparator;
@@ -37,15 +34,10 @@ import org.slf4j.LoggerFactory;
 public final class Uploader implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(Uploader.class);
   private static final double FAILURE_LOGS_PER_SECOND = 0.1;
-  private static final RetryPolicy<Object> RETRY_POLICY =
-      RetryPolicy.builder()
-          .abortIf(
-              (_, failure) ->
-                  failure instanceof InterruptedException || Thread.currentThread().isInterrupted())
-          .withMaxAttempts(-1)
-          .withBackoff(Duration.ofMillis(20), Duration.ofSeconds(1))
-          .withJitter(0.25)
-          .build();
+  private static final RetryPolicy RETRY_POLICY =
+      RetryPolicy.ofBackoff(Duration.ofMillis(20), Duration.ofSeconds(1))
+          .withJitter(0.75, 1.25)
+          .withCondition((_, _) -> !Thread.currentThread().isInterrupted());
 
   /** What an upload is optimized for. */
   public enum Mode {
@@ -195,7 +187,7 @@ public final class Uploader implements AutoCloseable {
     return store;
   }
 
-  private void retryOperation(CheckedRunnable operation) {
+  private void retryOperation(RetryPolicy.Action operation) {
     var _ =
         retryUntilSuccess(
             () -> {
@@ -205,20 +197,19 @@ public final class Uploader implements AutoCloseable {
   }
 
   /** Repeats {@code operation}, which counts as a pending upload, until it returns. */
-  <T> T retryUntilSuccess(CheckedSupplier<T> operation) {
+  <T> T retryUntilSuccess(RetryPolicy.Call<T> operation) {
     var pending = new PendingOperation();
     pendingOperations.add(pending);
     try {
-      return Failsafe.with(RETRY_POLICY)
-          .get(
-              () -> {
-                try {
-                  return operation.get();
-                } catch (RuntimeException e) {
-                  recordFailure(pending, e);
-                  throw e;
-                }
-              });
+      return RETRY_POLICY.callWithRetries(
+          () -> {
+            try {
+              return operation.call();
+            } catch (RuntimeException e) {
+              recordFailure(pending, e);
+              throw e;
+            }
+          });
     } finally {
       pendingOperations.remove(pending);
     }

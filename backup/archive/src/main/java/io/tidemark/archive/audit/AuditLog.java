@@ -1,14 +1,12 @@
 package io.tidemark.archive.audit;
 
-import dev.failsafe.Failsafe;
-import dev.failsafe.RetryPolicy;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.format.Rereads;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectSummary;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.text.Json;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,11 +28,8 @@ public record AuditLog(ObjectStore store, BackupLayout layout) {
   private static final Logger logger = LoggerFactory.getLogger(AuditLog.class);
   private static final int FORMAT_VERSION = 1;
   private static final Pattern ENTRY_NAME = Pattern.compile(".*/\\d{15}-[\\p{XDigit}-]{36}\\.json");
-  private static final RetryPolicy<Object> RETRY_POLICY =
-      RetryPolicy.builder()
-          .handle(UnavailableException.class)
-          .withMaxDuration(Duration.ofSeconds(1))
-          .build();
+  private static final RetryPolicy RETRY_POLICY =
+      RetryPolicy.ofFixedDelay(Duration.ZERO).withMaxAttempts(3).withTimeout(Duration.ofSeconds(1));
 
   /**
    * Records a command that has been accepted, in the process log and in storage. A failed upload is
@@ -57,7 +52,7 @@ public record AuditLog(ObjectStore store, BackupLayout layout) {
         Json.MAPPER.writeValueAsBytes(
             Json.MAPPER.<ObjectNode>valueToTree(entry).put("format_version", FORMAT_VERSION));
     try {
-      Failsafe.with(RETRY_POLICY).run(() -> store.putImmutable(name, content));
+      RETRY_POLICY.runWithRetries(() -> store.putImmutable(name, content));
     } catch (TidemarkException e) {
       logger.warn("The audit entry of '{}' is only in this log: {}", command, e.getMessage());
     }

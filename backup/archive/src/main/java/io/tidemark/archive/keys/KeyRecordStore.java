@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
-import dev.failsafe.Failsafe;
-import dev.failsafe.RetryPolicy;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
@@ -24,6 +22,7 @@ import io.tidemark.archive.proto.RecordedKey;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.StoredObject;
 import io.tidemark.archive.storage.WriteResult;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -41,12 +40,8 @@ import java.util.stream.Stream;
  */
 public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
   private static final int PARALLEL_READS = 64;
-  private static final RetryPolicy<Object> RETRY_POLICY =
-      RetryPolicy.builder()
-          .handle(UnavailableException.class)
-          .withDelay(Duration.ofMillis(100))
-          .withMaxAttempts(4)
-          .build();
+  private static final RetryPolicy RETRY_POLICY =
+      RetryPolicy.ofFixedDelay(Duration.ofMillis(100)).withMaxAttempts(4);
 
   public Optional<KeyRecord> readRecord() {
     return readObject().map(this::decodeRecord);
@@ -211,7 +206,7 @@ public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
 
   /** After a rejection or an unknown outcome, reads the object back and decides again. */
   private void updateRecord(UnaryOperator<KeyRecord> transition) {
-    Failsafe.with(RETRY_POLICY).run(() -> compareAndSetRecord(transition));
+    RETRY_POLICY.runWithRetries(() -> compareAndSetRecord(transition));
   }
 
   private void compareAndSetRecord(UnaryOperator<KeyRecord> transition) {

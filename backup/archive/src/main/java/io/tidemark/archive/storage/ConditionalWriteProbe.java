@@ -1,9 +1,8 @@
 package io.tidemark.archive.storage;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.failsafe.Failsafe;
-import dev.failsafe.RetryPolicy;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -17,12 +16,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class ConditionalWriteProbe {
   private static final Logger logger = LoggerFactory.getLogger(ConditionalWriteProbe.class);
-  private static final RetryPolicy<Object> RETRY_POLICY =
-      RetryPolicy.builder()
-          .handle(UnavailableException.class)
-          .withDelay(Duration.ofMillis(100))
-          .withMaxAttempts(4)
-          .build();
+  private static final RetryPolicy RETRY_POLICY =
+      RetryPolicy.ofFixedDelay(Duration.ofMillis(100)).withMaxAttempts(4);
 
   private ConditionalWriteProbe() {}
 
@@ -33,7 +28,7 @@ public final class ConditionalWriteProbe {
    * @throws StorageAccessException if storage refuses a request or ignores its condition
    */
   public static void checkStorage(ObjectStore store, String directory) {
-    Failsafe.with(RETRY_POLICY).run(() -> probeDirectory(store, directory));
+    RETRY_POLICY.runWithRetries(() -> probeDirectory(store, directory));
   }
 
   private static void probeDirectory(ObjectStore store, String directory) {

@@ -1,13 +1,9 @@
 package io.tidemark.archive.storage;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.failsafe.Failsafe;
-import dev.failsafe.FailsafeException;
-import dev.failsafe.FailsafeExecutor;
-import dev.failsafe.RetryPolicy;
-import dev.failsafe.RetryPolicyBuilder;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -16,21 +12,22 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Decides which failures of an S3 request are transient, and how long they are retried. */
 final class S3Failures {
+  private static final int BRIEF_ATTEMPT_COUNT = 6;
+
   /** For small objects whose readers report an outage promptly: about 1.5 seconds of backoff. */
-  static final FailsafeExecutor<Object> BRIEF_RETRIES =
-      Failsafe.with(createPolicyBuilder().handle(UnavailableException.class).build());
+  static final RetryPolicy BRIEF_RETRIES = createPolicy().withMaxAttempts(BRIEF_ATTEMPT_COUNT);
 
   /**
    * For bulk requests, which are retried for a minute while S3 throttles them. A parallel restore
    * can exceed the request rate of a prefix, and S3 raises that rate only gradually.
    */
-  static final FailsafeExecutor<Object> BULK_RETRIES =
-      Failsafe.with(
-          createPolicyBuilder()
-              .handleIf(failure -> isThrottling(failure.getCause()))
-              .withMaxAttempts(-1)
-              .build(),
-          createPolicyBuilder().handle(UnavailableException.class).build());
+  static final RetryPolicy BULK_RETRIES =
+      createPolicy()
+          .withCondition(
+              (failure, attemptCount) ->
+                  isThrottling(failure.getCause())
+                      || (failure instanceof UnavailableException
+                          && attemptCount < BRIEF_ATTEMPT_COUNT));
 
   /** S3 can send status 200 before it has processed a request, and then an error as the body. */
   private static final Set<Integer> TRANSIENT_STATUS_CODES =
@@ -42,13 +39,15 @@ final class S3Failures {
 
   private S3Failures() {}
 
-  /** Failsafe reports an interrupt with its own exception, and keeps the thread's flag set. */
+  /** An interrupt is reported as a transient failure, and the thread's flag stays set. */
   @CanIgnoreReturnValue
-  static <T> T retryRequest(FailsafeExecutor<Object> retries, Supplier<T> request) {
+  static <T> T retryRequest(RetryPolicy retries, Supplier<T> request) {
     try {
-      return retries.get(request::get);
-    } catch (FailsafeException e) {
-      throw new UnavailableException("interrupted while waiting to retry a request to S3", e);
+      return retries.callWithRetries(request::get);
+    } catch (TidemarkException e) {
+      throw e.getCause() instanceof InterruptedException
+          ? new UnavailableException("interrupted while waiting to retry a request to S3", e)
+          : e;
     }
   }
 
@@ -76,11 +75,9 @@ final class S3Failures {
         && (response.isThrottlingException() || hasErrorCode(response, "KMS.ThrottlingException"));
   }
 
-  private static RetryPolicyBuilder<Object> createPolicyBuilder() {
-    return RetryPolicy.builder()
-        .withBackoff(Duration.ofMillis(50), Duration.ofSeconds(1))
-        .withJitter(0.5)
-        .withMaxAttempts(6)
-        .withMaxDuration(Duration.ofMinutes(1));
+  private static RetryPolicy createPolicy() {
+    return RetryPolicy.ofBackoff(Duration.ofMillis(50), Duration.ofSeconds(1))
+        .withJitter(0.5, 1.5)
+        .withTimeout(Duration.ofMinutes(1));
   }
 }

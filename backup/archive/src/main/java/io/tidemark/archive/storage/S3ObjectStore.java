@@ -11,8 +11,8 @@ import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.io.ByteStreams;
-import dev.failsafe.FailsafeExecutor;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -103,7 +103,7 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   private Optional<StoredObject> download(
-      String name, GetObjectRequest.Builder builder, FailsafeExecutor<Object> retries) {
+      String name, GetObjectRequest.Builder builder, RetryPolicy retries) {
     GetObjectRequest request = builder.bucket(bucket).key(prefix + name).build();
     return S3Failures.retryRequest(
         retries, () -> sendRequest("read", name, () -> fetchObject(request)));

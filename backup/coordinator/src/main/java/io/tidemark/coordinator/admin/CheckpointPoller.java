@@ -1,9 +1,8 @@
 package io.tidemark.coordinator.admin;
 
-import dev.failsafe.Failsafe;
-import dev.failsafe.RetryPolicy;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.coordinator.context.TaskStorage;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import java.time.Duration;
 import java.util.function.Predicate;
 
@@ -17,14 +16,8 @@ final class CheckpointPoller {
 
   /** Reads the checkpoint until it satisfies {@code condition}, for about a second at most. */
   static Checkpoint pollCheckpoint(TaskStorage storage, Predicate<Checkpoint> condition) {
-    return Failsafe.with(
-            RetryPolicy.<Checkpoint>builder()
-                .handleResultIf(checkpoint -> !condition.test(checkpoint))
-                .abortOn(Exception.class)
-                .withBackoff(MIN_POLL_DELAY, MAX_POLL_DELAY)
-                .withMaxAttempts(-1)
-                .withMaxDuration(POLL_DURATION)
-                .build())
-        .get(storage::readCheckpoint);
+    return RetryPolicy.ofBackoff(MIN_POLL_DELAY, MAX_POLL_DELAY)
+        .withTimeout(POLL_DURATION)
+        .pollUntil(storage::readCheckpoint, condition);
   }
 }

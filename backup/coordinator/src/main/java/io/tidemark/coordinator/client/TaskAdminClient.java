@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
-import dev.failsafe.Failsafe;
-import dev.failsafe.RetryPolicy;
 import io.grpc.Deadline;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
@@ -30,6 +28,7 @@ import io.tidemark.archive.storage.S3Settings;
 import io.tidemark.coordinator.context.StorageCache;
 import io.tidemark.coordinator.status.StatusReader;
 import io.tidemark.metadata.MetadataClient;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.AddressList;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
@@ -227,16 +226,18 @@ public final class TaskAdminClient implements AutoCloseable {
   private static <T> T retryUntil(Deadline deadline, Supplier<T> rpc) {
     // The attempt that the deadline cuts short says less about the cause than the one before it.
     var lastFailure = new AtomicReference<Throwable>();
-    RetryPolicy<T> policy =
-        RetryPolicy.<T>builder()
-            .handle(UnavailableException.class)
-            .abortIf((_, _) -> deadline.isExpired())
-            .onRetryScheduled(event -> lastFailure.set(event.getLastException()))
-            .withDelay(RETRY_DELAY)
-            .withMaxAttempts(-1)
-            .build();
+    RetryPolicy policy =
+        RetryPolicy.ofFixedDelay(RETRY_DELAY)
+            .withCondition(
+                (failure, _) -> {
+                  if (!(failure instanceof UnavailableException) || deadline.isExpired()) {
+                    return false;
+                  }
+                  lastFailure.set(failure);
+                  return true;
+                });
     try {
-      return Failsafe.with(policy).get(() -> RpcErrors.call(rpc));
+      return policy.callWithRetries(() -> RpcErrors.call(rpc));
     } catch (UnavailableException e) {
       throw new UnavailableException(
           "timed out: " + requireNonNullElse(lastFailure.get(), e).getMessage(), e);

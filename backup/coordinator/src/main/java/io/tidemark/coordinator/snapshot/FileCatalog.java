@@ -1,10 +1,7 @@
 package io.tidemark.coordinator.snapshot;
 
 import com.google.common.collect.Comparators;
-import dev.failsafe.Failsafe;
-import dev.failsafe.RetryPolicy;
 import io.tidemark.api.KeyRanges;
-import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileReader;
@@ -19,6 +16,7 @@ import io.tidemark.archive.proto.SnapshotManifest;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -39,12 +37,8 @@ final class FileCatalog {
   static final int PARALLEL_PART_READS = 16;
 
   /** A manifest takes thousands of requests, and one failure must not discard the others. */
-  private static final RetryPolicy<Object> RETRY_POLICY =
-      RetryPolicy.builder()
-          .handle(UnavailableException.class)
-          .withMaxAttempts(5)
-          .withBackoff(Duration.ofMillis(50), Duration.ofSeconds(2))
-          .build();
+  private static final RetryPolicy RETRY_POLICY =
+      RetryPolicy.ofBackoff(Duration.ofMillis(50), Duration.ofSeconds(2)).withMaxAttempts(5);
 
   /**
    * The sizes that bound the heap.
@@ -111,8 +105,8 @@ final class FileCatalog {
   /** Returns the entries of a part, or throws {@link DamagedObjectException}. */
   List<FileReference> readPart(String name) {
     FileFooter footer =
-        Failsafe.with(RETRY_POLICY)
-            .get(() -> BlockFileReader.download(store, name, encryption).getFooter());
+        RETRY_POLICY.callWithRetries(
+            () -> BlockFileReader.download(store, name, encryption).getFooter());
     SnapshotManifest part = footer.getSnapshotPart();
     if (!footer.getIncarnation().equals(spec.incarnation().value())
         || part.getSnapshotTs() != spec.startTs()
@@ -153,6 +147,6 @@ final class FileCatalog {
   }
 
   private void uploadFile(String name, SealedFile file) {
-    Failsafe.with(RETRY_POLICY).run(() -> store.putImmutable(name, file.content()));
+    RETRY_POLICY.runWithRetries(() -> store.putImmutable(name, file.content()));
   }
 }

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.failsafe.Failsafe;
-import dev.failsafe.RetryPolicy;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
@@ -22,8 +20,10 @@ import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.coordinator.Fixtures;
 import io.tidemark.coordinator.context.TaskStorage;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import java.lang.reflect.InvocationHandler;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -114,7 +114,7 @@ class SnapshotFileSetTest {
     footerReadsPerFailure = 200;
     var files = new SnapshotFileSet(storage, LIMITS);
 
-    Failsafe.with(RetryPolicy.builder().withMaxAttempts(20).build()).run(files::loadFiles);
+    RetryPolicy.ofFixedDelay(Duration.ZERO).withMaxAttempts(20).runWithRetries(files::loadFiles);
 
     assertThat(files.isComplete()).isTrue();
     files.writeManifest(true);

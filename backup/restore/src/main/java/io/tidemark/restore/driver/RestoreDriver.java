@@ -1,8 +1,6 @@
 package io.tidemark.restore.driver;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.failsafe.Failsafe;
-import dev.failsafe.RetryPolicy;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
@@ -21,6 +19,7 @@ import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.driver.RestoreListener.Stage;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
 import java.time.Duration;
@@ -41,17 +40,17 @@ import org.slf4j.LoggerFactory;
  */
 public final class RestoreDriver implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(RestoreDriver.class);
-  private static final RetryPolicy<Object> RETRY_POLICY =
-      RetryPolicy.builder()
-          .handle(UnavailableException.class)
-          .withBackoff(Duration.ofMillis(500), Duration.ofSeconds(10))
-          .withMaxAttempts(10)
-          .onRetry(
-              event ->
-                  logger.warn(
-                      "Resuming the restore after a failure: {}",
-                      event.getLastException().getMessage()))
-          .build();
+  private static final int MAX_ATTEMPTS = 10;
+  private static final RetryPolicy RETRY_POLICY =
+      RetryPolicy.ofBackoff(Duration.ofMillis(500), Duration.ofSeconds(10))
+          .withCondition(
+              (failure, attemptCount) -> {
+                if (!(failure instanceof UnavailableException) || attemptCount >= MAX_ATTEMPTS) {
+                  return false;
+                }
+                logger.warn("Resuming the restore after a failure: {}", failure.getMessage());
+                return true;
+              });
 
   private final TargetCluster cluster;
   private final RestoreRegistry registry;
@@ -216,12 +215,11 @@ public final class RestoreDriver implements AutoCloseable {
   private RestoreResult commitRestore(UnfinishedRestore loaded, RestoreListener listener) {
     RestoreReservation restore = loaded.reservation();
     listener.onProgress(Stage.COMMITTING, 0);
-    Failsafe.with(RETRY_POLICY)
-        .run(
-            () -> {
-              cluster.commitRestore(restore);
-              registry.finishRestore(restore.id(), cluster.target().fetchTimestamp());
-            });
+    RETRY_POLICY.runWithRetries(
+        () -> {
+          cluster.commitRestore(restore);
+          registry.finishRestore(restore.id(), cluster.target().fetchTimestamp());
+        });
     return new RestoreResult(
         restore.source(),
         restore.restoredTs(),
@@ -248,6 +246,9 @@ public final class RestoreDriver implements AutoCloseable {
    */
   private void abortFailedRestore(
       RestoreReservation restore, boolean isResumed, TidemarkException cause) {
+    if (cause.getCause() instanceof InterruptedException) {
+      return; // An interrupted restore stays resumable.
+    }
     try {
       if ((cause instanceof DamagedBackupException && !isResumed)
           || registry.readState(restore.id()).loadedRanges().isEmpty()) {
@@ -261,7 +262,7 @@ public final class RestoreDriver implements AutoCloseable {
   }
 
   private static <T> T retryRead(RecoveryPoint point, Function<Backup, T> read) {
-    return Failsafe.with(RETRY_POLICY).get(() -> point.backup().readWithCurrentWindow(read));
+    return RETRY_POLICY.callWithRetries(() -> point.backup().readWithCurrentWindow(read));
   }
 
   private RestoreReservation planRestore(RecoveryPoint point) {

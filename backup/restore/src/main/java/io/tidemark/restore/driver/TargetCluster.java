@@ -18,7 +18,7 @@ import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.restore.catalog.BackupLocation;
 import io.tidemark.restore.sort.KeyDistribution;
 import io.tidemark.runtime.concurrent.ConcurrentCalls;
-import io.tidemark.runtime.concurrent.Poller;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.rpc.ChannelPool;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -138,7 +138,7 @@ record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool 
 
   /** Repeats a step that returned false. Routes and clocks catch up within the timeout. */
   private static void pollUntil(String failure, BooleanSupplier condition) {
-    if (!new Poller(MAX_CLOCK_WAIT).waitUntil(condition)) {
+    if (!RetryPolicy.forPolling(MAX_CLOCK_WAIT).waitUntil(condition)) {
       throw new UnavailableException(failure);
     }
   }

@@ -1,8 +1,6 @@
 package io.tidemark.restore.maintenance;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.failsafe.Failsafe;
-import dev.failsafe.RetryPolicy;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.format.BlockFileWriter;
@@ -20,6 +18,7 @@ import io.tidemark.archive.storage.WriteResult;
 import io.tidemark.archive.window.StoredWindow;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.Inventory;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
@@ -31,15 +30,11 @@ import java.util.stream.IntStream;
 final class BackupWrites {
   private static final int READ_BACK_BYTES = 4 << 20;
   private static final int PARALLEL_READ_BACKS = 8;
-  private static final RetryPolicy<Object> RETRY_POLICY =
-      RetryPolicy.builder()
-          .handle(UnavailableException.class)
-          .withMaxAttempts(-1)
-          // Throttling by S3 can last tens of seconds.
-          .withMaxDuration(Duration.ofMinutes(1))
-          .withBackoff(Duration.ofMillis(20), Duration.ofSeconds(2))
-          .withJitter(0.5)
-          .build();
+  private static final RetryPolicy RETRY_POLICY =
+      // Throttling by S3 can last tens of seconds.
+      RetryPolicy.ofBackoff(Duration.ofMillis(20), Duration.ofSeconds(2))
+          .withJitter(0.5, 1.5)
+          .withTimeout(Duration.ofMinutes(1));
 
   private BackupWrites() {}
 
@@ -71,7 +66,7 @@ final class BackupWrites {
   }
 
   static void uploadObject(Backup backup, String name, byte[] content) {
-    Failsafe.with(RETRY_POLICY).run(() -> backup.store().putImmutable(name, content));
+    RETRY_POLICY.runWithRetries(() -> backup.store().putImmutable(name, content));
   }
 
   private static void checkContent(ObjectStore store, String name, byte[] expected) {
@@ -101,7 +96,7 @@ final class BackupWrites {
    * After a rejection or an unknown outcome it reads the window back and decides again.
    */
   static Backup updateWindow(Backup backup, UnaryOperator<Window> transition) {
-    Failsafe.with(RETRY_POLICY).run(() -> compareAndSetWindow(backup, transition));
+    RETRY_POLICY.runWithRetries(() -> compareAndSetWindow(backup, transition));
     return reopenBackup(backup);
   }
 

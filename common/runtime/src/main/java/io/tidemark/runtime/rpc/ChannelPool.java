@@ -18,7 +18,7 @@ import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.tidemark.api.proto.NodeAddress;
 import io.tidemark.runtime.concurrent.PeriodicTask;
-import io.tidemark.runtime.concurrent.Poller;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.text.Addresses;
 import java.time.Duration;
@@ -174,7 +174,7 @@ public final class ChannelPool implements AutoCloseable {
     try {
       if (link.hasWaitedFor(PathSelector.RESPONSE_TIMEOUT)) {
         pathSelector.repairLink(link);
-      } else if (!new Poller(DIRECT_RETRY_DELAY, PATH_CHECK_INTERVAL)
+      } else if (!RetryPolicy.forPolling(DIRECT_RETRY_DELAY, PATH_CHECK_INTERVAL)
           .waitUntil(() -> closed || link.hasWaitedFor(PathSelector.RESPONSE_TIMEOUT))) {
         pathSelector.restoreDirectPath(link);
       }

@@ -21,8 +21,8 @@ import io.tidemark.api.proto.SplitRegionRequest;
 import io.tidemark.api.proto.TransferLeaderRequest;
 import io.tidemark.client.routing.LeaderCaller;
 import io.tidemark.client.routing.RouteCache;
-import io.tidemark.runtime.concurrent.Backoff;
 import io.tidemark.runtime.concurrent.Deadlines;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.rpc.ChannelPool;
 import java.time.Duration;
 import java.util.Arrays;
@@ -97,7 +97,7 @@ public final class ClusterAdmin {
   public boolean mergeRegions(Key boundaryKey) {
     Limits.checkKeySize(boundaryKey.size());
     Deadline deadline = createDeadline();
-    var backoff = new Backoff(deadline);
+    var backoff = RetryPolicy.ROUTING.startLoop(deadline);
     while (true) {
       GroupId leftGroup = routes.fetchGroup(findPrecedingKey(boundaryKey), deadline);
       var request =
@@ -160,7 +160,7 @@ public final class ClusterAdmin {
       Key key,
       Deadline deadline,
       BiFunction<NodeAdminGrpc.NodeAdminBlockingStub, GroupId, GroupAdminResponse> rpc) {
-    var backoff = new Backoff(deadline);
+    var backoff = RetryPolicy.ROUTING.startLoop(deadline);
     while (true) {
       GroupId group = routes.findGroup(key, deadline);
       GroupAdminResponse response =

@@ -9,8 +9,8 @@ import io.tidemark.api.proto.NodeStatus;
 import io.tidemark.api.proto.PlacementGrpc;
 import io.tidemark.api.proto.RemoveNodeRequest;
 import io.tidemark.client.routing.PlacementClient;
-import io.tidemark.runtime.concurrent.Backoff;
 import io.tidemark.runtime.concurrent.Deadlines;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
 import java.time.Duration;
@@ -105,7 +105,7 @@ public final class FleetAdmin implements AutoCloseable {
   }
 
   private FleetStatus waitUntil(Predicate<FleetStatus> condition, Duration timeout) {
-    var backoff = new Backoff(Deadlines.createDeadline(timeout));
+    var backoff = RetryPolicy.ROUTING.startLoop(Deadlines.createDeadline(timeout));
     FleetStatus status = describeFleet();
     while (!condition.test(status)) {
       backoff.awaitRetry("unsettled groups: " + status.getUnsettledGroupsMap());

@@ -9,7 +9,7 @@ import io.tidemark.api.Route;
 import io.tidemark.api.proto.DescribeGroupRequest;
 import io.tidemark.client.routing.LeaderCaller;
 import io.tidemark.client.routing.RouteCache;
-import io.tidemark.runtime.concurrent.Backoff;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,7 +22,7 @@ record RegionLister(RouteCache routes, LeaderCaller caller, Deadline deadline) {
 
   List<RegionLocation> listRegions(KeyRanges ranges) {
     List<RegionLocation> regions = new ArrayList<>();
-    var backoff = new Backoff(deadline);
+    var backoff = RetryPolicy.ROUTING.startLoop(deadline);
     KeyRanges remainingRanges = ranges;
     while (!remainingRanges.isEmpty()) {
       List<RegionLocation> found = describeRanges(remainingRanges);

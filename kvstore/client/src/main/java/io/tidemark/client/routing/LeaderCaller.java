@@ -11,8 +11,8 @@ import io.tidemark.api.proto.DescribeGroupResponse;
 import io.tidemark.api.proto.GroupAdminResponse;
 import io.tidemark.api.proto.NodeAddress;
 import io.tidemark.api.proto.NodeAdminGrpc;
-import io.tidemark.runtime.concurrent.Backoff;
 import io.tidemark.runtime.concurrent.Deadlines;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.rpc.ChannelPool;
 import io.tidemark.runtime.rpc.RpcErrors;
 import java.time.Duration;
@@ -61,7 +61,7 @@ public record LeaderCaller(RouteCache routes, ChannelPool channels) {
       Function<Channel, S> createStub,
       Function<S, T> rpc,
       Function<T, AdminRedirect> getRedirect) {
-    var backoff = new Backoff(deadline);
+    var backoff = RetryPolicy.ROUTING.startLoop(deadline);
     while (true) {
       NodeAddress node = routes.findLeader(group, deadline);
       S stub =

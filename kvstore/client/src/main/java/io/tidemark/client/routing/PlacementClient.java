@@ -13,8 +13,8 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.GetTimestampsRequest;
 import io.tidemark.api.proto.PlacementGrpc;
-import io.tidemark.runtime.concurrent.Backoff;
 import io.tidemark.runtime.concurrent.Deadlines;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
 import io.tidemark.runtime.rpc.RpcErrors;
@@ -55,7 +55,7 @@ public final class PlacementClient {
     if (addresses.getAddresses().isEmpty()) {
       throw new InvalidInputException("placement_addresses is empty");
     }
-    var backoff = new Backoff(deadline);
+    var backoff = RetryPolicy.ROUTING.startLoop(deadline);
     for (int attempt = 1; ; attempt++) {
       String address = addresses.getPresumedLeader();
       try {

@@ -12,8 +12,8 @@ import io.tidemark.api.Route;
 import io.tidemark.api.proto.GroupRoute;
 import io.tidemark.api.proto.NodeAddress;
 import io.tidemark.api.proto.RegionSample;
-import io.tidemark.runtime.concurrent.Backoff;
 import io.tidemark.runtime.concurrent.Deadlines;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -85,7 +85,7 @@ public final class RouteCache implements AutoCloseable {
   /** Partitions {@code ranges} by group, in key order, from routes that it fetches anew. */
   public List<Route> locateRanges(KeyRanges ranges, Deadline deadline) {
     List<Route> routes = new ArrayList<>();
-    var backoff = new Backoff(deadline);
+    var backoff = RetryPolicy.ROUTING.startLoop(deadline);
     for (KeyRanges remainder = ranges; !remainder.isEmpty(); ) {
       KeyRange span = remainder.getSpan();
       List<Route> page = fetchRoutes(span, LOCATION_PAGE_SIZE, deadline);
@@ -163,7 +163,7 @@ public final class RouteCache implements AutoCloseable {
       Supplier<Optional<T>> lookup,
       String subject,
       Deadline deadline) {
-    var backoff = new Backoff(deadline);
+    var backoff = RetryPolicy.ROUTING.startLoop(deadline);
     while (true) {
       boolean loaded = Deadlines.awaitResult(load.get(), deadline).orElse(false);
       Optional<T> result = lookup.get();

@@ -20,7 +20,7 @@ import io.tidemark.node.peer.PeerLeaderCaller;
 import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.GroupTable;
 import io.tidemark.placement.metadata.StoreMetadata;
-import io.tidemark.runtime.concurrent.Poller;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.text.InputChecks;
 import java.time.Duration;
 import java.util.List;
@@ -119,7 +119,7 @@ public final class ClusterInitializer {
 
   List<Member> awaitNodes(int nodeCount) {
     List<Member> nodes =
-        new Poller(STEP_TIMEOUT)
+        RetryPolicy.forPolling(STEP_TIMEOUT)
             .pollUntil(
                 () -> metadata.getMembership().getCachedMembers(MemberRole.NODE),
                 members -> members.size() >= nodeCount);

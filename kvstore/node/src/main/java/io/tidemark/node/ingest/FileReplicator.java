@@ -7,7 +7,7 @@ import io.tidemark.api.proto.ClaimDiskSpaceRequest;
 import io.tidemark.api.proto.GroupRestoreGrpc;
 import io.tidemark.node.batch.Urgency;
 import io.tidemark.node.group.HostedGroup;
-import io.tidemark.runtime.concurrent.Poller;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.rpc.RpcErrors;
 import io.tidemark.store.proto.Command;
 import java.time.Duration;
@@ -25,12 +25,12 @@ public final class FileReplicator {
   private static final int MAX_REPLICATING_BYTES = (int) (HostedGroup.MAX_OUTSTANDING_BYTES / 2);
 
   /** Polls until the followers have caught up, but lets a very slow one only delay each file. */
-  private static final Poller FOLLOWER_POLLER =
-      new Poller(Duration.ofSeconds(2), Duration.ofMillis(10));
+  private static final RetryPolicy FOLLOWER_POLLING =
+      RetryPolicy.forPolling(Duration.ofSeconds(2), Duration.ofMillis(10));
 
   private static final Duration CLAIM_CALL_TIMEOUT = Duration.ofSeconds(2);
-  private static final Poller CLAIM_POLLER =
-      new Poller(DiskClaims.CLAIM_LIFETIME.multipliedBy(5), Duration.ofMillis(100));
+  private static final RetryPolicy CLAIM_POLLING =
+      RetryPolicy.forPolling(DiskClaims.CLAIM_LIFETIME.multipliedBy(5), Duration.ofMillis(100));
 
   private final Function<String, Optional<Channel>> findChannel;
   private final Semaphore replicatingBytes = new Semaphore(MAX_REPLICATING_BYTES, /* fair= */ true);
@@ -58,14 +58,14 @@ public final class FileReplicator {
    */
   private static void waitForFollowers(HostedGroup group, int fileBytes) {
     var _ =
-        FOLLOWER_POLLER.waitUntil(
+        FOLLOWER_POLLING.waitUntil(
             () ->
                 group.getReplica().getFollowerLagEntries() * fileBytes
                     <= HostedGroup.MAX_OUTSTANDING_BYTES);
   }
 
   private void claimDiskSpace(String node, int fileBytes) {
-    if (!CLAIM_POLLER.waitUntil(() -> requestDiskSpace(node, fileBytes))) {
+    if (!CLAIM_POLLING.waitUntil(() -> requestDiskSpace(node, fileBytes))) {
       throw new UnavailableException("other files keep claiming the disk space of node " + node);
     }
   }

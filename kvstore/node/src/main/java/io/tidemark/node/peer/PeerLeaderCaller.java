@@ -1,7 +1,5 @@
 package io.tidemark.node.peer;
 
-import dev.failsafe.Failsafe;
-import dev.failsafe.RetryPolicy;
 import io.grpc.Channel;
 import io.grpc.Context;
 import io.tidemark.api.GroupId;
@@ -12,6 +10,7 @@ import io.tidemark.api.proto.GroupAdminResponse;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.GroupTable;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.rpc.RpcErrors;
 import java.time.Duration;
 import java.util.List;
@@ -48,16 +47,14 @@ public final class PeerLeaderCaller {
    */
   public void callLeader(
       GroupId group, Duration timeout, Function<Channel, GroupAdminResponse> call) {
-    RetryPolicy<Object> policy =
-        RetryPolicy.builder()
-            .handle(UnavailableException.class)
-            .abortIf(
-                (_, _) -> Thread.currentThread().isInterrupted() || Context.current().isCancelled())
-            .withBackoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY)
-            .withMaxRetries(-1)
-            .withMaxDuration(timeout)
-            .build();
-    Failsafe.with(policy).run(() -> callPresumedLeader(getAssignment(group), call));
+    RetryPolicy.ofBackoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY)
+        .withTimeout(timeout)
+        .withCondition(
+            (failure, _) ->
+                failure instanceof UnavailableException
+                    && !Thread.currentThread().isInterrupted()
+                    && !Context.current().isCancelled())
+        .runWithRetries(() -> callPresumedLeader(getAssignment(group), call));
   }
 
   private void callPresumedLeader(

@@ -1,7 +1,5 @@
 package io.tidemark.cli.backup;
 
-import dev.failsafe.Failsafe;
-import dev.failsafe.RetryPolicy;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
@@ -14,6 +12,7 @@ import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.maintenance.BackupCopier;
 import io.tidemark.runtime.concurrent.Futures;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.text.InputChecks;
 import io.tidemark.runtime.text.JsonTimestamp;
 import java.time.Duration;
@@ -46,8 +45,8 @@ final class BackupCopyCommand extends BaseCommand {
       long copiedBytes) {}
 
   /** A round that loses a conditional write starts again, and skips what it has copied. */
-  private static final RetryPolicy<Object> RETRY_POLICY =
-      RetryPolicy.builder().handle(UnavailableException.class).build();
+  private static final RetryPolicy RETRY_POLICY =
+      RetryPolicy.ofFixedDelay(Duration.ZERO).withMaxAttempts(3);
 
   @Mixin private BackupOptions backupOptions;
 
@@ -141,8 +140,8 @@ final class BackupCopyCommand extends BaseCommand {
   }
 
   private static BackupCopier.Result runRound(BackupCopier copier, Backup source) {
-    return Failsafe.with(RETRY_POLICY)
-        .get(() -> copier.copyBackup(source.store(), source.layout(), source.encryption()));
+    return RETRY_POLICY.callWithRetries(
+        () -> copier.copyBackup(source.store(), source.layout(), source.encryption()));
   }
 
   /** Credentials that may not delete still keep a complete copy. */

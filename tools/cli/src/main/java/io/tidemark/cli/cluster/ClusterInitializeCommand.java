@@ -6,7 +6,7 @@ import io.tidemark.launcher.ClusterInitialization;
 import io.tidemark.launcher.plan.SplitKeys;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.placement.metadata.StoreMetadata;
-import io.tidemark.runtime.concurrent.Poller;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.ClusterConfig;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,7 +55,7 @@ final class ClusterInitializeCommand extends BaseCommand {
             nodeCount, splitKeysFile == null ? List.of() : SplitKeys.readFile(splitKeysFile));
     try (MetadataClient metadata =
         MetadataClient.connect(config, MetadataClient.DEFAULT_SESSION_TIMEOUT, timeout)) {
-      new Poller(timeout)
+      RetryPolicy.forPolling(timeout)
           .retryStep(
               "the replication groups",
               () -> initialization.sendRequest(config, metadata.getMembership()));

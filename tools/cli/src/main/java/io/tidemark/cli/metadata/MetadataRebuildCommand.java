@@ -5,7 +5,7 @@ import io.tidemark.cli.option.ClusterOption;
 import io.tidemark.launcher.ClusterInitialization;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.placement.metadata.StoreMetadata;
-import io.tidemark.runtime.concurrent.Poller;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.ClusterConfig;
 import java.time.Duration;
 import picocli.CommandLine.Command;
@@ -42,7 +42,7 @@ final class MetadataRebuildCommand extends BaseCommand {
     ClusterConfig config = clusterOption.loadConfig();
     try (MetadataClient metadata =
         MetadataClient.connect(config, MetadataClient.DEFAULT_SESSION_TIMEOUT, timeout)) {
-      new Poller(timeout)
+      RetryPolicy.forPolling(timeout)
           .retryStep(
               "the replication groups",
               () -> ClusterInitialization.sendRebuild(config, metadata.getMembership(), nodeCount));

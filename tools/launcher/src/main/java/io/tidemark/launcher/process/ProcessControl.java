@@ -9,7 +9,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.launcher.plan.ClusterPlan;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
-import io.tidemark.runtime.concurrent.Poller;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.file.TextFiles;
 import java.io.File;
 import java.io.IOException;
@@ -94,7 +94,8 @@ public final class ProcessControl {
       throw new InvalidInputException(
           "%s is already running with PID %d".formatted(process.name(), running.get().pid()));
     }
-    if (!new Poller(PORT_RELEASE_TIMEOUT).waitUntil(() -> Ports.findBindError(process).isEmpty())) {
+    if (!RetryPolicy.forPolling(PORT_RELEASE_TIMEOUT)
+        .waitUntil(() -> Ports.findBindError(process).isEmpty())) {
       Ports.checkFree(process);
     }
     Process started = createBuilder(plan, process, priority).start();
@@ -149,7 +150,7 @@ public final class ProcessControl {
     processes.forEach(
         process -> findHandle(process).ifPresent(handle -> handles.put(process, handle)));
     handles.values().forEach(signal);
-    return new Poller(timeout)
+    return RetryPolicy.forPolling(timeout)
         .waitUntil(
             () -> {
               handles.entrySet().removeIf(entry -> hasExited(entry.getKey(), entry.getValue()));

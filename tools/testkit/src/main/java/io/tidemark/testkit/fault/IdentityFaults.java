@@ -5,7 +5,7 @@ import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
 import io.tidemark.launcher.process.JavaCommand;
-import io.tidemark.runtime.concurrent.Poller;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
@@ -81,7 +81,8 @@ record IdentityFaults(FaultCluster faultCluster, Duration duration) {
     try {
       Thread.sleep(pauseDuration);
       cluster.resumeProcess(name);
-      if (!new Poller(EXIT_TIMEOUT).waitUntil(() -> !clone.isAlive() || !original.isAlive())) {
+      if (!RetryPolicy.forPolling(EXIT_TIMEOUT)
+          .waitUntil(() -> !clone.isAlive() || !original.isAlive())) {
         throw new TidemarkException(
             "two processes have run as %s for %d s".formatted(name, EXIT_TIMEOUT.toSeconds()));
       }

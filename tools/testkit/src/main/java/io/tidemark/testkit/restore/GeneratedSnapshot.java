@@ -3,8 +3,6 @@ package io.tidemark.testkit.restore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import dev.failsafe.Failsafe;
-import dev.failsafe.RetryPolicy;
 import io.tidemark.api.Change;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
@@ -13,7 +11,6 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.StateChecksum;
 import io.tidemark.api.TaskName;
-import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileReader;
@@ -22,6 +19,7 @@ import io.tidemark.archive.format.SealedFile;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.runtime.concurrent.ConcurrentCalls;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.testkit.history.AccountState;
 import io.tidemark.testkit.history.LedgerKeys;
 import java.time.Duration;
@@ -41,12 +39,8 @@ public record GeneratedSnapshot(TaskName task, long snapshotTs, int partCount) {
   private static final int KEYS_PER_FILE = 220_000;
 
   private static final int MAX_CONCURRENT_READS = 64;
-  private static final RetryPolicy<Object> RETRY_POLICY =
-      RetryPolicy.builder()
-          .handle(UnavailableException.class)
-          .withDelay(Duration.ofSeconds(1))
-          .withMaxAttempts(20)
-          .build();
+  private static final RetryPolicy RETRY_POLICY =
+      RetryPolicy.ofFixedDelay(Duration.ofSeconds(1)).withMaxAttempts(20);
 
   /** The files of all parts, and the checksum of their keys. */
   record Content(List<FileReference> files, StateChecksum checksum) {}
@@ -141,6 +135,6 @@ public record GeneratedSnapshot(TaskName task, long snapshotTs, int partCount) {
   }
 
   private static void uploadObject(ObjectStore store, String name, byte[] content) {
-    Failsafe.with(RETRY_POLICY).run(() -> store.putImmutable(name, content));
+    RETRY_POLICY.runWithRetries(() -> store.putImmutable(name, content));
   }
 }

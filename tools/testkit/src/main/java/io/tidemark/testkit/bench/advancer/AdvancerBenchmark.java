@@ -30,7 +30,7 @@ import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.process.Minio;
 import io.tidemark.runtime.concurrent.PeriodicTask;
-import io.tidemark.runtime.concurrent.Poller;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.text.Durations;
 import io.tidemark.testkit.bench.ProcessProbe;
@@ -264,7 +264,8 @@ public final class AdvancerBenchmark {
   @CanIgnoreReturnValue
   private Checkpoint waitForCheckpoint(String description, Predicate<Checkpoint> condition) {
     Checkpoint checkpoint =
-        new Poller(STEP_TIMEOUT, POLL_INTERVAL).pollUntil(checkpoints::readCheckpoint, condition);
+        RetryPolicy.forPolling(STEP_TIMEOUT, POLL_INTERVAL)
+            .pollUntil(checkpoints::readCheckpoint, condition);
     if (!condition.test(checkpoint)) {
       throw new TidemarkException(
           "timed out after %s waiting for %s"
