@@ -12,7 +12,7 @@ import io.tidemark.api.proto.GroupRestoreGrpc;
 import io.tidemark.api.proto.IngestFileRequest;
 import io.tidemark.node.batch.Urgency;
 import io.tidemark.node.group.HostedGroups;
-import io.tidemark.node.ingest.DiskClaims;
+import io.tidemark.node.ingest.DiskSpaceLeases;
 import io.tidemark.node.peer.Redirects;
 import io.tidemark.runtime.file.DiskReserve;
 import io.tidemark.runtime.rpc.RpcErrors;
@@ -24,12 +24,12 @@ import io.tidemark.store.proto.EndRestore;
 public final class GroupRestoreService extends GroupRestoreGrpc.GroupRestoreImplBase {
   private final HostedGroups groups;
   private final StoreRestoreSink sink;
-  private final DiskClaims diskClaims;
+  private final DiskSpaceLeases diskSpaceLeases;
 
   public GroupRestoreService(HostedGroups groups, StoreRestoreSink sink, DiskReserve diskReserve) {
     this.groups = groups;
     this.sink = sink;
-    diskClaims = new DiskClaims(diskReserve, Ticker.systemTicker());
+    diskSpaceLeases = new DiskSpaceLeases(diskReserve, Ticker.systemTicker());
   }
 
   @Override
@@ -70,7 +70,7 @@ public final class GroupRestoreService extends GroupRestoreGrpc.GroupRestoreImpl
         observer,
         () ->
             ClaimDiskSpaceResponse.newBuilder()
-                .setGranted(diskClaims.tryClaim(request.getByteCount()))
+                .setGranted(diskSpaceLeases.tryAcquireLease(request.getByteCount()))
                 .build());
   }
 

@@ -88,11 +88,11 @@ final class NodeConnection implements AutoCloseable {
 
   private int countFreeSlots() {
     KvStream stream = currentStream;
-    int windowRoom =
+    int freeWindowSlots =
         stream == null
             ? SendWindow.INITIAL_SIZE
             : stream.getWindowSize() - stream.countOperationsInProgress();
-    return windowRoom - queue.countRequests();
+    return freeWindowSlots - queue.countRequests();
   }
 
   private void sendQueuedRequests() throws InterruptedException {

@@ -45,8 +45,8 @@ final class TransactionAdmission {
         // Under load every window is full, so only a backlog beyond it is worth another wait.
         var others = new ArrayList<>(context.dispatcher().listConnections(sample, deadline));
         boolean isStillLeader = others.removeIf(connection::equals);
-        if (isAdmitted || !isStillLeader || isSilent(context, connection)) {
-          others.removeIf(other -> isSilent(context, other));
+        if (isAdmitted || !isStillLeader || isUnresponsive(context, connection)) {
+          others.removeIf(other -> isUnresponsive(context, other));
           next = findBusiest(others, NodeConnection::countBacklogWindows);
         }
         if (next.isEmpty()) {
@@ -73,7 +73,7 @@ final class TransactionAdmission {
   }
 
   /** The dispatcher finds the successor of a silent leader only for a transaction that runs. */
-  private static boolean isSilent(ClientContext context, NodeConnection connection) {
+  private static boolean isUnresponsive(ClientContext context, NodeConnection connection) {
     return !connection.hasAnsweredWithin(context.config().attemptTimeout());
   }
 

@@ -25,8 +25,8 @@ import io.tidemark.node.group.PeerProbe;
 import io.tidemark.node.group.RemovalCheck;
 import io.tidemark.node.group.ReplicaComparer;
 import io.tidemark.node.group.ReplicaSupervisor;
+import io.tidemark.node.health.LeaderEligibility;
 import io.tidemark.node.health.ProgressMonitor;
-import io.tidemark.node.health.Slowness;
 import io.tidemark.node.ingest.FileReplicator;
 import io.tidemark.node.kv.KvService;
 import io.tidemark.node.maintenance.NodeMaintenance;
@@ -219,20 +219,20 @@ public final class Node implements Closeable {
     return heartbeats;
   }
 
-  private Slowness startMonitor(PeerProbe probe, BackupHooks hooks) {
-    var slowness = new Slowness(config.store().leaderReturnDelay());
+  private LeaderEligibility startMonitor(PeerProbe probe, BackupHooks hooks) {
+    var eligibility = new LeaderEligibility(config.store().leaderReturnDelay());
     var monitor =
         new ProgressMonitor(
-            groups, probe, slowness, config.store().electionTimeout(), hooks::getUploadAges);
+            groups, probe, eligibility, config.store().electionTimeout(), hooks::getUploadAges);
     // Virtual threads that wait for a stalled disk inside RocksDB can occupy every carrier.
     Thread.Builder platformThread = Thread.ofPlatform().name("progress-monitor").daemon();
     parts.register(
         PeriodicTask.start(platformThread, Duration.ZERO, monitor::sleepAndCheckProgress)::close);
-    return slowness;
+    return eligibility;
   }
 
   private void startAdminServices(
-      HeartbeatSender heartbeats, Slowness slowness, LocalReplicas localReplicas) {
+      HeartbeatSender heartbeats, LeaderEligibility eligibility, LocalReplicas localReplicas) {
     var caller =
         new PeerLeaderCaller(StoreMetadata.of(metadata).getGroupTable(), this::findChannel);
     var inventories = new NodeInventories(this::findChannel);
@@ -255,7 +255,7 @@ public final class Node implements Closeable {
                 context.getName(),
                 groups,
                 StoreMetadata.of(metadata).getGroupTable(),
-                slowness,
+                eligibility,
                 context.getChannelPool()));
     context.getRpcServer().addService(service, Role.ADMIN, NodeAdminService.METHOD_ROLES);
     context

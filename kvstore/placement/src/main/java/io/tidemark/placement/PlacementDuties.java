@@ -24,7 +24,7 @@ final class PlacementDuties {
   private final Membership membership;
   private final ChannelPool channels;
   private volatile ClockComparison clocks = new ClockComparison(Map.of());
-  private volatile boolean isCutOff;
+  private volatile boolean isPartitioned;
 
   /** Blocks for up to a second, so that the first term already knows the nodes' clocks. */
   PlacementDuties(Membership membership, ChannelPool channels) {
@@ -61,7 +61,7 @@ final class PlacementDuties {
 
   private void pingNodes(List<Member> nodes) {
     var comparison = new ClockComparison(NodeSample.pingNodes(nodes, channels));
-    isCutOff = comparison.readings().isEmpty() && !nodes.isEmpty();
+    isPartitioned = comparison.readings().isEmpty() && !nodes.isEmpty();
 
     if (!comparison.readings().isEmpty()) {
       clocks = comparison;
@@ -71,7 +71,7 @@ final class PlacementDuties {
   private Map<String, String> listErrors() {
     Map<String, String> errors = new HashMap<>();
     findClockError().ifPresent(error -> errors.put(TIMESTAMP_DUTY, error));
-    if (isCutOff) {
+    if (isPartitioned) {
       errors.put(ROUTING_DUTY, "none answers");
     }
     return errors;

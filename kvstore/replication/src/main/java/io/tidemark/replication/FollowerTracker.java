@@ -61,7 +61,7 @@ final class FollowerTracker {
     return observation != null && isRecent(observation) && observation.isCaughtUp();
   }
 
-  boolean isSilent(String node) {
+  boolean isUnresponsive(String node) {
     Observation observation = observations.get(node);
     return observation == null || !isRecent(observation);
   }

@@ -32,7 +32,7 @@ import io.tidemark.replication.log.FileLogStorage;
 import io.tidemark.replication.log.TermStorage;
 import io.tidemark.replication.proto.MemberState;
 import io.tidemark.replication.rejoin.RejoinGate;
-import io.tidemark.replication.rejoin.RejoinSurvey;
+import io.tidemark.replication.rejoin.RejoinPoller;
 import io.tidemark.replication.snapshot.CheckedSnapshotStorage;
 import io.tidemark.replication.transport.PeerCaller;
 import io.tidemark.replication.transport.TransportNodeOptions;
@@ -47,7 +47,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A SOFAJRaft node on Tidemark's storage, with the operations that the rejoin rule needs. */
-final class RaftNode extends NodeImpl implements RejoinSurvey.LocalMember {
+final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
   private static final int SEGMENTS_PER_SNAPSHOT = 4;
 
   private final HostContext host;

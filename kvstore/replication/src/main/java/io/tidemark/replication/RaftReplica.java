@@ -15,8 +15,8 @@ import io.tidemark.replication.proto.GetMemberStateRequest;
 import io.tidemark.replication.proto.MemberState;
 import io.tidemark.replication.rejoin.LossDeclaration;
 import io.tidemark.replication.rejoin.RejoinGate;
+import io.tidemark.replication.rejoin.RejoinPoller;
 import io.tidemark.replication.rejoin.RejoinRecords;
-import io.tidemark.replication.rejoin.RejoinSurvey;
 import io.tidemark.replication.transport.PeerCaller;
 import io.tidemark.replication.transport.RequestHandler;
 import java.io.IOException;
@@ -90,7 +90,7 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
     trialElection = new TrialElection(host, node, caller, directory);
     lossOverride = new LossOverride(group, node, gate, caller, host.config().electionTimeout());
     var survey =
-        new RejoinSurvey(
+        new RejoinPoller(
             group, members, node, gate, records, caller, host.config().electionTimeout());
     surveyThread = Thread.ofVirtual().name("rejoin-" + group).unstarted(() -> runSurvey(survey));
   }
@@ -208,10 +208,10 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   }
 
   @Override
-  public List<String> listSilentMembers() {
+  public List<String> listUnresponsiveMembers() {
     return isLeader()
         ? members.stream()
-            .filter(member -> !member.equals(host.localNode()) && followers.isSilent(member))
+            .filter(member -> !member.equals(host.localNode()) && followers.isUnresponsive(member))
             .toList()
         : List.of();
   }
@@ -360,7 +360,7 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
         });
   }
 
-  private static void runSurvey(RejoinSurvey survey) {
+  private static void runSurvey(RejoinPoller survey) {
     RaftMetrics.REJOINING_REPLICAS.inc();
     survey.run();
     RaftMetrics.REJOINING_REPLICAS.dec();

@@ -124,8 +124,8 @@ public final class RaftReplicaHost implements ReplicaHost {
       GroupId group, List<String> members, long recordedIndex, int minVoterCount) {
     // A stopped replica needs no claim, because it does not answer.
     Optional<RaftReplica<?>> replica = Optional.ofNullable(replicas.get(group));
-    return RebuildSurvey.tryClaimRebuild(
-        () -> RebuildSurvey.askMembers(context, group, members),
+    return RebuildPrecondition.tryClaimRebuild(
+        () -> RebuildPrecondition.askMembers(context, group, members),
         hasClaim -> replica.ifPresent(running -> running.setRebuildClaim(hasClaim)),
         recordedIndex,
         minVoterCount);

@@ -63,7 +63,7 @@ public interface Replica<R> extends AutoCloseable {
    * On a leader, returns the voters that have not answered for an election timeout. On a follower,
    * returns none. Never blocks.
    */
-  List<String> listSilentMembers();
+  List<String> listUnresponsiveMembers();
 
   /** Returns the members that must answer before this replica can catch up. Never blocks. */
   List<String> listAwaitedMembers();

@@ -26,7 +26,7 @@ class FollowerTrackerTest {
     var tracker = new FollowerTracker(() -> 1000, Duration.ofMillis(150));
     tracker.recordResponse("node-2", createResponse(/* isInstallingSnapshot= */ true));
 
-    await().until(() -> tracker.isSilent("node-2"));
+    await().until(() -> tracker.isUnresponsive("node-2"));
 
     assertThat(tracker.hasLaggingFollower()).isTrue();
     await().atMost(Duration.ofMinutes(1)).until(() -> !tracker.hasLaggingFollower());

@@ -126,7 +126,7 @@ final class NodeSubscription implements StreamObserver<AgentUpdate> {
   }
 
   /** Returns whether the node has sent no recent update, on this stream or on an earlier one. */
-  boolean isSilent() {
+  boolean isUnresponsive() {
     return System.nanoTime() - lastUpdateNanos > SILENCE_THRESHOLD.toNanos();
   }
 

@@ -82,16 +82,18 @@ public final class SubscriptionSet implements AutoCloseable {
 
   public synchronized boolean areAllNodesSilent() {
     return !subscriptions.isEmpty()
-        && subscriptions.values().stream().allMatch(NodeSubscription::isSilent);
+        && subscriptions.values().stream().allMatch(NodeSubscription::isUnresponsive);
   }
 
   /** Returns the nodes that have sent no recent update from any of their addresses. */
   private synchronized Set<String> listSilentNodes() {
-    Map<String, Boolean> isSilentByName = HashMap.newHashMap(subscriptions.size());
+    Map<String, Boolean> isUnresponsiveByName = HashMap.newHashMap(subscriptions.size());
     subscriptions.forEach(
         (node, subscription) ->
-            isSilentByName.merge(node.name(), subscription.isSilent(), Boolean::logicalAnd));
-    return Set.copyOf(Maps.filterValues(isSilentByName, isSilent -> isSilent).keySet());
+            isUnresponsiveByName.merge(
+                node.name(), subscription.isUnresponsive(), Boolean::logicalAnd));
+    return Set.copyOf(
+        Maps.filterValues(isUnresponsiveByName, isUnresponsive -> isUnresponsive).keySet());
   }
 
   /** Returns the nodes that are not silent and lead a group. */

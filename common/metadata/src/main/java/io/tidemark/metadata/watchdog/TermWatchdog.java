@@ -107,7 +107,7 @@ public final class TermWatchdog extends DutyProbeGrpc.DutyProbeImplBase {
         MAX_CONCURRENT_PROBES,
         standby -> callStandby(standby, request).ifPresent(failed -> answers.put(standby, failed)));
     // Every standby has a session, so if none answers, the leader is the one that is cut off.
-    boolean isCutOff =
+    boolean isPartitioned =
         answers.isEmpty()
             && metadata.getClusterVersion().getActiveVersion().isAtLeast(ProtocolVersion.V2);
     Set<String> answeringStandbys = Set.copyOf(answers.keySet());
@@ -120,12 +120,12 @@ public final class TermWatchdog extends DutyProbeGrpc.DutyProbeImplBase {
 
           @Override
           public Map<String, String> probeLeader() {
-            return isCutOff ? Futures.awaitResult(earlyProbe) : runProbes(request);
+            return isPartitioned ? Futures.awaitResult(earlyProbe) : runProbes(request);
           }
 
           @Override
           public Optional<Set<String>> probeCandidate(String standby) {
-            if (isCutOff) {
+            if (isPartitioned) {
               return Optional.of(Set.of());
             }
             return answeringStandbys.contains(standby)

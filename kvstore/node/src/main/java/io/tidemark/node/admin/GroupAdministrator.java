@@ -16,7 +16,7 @@ import io.tidemark.api.proto.WaitingReplica;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
-import io.tidemark.node.health.Slowness;
+import io.tidemark.node.health.LeaderEligibility;
 import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.GroupTable;
 import io.tidemark.replication.Replica;
@@ -34,19 +34,19 @@ public final class GroupAdministrator {
   private final String nodeName;
   private final HostedGroups groups;
   private final Document<GroupTable> groupTable;
-  private final Slowness slowness;
+  private final LeaderEligibility eligibility;
   private final ChannelPool channels;
 
   public GroupAdministrator(
       String nodeName,
       HostedGroups groups,
       Document<GroupTable> groupTable,
-      Slowness slowness,
+      LeaderEligibility eligibility,
       ChannelPool channels) {
     this.nodeName = nodeName;
     this.groups = groups;
     this.groupTable = groupTable;
-    this.slowness = slowness;
+    this.eligibility = eligibility;
     this.channels = channels;
   }
 
@@ -71,7 +71,7 @@ public final class GroupAdministrator {
           TRANSFER_TIMEOUT,
           "the leader transfer of group " + replica.getGroup());
       if (request.getIsOverloaded()) {
-        slowness.recordOverload();
+        eligibility.recordOverload();
       }
     }
     return GroupAdminResponse.newBuilder().setChanged(isChange).setLeader(target).build();
@@ -111,7 +111,7 @@ public final class GroupAdministrator {
     response.setMaxStoredGroup(groups.getMaxStoredGroup());
     groups.listStoppedGroups().forEach(group -> response.addStoppedGroups(group.value()));
     groups.findDiskFailure().ifPresent(response::setDiskFailure);
-    slowness.findDescription().ifPresent(response::setSlowness);
+    eligibility.findDescription().ifPresent(response::setSlowness);
     for (HostedGroup group : groups.listGroups()) {
       Replica<?> replica = group.getReplica();
       replica.findLeader().ifPresent(leader -> response.putLeaders(group.getId().value(), leader));
@@ -128,7 +128,7 @@ public final class GroupAdministrator {
     if (request.getCollectsLoad()) {
       response.setLoad(collectLoad());
     }
-    if (request.getIsReturn() && slowness.isOverloaded()) {
+    if (request.getIsReturn() && eligibility.isOverloaded()) {
       response.setSlowness("placement has lately found it overloaded");
     }
     if (request.hasOfferedGroup() && response.getSlowness().isEmpty()) {
@@ -141,7 +141,7 @@ public final class GroupAdministrator {
   }
 
   private NodeLoad collectLoad() {
-    NodeLoad.Builder load = NodeLoad.newBuilder().setIsOverloaded(slowness.isOverloaded());
+    NodeLoad.Builder load = NodeLoad.newBuilder().setIsOverloaded(eligibility.isOverloaded());
     for (HostedGroup group : groups.listGroups()) {
       GroupLoad groupLoad = group.getLoadMeter().closeWindow();
       if (group.isLeader()) {

@@ -120,12 +120,12 @@ public final class ReplicaComparer implements AutoCloseable {
             reportVerdict(
                 group.getId(),
                 index,
-                DigestVerdict.compareHashes(hash, peerHashes, members.size()));
+                DigestComparison.compareHashes(hash, peerHashes, members.size()));
           }
         });
   }
 
-  private void reportVerdict(GroupId id, long index, DigestVerdict verdict) {
+  private void reportVerdict(GroupId id, long index, DigestComparison verdict) {
     COMPARISONS.labelValues(verdict.name().toLowerCase(Locale.ROOT)).inc();
     switch (verdict) {
       case MATCHING -> {}

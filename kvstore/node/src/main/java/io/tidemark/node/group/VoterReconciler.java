@@ -70,7 +70,7 @@ final class VoterReconciler {
    * dies, the group can elect a leader as soon as it returns.
    */
   private Optional<String> findVoterToDemote(Replica<?> replica) {
-    List<String> silentVoters = allowsLearners() ? replica.listSilentMembers() : List.of();
+    List<String> silentVoters = allowsLearners() ? replica.listUnresponsiveMembers() : List.of();
     Map<String, Stopwatch> times =
         silentTimes.computeIfAbsent(replica.getGroup(), _ -> new HashMap<>());
     times.keySet().retainAll(silentVoters);

@@ -36,7 +36,7 @@ public final class ProgressMonitor {
 
   private final HostedGroups groups;
   private final PeerProbe probe;
-  private final Slowness slowness;
+  private final LeaderEligibility eligibility;
   private final Duration electionTimeout;
   private final Supplier<Map<String, Duration>> uploadAges;
   private final StallDetector detector;
@@ -48,12 +48,12 @@ public final class ProgressMonitor {
   public ProgressMonitor(
       HostedGroups groups,
       PeerProbe probe,
-      Slowness slowness,
+      LeaderEligibility eligibility,
       Duration electionTimeout,
       Supplier<Map<String, Duration>> uploadAges) {
     this.groups = groups;
     this.probe = probe;
-    this.slowness = slowness;
+    this.eligibility = eligibility;
     this.electionTimeout = electionTimeout;
     this.uploadAges = uploadAges;
     detector = new StallDetector(electionTimeout);
@@ -80,7 +80,7 @@ public final class ProgressMonitor {
               handoff -> {
                 String peer = handoff.successor();
                 var _ = isStalled ? replica.forceElection(peer) : replica.transferLeadership(peer);
-                slowness.recordHandoff(group.getId(), peer, handoff.cause());
+                eligibility.recordHandoff(group.getId(), peer, handoff.cause());
                 backoffTime.reset();
               });
     }
@@ -103,7 +103,7 @@ public final class ProgressMonitor {
     EntriesInFlight entries = group.getBatcher().describeEntriesInFlight();
     Duration delay = Comparators.max(entries.oldestAge(), replica.pollAppendLatency());
     if (delay.multipliedBy(SUCCESSOR_MARGIN_FACTOR).compareTo(electionTimeout) >= 0) {
-      slowness.recordSymptom(
+      eligibility.recordDegradation(
           "an entry of group %s took over %d ms".formatted(group.getId(), delay.toMillis()));
     }
     boolean isServing = replica.isLeader();

@@ -30,7 +30,8 @@ public final class FileReplicator {
 
   private static final Duration CLAIM_CALL_TIMEOUT = Duration.ofSeconds(2);
   private static final RetryPolicy CLAIM_POLLING =
-      RetryPolicy.forPolling(DiskClaims.CLAIM_LIFETIME.multipliedBy(5), Duration.ofMillis(100));
+      RetryPolicy.forPolling(
+          DiskSpaceLeases.LEASE_DURATION.multipliedBy(5), Duration.ofMillis(100));
 
   private final Function<String, Optional<Channel>> findChannel;
   private final Semaphore replicatingBytes = new Semaphore(MAX_REPLICATING_BYTES, /* fair= */ true);

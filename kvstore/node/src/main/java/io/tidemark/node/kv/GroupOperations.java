@@ -25,7 +25,7 @@ final class GroupOperations {
     Map<Integer, GroupOperations> openPartitions = new HashMap<>();
     for (KvOperation operation : operations) {
       GroupOperations partition = openPartitions.get(operation.getGroup());
-      if (partition == null || !partition.hasRoomFor(operation)) {
+      if (partition == null || !partition.hasCapacityFor(operation)) {
         partition = new GroupOperations(new GroupId(operation.getGroup()));
         partitions.add(partition);
         openPartitions.put(operation.getGroup(), partition);
@@ -47,7 +47,7 @@ final class GroupOperations {
     return byteCount;
   }
 
-  private boolean hasRoomFor(KvOperation operation) {
+  private boolean hasCapacityFor(KvOperation operation) {
     return byteCount + operation.getSerializedSize() <= CommandBatcher.TARGET_ENTRY_BYTES;
   }
 

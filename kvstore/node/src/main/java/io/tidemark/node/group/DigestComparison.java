@@ -5,7 +5,7 @@ import com.google.common.collect.Multiset;
 import java.util.List;
 
 /** What the digests of its peers, for one Raft entry, say about a replica. */
-enum DigestVerdict {
+enum DigestComparison {
   /** No peer has a different digest. */
   MATCHING,
 
@@ -15,7 +15,7 @@ enum DigestVerdict {
   /** A majority of the group, and at least two peers, agree on a different digest. */
   OUTVOTED;
 
-  static DigestVerdict compareHashes(long localHash, List<Long> peerHashes, int memberCount) {
+  static DigestComparison compareHashes(long localHash, List<Long> peerHashes, int memberCount) {
     Multiset<Long> otherHashes = HashMultiset.create(peerHashes);
     otherHashes.elementSet().remove(localHash);
     int quorum = Math.max(2, memberCount / 2 + 1);

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
-class RebuildSurveyTest {
+class RebuildPreconditionTest {
   private static final long RECORDED_INDEX = 10;
   private static final MemberState INTACT =
       MemberState.newBuilder()
@@ -39,7 +39,8 @@ class RebuildSurveyTest {
     MemberState state = INTACT.toBuilder().clearMembers().addMembers("a").addMembers("b").build();
 
     assertThat(canRebuild(Map.of("b", state))).isTrue();
-    assertThat(new RebuildSurvey("a", Map.of("b", state)).canRebuild(RECORDED_INDEX, 2)).isFalse();
+    assertThat(new RebuildPrecondition("a", Map.of("b", state)).canRebuild(RECORDED_INDEX, 2))
+        .isFalse();
   }
 
   @Test
@@ -83,12 +84,12 @@ class RebuildSurveyTest {
     private volatile boolean isRunning = true;
 
     Claimant(String node, String peer, Map<String, Boolean> claims, Set<String> winners) {
-      Supplier<RebuildSurvey> surveyor =
+      Supplier<RebuildPrecondition> surveyor =
           () -> {
             awaitPermit();
             MemberState peerState =
                 INTACT.toBuilder().setHasRebuildClaim(claims.getOrDefault(peer, false)).build();
-            return new RebuildSurvey(node, Map.of(peer, peerState, "c", INTACT));
+            return new RebuildPrecondition(node, Map.of(peer, peerState, "c", INTACT));
           };
       Consumer<Boolean> claimSetter =
           hasClaim -> {
@@ -98,7 +99,7 @@ class RebuildSurveyTest {
       Thread.startVirtualThread(
           () -> {
             try {
-              if (RebuildSurvey.tryClaimRebuild(surveyor, claimSetter, RECORDED_INDEX, 2)) {
+              if (RebuildPrecondition.tryClaimRebuild(surveyor, claimSetter, RECORDED_INDEX, 2)) {
                 winners.add(node);
               }
             } finally {
@@ -123,6 +124,6 @@ class RebuildSurveyTest {
   }
 
   private static boolean canRebuild(Map<String, MemberState> answers) {
-    return new RebuildSurvey("a", answers).canRebuild(RECORDED_INDEX, 1);
+    return new RebuildPrecondition("a", answers).canRebuild(RECORDED_INDEX, 1);
   }
 }

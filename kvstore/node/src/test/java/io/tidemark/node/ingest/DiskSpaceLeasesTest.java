@@ -8,11 +8,11 @@ import io.tidemark.runtime.file.DiskReserve;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
-class DiskClaimsTest {
+class DiskSpaceLeasesTest {
   private final AtomicLong freeBytes = new AtomicLong(1100);
   private final AtomicLong nowNanos = new AtomicLong();
-  private final DiskClaims claims =
-      new DiskClaims(
+  private final DiskSpaceLeases leases =
+      new DiskSpaceLeases(
           new DiskReserve(1000, freeBytes::get),
           new Ticker() {
             @Override
@@ -23,14 +23,15 @@ class DiskClaimsTest {
 
   @Test
   void concurrentFilesCannotTakeTheSameSpace() {
-    assertThat(claims.tryClaim(60)).isTrue();
-    assertThat(claims.tryClaim(60)).isFalse();
+    assertThat(leases.tryAcquireLease(60)).isTrue();
+    assertThat(leases.tryAcquireLease(60)).isFalse();
 
     freeBytes.addAndGet(-60);
-    assertThat(claims.tryClaim(40)).isFalse();
-    nowNanos.addAndGet(DiskClaims.CLAIM_LIFETIME.toNanos());
+    assertThat(leases.tryAcquireLease(40)).isFalse();
+    nowNanos.addAndGet(DiskSpaceLeases.LEASE_DURATION.toNanos());
 
-    assertThatThrownBy(() -> claims.tryClaim(41)).hasMessageContaining("not enough disk space");
-    assertThat(claims.tryClaim(40)).isTrue();
+    assertThatThrownBy(() -> leases.tryAcquireLease(41))
+        .hasMessageContaining("not enough disk space");
+    assertThat(leases.tryAcquireLease(40)).isTrue();
   }
 }

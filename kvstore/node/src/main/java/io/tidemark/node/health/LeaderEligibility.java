@@ -14,11 +14,11 @@ import org.slf4j.LoggerFactory;
  * Why this node should not receive a group at present. Peers ask for it before they hand one over,
  * so leaderships stay where they are when all nodes are slow. Thread-safe.
  */
-public final class Slowness {
-  private static final Logger logger = LoggerFactory.getLogger(Slowness.class);
+public final class LeaderEligibility {
+  private static final Logger logger = LoggerFactory.getLogger(LeaderEligibility.class);
 
   /** Covers the checks that happen to find no old entry on an overloaded node. */
-  private static final Duration SYMPTOM_LIFETIME = Duration.ofSeconds(5);
+  private static final Duration DEGRADATION_LIFETIME = Duration.ofSeconds(5);
 
   /** A node that leads nothing has no latency to measure, so only a return can test it again. */
   private static final int RETURN_DELAYS_PER_OVERLOAD = 10;
@@ -35,7 +35,7 @@ public final class Slowness {
   private @Nullable Reason reason;
   private @Nullable Deadline overloadExpiry;
 
-  public Slowness(Duration leaderReturnDelay) {
+  public LeaderEligibility(Duration leaderReturnDelay) {
     this.leaderReturnDelay = leaderReturnDelay;
   }
 
@@ -55,8 +55,8 @@ public final class Slowness {
         Deadlines.createDeadline(leaderReturnDelay.multipliedBy(RETURN_DELAYS_PER_OVERLOAD));
   }
 
-  void recordSymptom(String description) {
-    recordReason(description, SYMPTOM_LIFETIME);
+  void recordDegradation(String description) {
+    recordReason(description, DEGRADATION_LIFETIME);
   }
 
   /** Lasts long, so that a group that is slow on every node does not keep changing its leader. */

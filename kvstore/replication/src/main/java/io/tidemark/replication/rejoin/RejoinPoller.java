@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
  * Polls the other members for a {@link RejoinGate} until the replica has rejoined. It runs on its
  * own thread, and stops early when that thread is interrupted.
  */
-public final class RejoinSurvey implements Runnable {
-  private static final Logger logger = LoggerFactory.getLogger(RejoinSurvey.class);
+public final class RejoinPoller implements Runnable {
+  private static final Logger logger = LoggerFactory.getLogger(RejoinPoller.class);
   private static final int ROUNDS_PER_ELECTION_TIMEOUT = 8;
 
   /** The operations of the local Raft node that the survey needs. */
@@ -48,7 +48,7 @@ public final class RejoinSurvey implements Runnable {
   private CompletableFuture<?> recordRead = CompletableFuture.completedFuture(null);
 
   /** {@code members} comes from the group table, with the preferred leader first. */
-  public RejoinSurvey(
+  public RejoinPoller(
       GroupId group,
       List<String> members,
       LocalMember localMember,

@@ -1,15 +1,15 @@
 package io.tidemark.node.group;
 
-import static io.tidemark.node.group.DigestVerdict.DISPUTED;
-import static io.tidemark.node.group.DigestVerdict.MATCHING;
-import static io.tidemark.node.group.DigestVerdict.OUTVOTED;
-import static io.tidemark.node.group.DigestVerdict.compareHashes;
+import static io.tidemark.node.group.DigestComparison.DISPUTED;
+import static io.tidemark.node.group.DigestComparison.MATCHING;
+import static io.tidemark.node.group.DigestComparison.OUTVOTED;
+import static io.tidemark.node.group.DigestComparison.compareHashes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class DigestVerdictTest {
+class DigestComparisonTest {
   @Test
   void onlyAnAgreeingMajorityOutvotesAReplica() {
     assertThat(compareHashes(1, List.of(1L, 1L), 3)).isEqualTo(MATCHING);

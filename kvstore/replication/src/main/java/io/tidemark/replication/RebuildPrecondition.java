@@ -18,9 +18,9 @@ import java.util.stream.Stream;
  *
  * @param answers the state of each other node that answered, by name
  */
-record RebuildSurvey(String localNode, Map<String, MemberState> answers) {
-  static RebuildSurvey askMembers(HostContext host, GroupId group, List<String> members) {
-    return new RebuildSurvey(
+record RebuildPrecondition(String localNode, Map<String, MemberState> answers) {
+  static RebuildPrecondition askMembers(HostContext host, GroupId group, List<String> members) {
+    return new RebuildPrecondition(
         host.localNode(),
         MemberStates.requestStates(
                 (node, request, timeout) ->
@@ -41,7 +41,7 @@ record RebuildSurvey(String localNode, Map<String, MemberState> answers) {
    * @param claimSetter sets the claim that the local replica reports to the other members
    */
   static boolean tryClaimRebuild(
-      Supplier<RebuildSurvey> surveyor,
+      Supplier<RebuildPrecondition> surveyor,
       Consumer<Boolean> claimSetter,
       long recordedIndex,
       int minVoterCount) {
@@ -50,7 +50,7 @@ record RebuildSurvey(String localNode, Map<String, MemberState> answers) {
     if (!hasClaim) {
       return false;
     }
-    RebuildSurvey survey = surveyor.get();
+    RebuildPrecondition survey = surveyor.get();
     claimSetter.accept(survey.canClaim(recordedIndex, minVoterCount));
     return survey.canRebuild(recordedIndex, minVoterCount);
   }
