@@ -34,7 +34,7 @@ written meanwhile merged without a conflict and then did not compile, so compile
 
 | Similar code | Why |
 |---|---|
-| The Failsafe retry policies | Each caller retries different failures for a different time, and the policy is already one library call. |
+| The Failsafe retry policies | Each caller retries different failures for a different time, and the policy is already one library call. Reversed in 0.5.0: `RetryPolicy` replaced Failsafe, `Poller` and `Backoff`, which handled interrupts differently. |
 | `LeaderCaller` and `PeerLeaderCaller` | They follow the redirects of different protocols, and find the leader from different sources. |
 | The polling loop of `RecoveryMonitor` | It defines a fault test's limit, which a change to a shared helper must not move. |
 | The history checker's copies of product rules | It must share no decision with the code that it checks. |

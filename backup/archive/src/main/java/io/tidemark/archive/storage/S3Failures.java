@@ -19,7 +19,8 @@ final class S3Failures {
 
   /**
    * For bulk requests, which are retried for a minute while S3 throttles them. A parallel restore
-   * can exceed the request rate of a prefix, and S3 raises that rate only gradually.
+   * can exceed the request rate of a prefix, and S3 raises that rate only gradually. Another
+   * transient failure ends the retries only at a multiple of {@link #BRIEF_ATTEMPT_COUNT} attempts.
    */
   static final RetryPolicy BULK_RETRIES =
       createPolicy()
@@ -27,7 +28,7 @@ final class S3Failures {
               (failure, attemptCount) ->
                   isThrottling(failure.getCause())
                       || (failure instanceof UnavailableException
-                          && attemptCount < BRIEF_ATTEMPT_COUNT));
+                          && attemptCount % BRIEF_ATTEMPT_COUNT != 0));
 
   /** S3 can send status 200 before it has processed a request, and then an error as the body. */
   private static final Set<Integer> TRANSIENT_STATUS_CODES =

@@ -16,7 +16,7 @@ import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.restore.sort.SortResources;
-import io.tidemark.runtime.concurrent.Poller;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +31,7 @@ import java.util.function.Supplier;
  * before the first write until the target has been read back and found equal to the backup.
  */
 public final class BatchRestore {
-  private static final Poller RETRIES = new Poller(Duration.ofSeconds(30));
+  private static final RetryPolicy RETRIES = RetryPolicy.forPolling(Duration.ofSeconds(30));
   private static final int MAX_PARALLEL_WRITES = 16;
   private static final int PROGRESS_INTERVAL_BYTES = 4 << 20;
   private static final int SCAN_PAGE_BYTES = 8 << 20;

@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class PollerTest {
+class RetryPolicyTest {
   private static final RetryPolicy LONG_POLLING =
       RetryPolicy.forPolling(Duration.ofMinutes(1), Duration.ofMillis(1));
   private static final RetryPolicy EXPIRED_POLLING =
