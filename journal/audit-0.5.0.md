@@ -175,3 +175,59 @@ The first two runs preceded the last changes. With seed 77023 the machine's load
 Reading suggested that a successor could issue timestamps without voiding its predecessor's release, that queued files could make
 digests differ, and that acknowledgements could race with the flush loop. Every renewal writes the bound, a digest ingests the queue
 first, and the two threads share only the fields that the lock guards.
+
+## Third audit: stored locks and maintenance at scale
+
+A third model, which wrote none of the code, read the decision log, idle tasks, paged manifests, snapshot thinning, the resumable
+base snapshot, the confirmation of removals and the group IDs, at 7b3b4542. It checked the promises in the first table again, except for status.
+It did not read `backup copy` or continued backups, which landed meanwhile. The load average was 10 to 85 on 32 cores.
+
+### Findings
+
+1. **An owner published an earlier owner's base manifest without a check.** If a data file is missing or damaged between that manifest
+   and the first publish, as in a partial copy of the bucket, the new owner notices and scans the range again. Its create-only write of the
+   manifest was then rejected, and it named the old one, so no time was restorable. Release 0.4.0 has the same code. A unit test reproduces it; no cluster run did.
+   It is not fixed yet.
+2. **`chaos` could not check its own recording, for the third time.** It decoded the new `verification.json` as a block file, and
+   exited with status 3 before it had checked a publish. The cause was a list of names to skip. It now lists the names that a restore reads.
+
+### Runs
+
+Every `chaos` run had TLS, encryption, compaction, five nodes, 600 writes a second and 6 minutes of faults.
+
+| Run | Faults | Result |
+|---|---|---|
+| `chaos`, seeds 810301 and 810302 | 28 and 26 rounds, drawn from all kinds | No violation |
+| `chaos`, seed 810311; five metadata servers; locks stored from 30 ms | 19 rounds, drawn from all kinds | No violation |
+| `chaos`, seed 810312; five metadata servers | 17 rounds of old disks, metadata rollbacks, late writes and cut links | No violation |
+| Three nodes, 50 transactions a second | `fsync` hangs on a leader for 90 s | All 4,907 committed; store and export exact; lag at most 0.2 s, sampled every 10 s |
+| One network namespace per process | Three metadata servers cut apart for 60 s | Commits resumed 3.4 s after the healing; no state was compared |
+| Upgrade from 0.4.0, order from seed 4101 | Twelve restarts | All 7,860 recorded transactions committed; lag at most 4.2 s |
+
+The first two recordings were checked after finding 2, against a bucket rebuilt from the recorded writes and without the final scan of the store.
+Old disks hit nodes, metadata servers, placement servers and a coordinator; these seeds drew none for the compactor.
+`chaos` still has no hung `fsync` and no partition between metadata servers: one needs a preloaded library, and the other a proxy for ZooKeeper's peer ports.
+
+The upgrade had TLS, churn, a compactor, and two encrypted tasks that 0.4.0 had started, one of them paused. Two clients of 0.4.0 ran
+throughout, with long and abandoned transactions, and a current client with shared keys joined halfway. Locks were stored from 30 ms.
+The checkpoint never fell. The store, 23 dry runs of a restore, and three restores into new clusters equaled the history, at times before,
+during and after the upgrade. Release 0.4.0 exported the mixed log exactly, and refused it by its format version once version 2 was active.
+
+### Replaced tests
+
+| Test | Verdict |
+|---|---|
+| `KeyRecordTest`, `BackupAgentTest` (missing keyset) | As strict. Only their setup changed, because an absent key record no longer permits every key. Five cases are new. |
+| `HeapBudgetTest` | As strict: exact counts on both sides of the new limits, and a new case for counted bytes. |
+| `TaskLimitIT` | The same assertions. It needs more splits to reach the new limit. |
+| `alerts_test.yml` | As strict: the same evaluation times, for the new threshold and the new metric. |
+| `LatestProvableTest` | New, and never changed. It compares each result with the history. |
+| `DeferredFilesTest` | The state is still exact, and the bound on sorted bytes is tighter. The deferred size is now checked within 1%, from samples, instead of exactly. |
+| `BackupChecker`, `CommitHistory` | Wider by exactly the design: an unexpired lock stands for a record, and a checkpoint also needs its decision. The comparison of joined writes with the history is new. |
+| `DurabilityChecker` | The same exception, by key, value and commit timestamp, checked again after each publish and delete. It does not check the join's 15 s limit or the delta chain; the exports do. |
+
+### Wrong guesses
+
+Reading suggested that a group without a stream could truncate a late record, that two attempts could share the start timestamp on which
+the join depends, and that compaction could save a report whose lock it then deletes. A chunk carries the raised bound of its late
+records, every attempt fetches a timestamp, and the replay state ends before the first unexpired lock.
