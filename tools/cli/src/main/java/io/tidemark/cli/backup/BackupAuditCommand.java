@@ -15,7 +15,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "audit",
     description =
-        "List who started, paused, resumed, removed, truncated or repaired a backup, and when.",
+        "List who started, paused, resumed, removed, truncated, repaired or restored a backup, and when.",
     footer = "  tidemark backup audit --storage s3://backups/prod --task payments")
 final class BackupAuditCommand extends BaseCommand {
   @Mixin private BackupOptions backupOptions;

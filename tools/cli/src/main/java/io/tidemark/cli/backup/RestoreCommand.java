@@ -1,4 +1,5 @@
 package io.tidemark.cli.backup;
+import io.tidemark.archive.BackupLayout;
 
 import static java.util.Objects.requireNonNull;
 
@@ -194,6 +195,10 @@ public final class RestoreCommand extends BaseCommand {
                 recoveryTarget,
                 ranges);
     RestoreResult restored = finished.orElseGet(() -> loadBackup(driver, recoveryTarget, ranges));
+    if (!dryRun) { backupOptions.recordCommand(
+        new BackupLayout(backupOptions.getTask(), restored.incarnation()),
+        "restore",
+        "ranges %s at %s into %s, checksum %s".formatted(ranges, Timestamps.format(restored.restoredTs()), targetConfig, restored.checksum())); }
     ScanTotals totals = restored.totals();
     var result =
         new Result(

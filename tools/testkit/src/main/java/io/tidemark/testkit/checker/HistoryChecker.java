@@ -1,4 +1,9 @@
 package io.tidemark.testkit.checker;
+import io.tidemark.restore.catalog.BackupCatalog;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.TaskName;
+import io.tidemark.archive.BackupLayout;
+import java.util.TreeSet;
 
 import static com.google.common.io.RecursiveDeleteOption.ALLOW_INSECURE;
 import static java.util.Comparator.comparingLong;
@@ -78,6 +83,7 @@ public final class HistoryChecker {
           writes.stream().filter(write -> write.checkpointTs() > 0).toList();
       if (!publishes.isEmpty()) {
         stateChecker.checkBackup(finalStore, task, random);
+        checkCopies(task, random);
         for (int index : random.ints(sampleCount, 0, publishes.size()).distinct().toArray()) {
           checkPastBucket(
               task,
@@ -132,6 +138,24 @@ public final class HistoryChecker {
       }
     }
     return writes;
+  }
+
+  /** From its first publish on, a copy is exact after every kill, and its checkpoint only rises. */
+  private void checkCopies(Task task, Random random) throws IOException {
+    var layout = new BackupLayout(new TaskName(task.name()), new IncarnationId(task.incarnation()));
+    long previousTs = 0;
+    for (Path copy : new TreeSet<>(MoreFiles.listFiles(Files.createDirectories(recording.getCopyDirectory())))) {
+      try (ObjectStore store = ObjectStores.open(copy.toUri().toString())) {
+        long checkpointTs = store.containsObject(layout.getCheckpointName())
+            ? new BackupCatalog(store).readCheckpoint(layout).findCheckpointTs().orElse(0) : 0;
+        findings.checkCondition(Guarantee.MONOTONIC_CHECKPOINT, checkpointTs >= previousTs,
+            "the checkpoint of %s fell from %d to %d", copy, previousTs, checkpointTs);
+        if (checkpointTs > 0) {
+          stateChecker.checkBackup(store, task, random);
+        }
+        previousTs = checkpointTs;
+      }
+    }
   }
 
   private void checkPastBucket(Task task, List<StorageEvent> pastEvents, Random random)

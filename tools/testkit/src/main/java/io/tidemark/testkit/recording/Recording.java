@@ -33,6 +33,11 @@ public record Recording(Path directory) {
     return directory.resolve("bodies");
   }
 
+  /** Returns the directory with the second copy as each kill left it, in name order. */
+  public Path getCopyDirectory() {
+    return directory.resolve("copies");
+  }
+
   /** Returns the keyset of the run's tasks, which exists only if they are encrypted. */
   public Path getKeysetFile() {
     return directory.resolve("keyset.json");
