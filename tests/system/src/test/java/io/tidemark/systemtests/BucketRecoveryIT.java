@@ -48,8 +48,16 @@ class BucketRecoveryIT {
     settings = S3Settings.fromEnvironment(fixture.getCluster().getEnvironment());
     client = S3Clients.createClient(settings);
     client.createBucket(create -> create.bucket(BUCKET).objectLockEnabledForBucket(true));
-    client.putObjectLockConfiguration(put -> put.bucket(BUCKET).objectLockConfiguration(
-        lock -> lock.objectLockEnabled("Enabled").rule(rule -> rule.defaultRetention(retention -> retention.mode("COMPLIANCE").days(30)))));
+    client.putObjectLockConfiguration(
+        put ->
+            put.bucket(BUCKET)
+                .objectLockConfiguration(
+                    lock ->
+                        lock.objectLockEnabled("Enabled")
+                            .rule(
+                                rule ->
+                                    rule.defaultRetention(
+                                        retention -> retention.mode("COMPLIANCE").days(30)))));
     workload = fixture.getCli().start("workload", "ledger", "--rate=100", "--duration=10m");
     target = fixture.startTargetCluster(options -> options.setNodeCount(1));
   }
@@ -69,40 +77,97 @@ class BucketRecoveryIT {
     cli.run("kv", "put", "tenant/10", "other").assertSuccess();
     cli.run("kv", "delete", "tenant/1").assertSuccess();
     cli.run("task", "wait", task, "--until=now").assertSuccess();
-    List<JsonNode> writes = runOnBackup(task, "backup", "changes", "--from=earliest", "--to=latest", "--key=tenant/1", "--previous").readJsonLines();
-    assertThat(writes).extracting(write -> write.get("previous_value") + " " + write.get("value"))
+    List<JsonNode> writes =
+        runOnBackup(
+                task,
+                "backup",
+                "changes",
+                "--from=earliest",
+                "--to=latest",
+                "--key=tenant/1",
+                "--previous")
+            .readJsonLines();
+    assertThat(writes)
+        .extracting(write -> write.get("previous_value") + " " + write.get("value"))
         .containsExactly("null \"correct\"", "\"correct\" null");
-    assertThat(runOnBackup(task, "backup", "changes", "--from=earliest", "--to=latest", "--prefix=tenant/", "--count-by=3650d").stdout())
+    assertThat(
+            runOnBackup(
+                    task,
+                    "backup",
+                    "changes",
+                    "--from=earliest",
+                    "--to=latest",
+                    "--prefix=tenant/",
+                    "--count-by=3650d")
+                .stdout())
         .contains("\"transaction_count\":3,\"put_count\":2,\"delete_count\":1");
     long timestamp = writes.getLast().get("commit_ts").asLong() - 1;
 
-    String expected = runOnBackup(task, "backup", "verify", "--from=" + timestamp, "--to=" + timestamp, "--prefix=tenant/").readJson().get("checksum").stringValue();
-    runOnBackup(task, "restore", "--to=" + timestamp, "--prefix=tenant/", "--cluster=" + target.getConfigFile()).assertSuccess();
+    String expected =
+        runOnBackup(
+                task,
+                "backup",
+                "verify",
+                "--from=" + timestamp,
+                "--to=" + timestamp,
+                "--prefix=tenant/")
+            .readJson()
+            .get("checksum")
+            .stringValue();
+    runOnBackup(
+            task,
+            "restore",
+            "--to=" + timestamp,
+            "--prefix=tenant/",
+            "--cluster=" + target.getConfigFile())
+        .assertSuccess();
 
     assertThat(expected).startsWith("0000000000000002");
-    assertThat(Cli.forCluster(target).run("kv", "checksum", "--prefix=tenant/").stdout()).contains(expected);
+    assertThat(Cli.forCluster(target).run("kv", "checksum", "--prefix=tenant/").stdout())
+        .contains(expected);
     assertThat(runOnBackup(task, "backup", "audit").stdout()).contains("\"restore\"", expected);
   }
 
   @Test
-  void destroyedBackupRestoresFromVersionsAndFromTheCopy(@TempDir Path directory) throws IOException {
+  void destroyedBackupRestoresFromVersionsAndFromTheCopy(@TempDir Path directory)
+      throws IOException {
     String task = "payments";
     String checkpointKey = task + "/" + startTask(task) + "/checkpoint.json";
-    await().atMost(Duration.ofMinutes(2)).pollInterval(Duration.ofSeconds(2)).untilAsserted(() -> assertMostLocksAreShort(checkpointKey));
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .pollInterval(Duration.ofSeconds(2))
+        .untilAsserted(() -> assertMostLocksAreShort(checkpointKey));
     JsonNode state = fixture.getCli().run("kv", "checksum", "--prefix=a/", "--json").readJson();
     String expected = state.get("checksum").stringValue();
     String toOption = "--to=" + state.get("read_ts").stringValue();
     fixture.getCli().run("task", "wait", task, "--until=now").assertSuccess();
     String copyUrl = fixture.getCluster().getStorageUrl();
-    Path profiles = Files.writeString(directory.resolve("config"), """
+    Path profiles =
+        Files.writeString(
+            directory.resolve("config"),
+            """
         [profile vault]
         endpoint_url = %s
         region = %s
         aws_access_key_id = %s
         aws_secret_access_key = %s
-        """.formatted(settings.endpoint(), settings.region(), settings.accessKeyId(), settings.secretAccessKey()));
-    fixture.getCli().withEnvironment(Map.of("AWS_CONFIG_FILE", profiles.toString()))
-        .run("backup", "copy", "--storage=" + STORAGE_URL, "--task=" + task, "--destination=" + copyUrl, "--destination-profile=vault").assertSuccess();
+        """
+                .formatted(
+                    settings.endpoint(),
+                    settings.region(),
+                    settings.accessKeyId(),
+                    settings.secretAccessKey()));
+    fixture
+        .getCli()
+        .withEnvironment(Map.of("AWS_CONFIG_FILE", profiles.toString()))
+        .run(
+            "backup",
+            "copy",
+            "--storage=" + STORAGE_URL,
+            "--task=" + task,
+            "--destination=" + copyUrl,
+            "--destination-profile=vault")
+        .assertSuccess();
     String asOfOption = "--as-of=" + Instant.now();
 
     fixture.getCli().run("task", "remove", task).assertSuccess();
@@ -111,25 +176,58 @@ class BucketRecoveryIT {
     }
     client.putObject(put -> put.bucket(BUCKET).key(checkpointKey), RequestBody.fromString("other"));
 
-    runOnBackup(task, "backup", "copy", "--destination=" + copyUrl).assertFailure(ExitCode.DAMAGED_BACKUP, "checkpoint.json");
-    assertThat(fixture.getCli().run("backup", "verify", "--storage=" + copyUrl, "--task=" + task, toOption, "--prefix=a/").assertSuccess().stdout()).contains(expected);
+    runOnBackup(task, "backup", "copy", "--destination=" + copyUrl)
+        .assertFailure(ExitCode.DAMAGED_BACKUP, "checkpoint.json");
+    assertThat(
+            fixture
+                .getCli()
+                .run(
+                    "backup",
+                    "verify",
+                    "--storage=" + copyUrl,
+                    "--task=" + task,
+                    toOption,
+                    "--prefix=a/")
+                .assertSuccess()
+                .stdout())
+        .contains(expected);
     runOnBackup(task, "backup", "verify", asOfOption).assertSuccess();
-    runOnBackup(task, "backup", "copy", asOfOption, "--destination=file://" + directory).assertSuccess();
-    runOnBackup(task, "restore", asOfOption, toOption, "--prefix=a/", "--cluster=" + target.getConfigFile()).assertSuccess();
-    assertThat(Cli.forCluster(target).run("kv", "checksum", "--prefix=a/").stdout()).contains(expected);
+    runOnBackup(task, "backup", "copy", asOfOption, "--destination=file://" + directory)
+        .assertSuccess();
+    runOnBackup(
+            task,
+            "restore",
+            asOfOption,
+            toOption,
+            "--prefix=a/",
+            "--cluster=" + target.getConfigFile())
+        .assertSuccess();
+    assertThat(Cli.forCluster(target).run("kv", "checksum", "--prefix=a/").stdout())
+        .contains(expected);
   }
 
   private static void assertMostLocksAreShort(String key) {
-    List<Instant> lockEnds = client.listObjectVersions(list -> list.bucket(BUCKET).prefix(key)).versions().stream()
-        .map(version -> client.headObject(head -> head.bucket(BUCKET).key(key).versionId(version.versionId())).objectLockRetainUntilDate())
-        .toList();
+    List<Instant> lockEnds =
+        client.listObjectVersions(list -> list.bucket(BUCKET).prefix(key)).versions().stream()
+            .map(
+                version ->
+                    client
+                        .headObject(
+                            head -> head.bucket(BUCKET).key(key).versionId(version.versionId()))
+                        .objectLockRetainUntilDate())
+            .toList();
     Instant threshold = Instant.now().plus(Duration.ofDays(2));
-    assertThat(lockEnds.stream().filter(threshold::isBefore).count()).isBetween(3L, lockEnds.size() / 5L);
+    assertThat(lockEnds.stream().filter(threshold::isBefore).count())
+        .isBetween(3L, lockEnds.size() / 5L);
   }
 
   /** Returns the incarnation, once it has published. */
   private static String startTask(String task) {
-    JsonNode started = fixture.getCli().run("task", "start", task, "--storage=" + STORAGE_URL, "--json").readJson();
+    JsonNode started =
+        fixture
+            .getCli()
+            .run("task", "start", task, "--storage=" + STORAGE_URL, "--json")
+            .readJson();
     fixture.getCli().run("task", "wait", task, "--until=now").assertSuccess();
     return started.get("incarnation").stringValue();
   }

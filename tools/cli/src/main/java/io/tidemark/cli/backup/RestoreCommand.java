@@ -1,5 +1,4 @@
 package io.tidemark.cli.backup;
-import io.tidemark.archive.BackupLayout;
 
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +7,7 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.source.BatchTarget;
 import io.tidemark.api.store.SidecarAdapter;
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.option.RangeOptions;
@@ -195,10 +195,17 @@ public final class RestoreCommand extends BaseCommand {
                 recoveryTarget,
                 ranges);
     RestoreResult restored = finished.orElseGet(() -> loadBackup(driver, recoveryTarget, ranges));
-    if (!dryRun) { backupOptions.recordCommand(
-        new BackupLayout(backupOptions.getTask(), restored.incarnation()),
-        "restore",
-        "ranges %s at %s into %s, checksum %s".formatted(ranges, Timestamps.format(restored.restoredTs()), targetConfig, restored.checksum())); }
+    if (!dryRun) {
+      backupOptions.recordCommand(
+          new BackupLayout(backupOptions.getTask(), restored.incarnation()),
+          "restore",
+          "ranges %s at %s into %s, checksum %s"
+              .formatted(
+                  ranges,
+                  Timestamps.format(restored.restoredTs()),
+                  targetConfig,
+                  restored.checksum()));
+    }
     ScanTotals totals = restored.totals();
     var result =
         new Result(

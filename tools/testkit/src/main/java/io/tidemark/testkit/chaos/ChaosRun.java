@@ -157,14 +157,18 @@ public final class ChaosRun {
                 tasks.cycleTask(new Random(options.seed()), () -> !ledgerResult.isDone());
                 return null;
               });
-      Future<Boolean> copies = executor.submit(() -> new CopyWorkload(cluster, MAIN_TASK, recording)
-          .runCopies(new Random(options.seed()), () -> !ledgerResult.isDone()));
+      Future<Boolean> copies =
+          executor.submit(
+              () ->
+                  new CopyWorkload(cluster, MAIN_TASK, recording)
+                      .runCopies(new Random(options.seed()), () -> !ledgerResult.isDone()));
       runRounds(faultCluster, monitor, ledger);
       ledger.requestStop();
       churn.requestStop();
       churnResult.get();
       taskCycles.get();
-      findings.checkCondition(BOUNDED_LAG, copies.get(), "the last backup copy failed; see copy.log");
+      findings.checkCondition(
+          BOUNDED_LAG, copies.get(), "the last backup copy failed; see copy.log");
 
       long finalTs =
           admin.waitForCheckpoint(

@@ -20,7 +20,8 @@ record CopyWorkload(LocalCluster cluster, String task, Recording recording) {
   private static final int MAX_LIFETIME_MILLIS = 15_000;
 
   /** Returns whether a last, uninterrupted run has succeeded. */
-  boolean runCopies(Random random, BooleanSupplier isRunning) throws IOException, InterruptedException {
+  boolean runCopies(Random random, BooleanSupplier isRunning)
+      throws IOException, InterruptedException {
     Files.createDirectories(getDestination());
     for (int index = 0; isRunning.getAsBoolean(); index++) {
       Duration lifetime = Duration.ofMillis(random.nextInt(MAX_LIFETIME_MILLIS));
@@ -34,14 +35,25 @@ record CopyWorkload(LocalCluster cluster, String task, Recording recording) {
     return hasSucceeded;
   }
 
-  private boolean runCopy(Duration lifetime, String... options) throws IOException, InterruptedException {
-    List<String> arguments = new ArrayList<>(List.of("backup", "copy", "--storage=" + cluster.getStorageUrl(),
-        "--task=" + task, "--destination=file://" + getDestination(), "--grace-period=1s"));
+  private boolean runCopy(Duration lifetime, String... options)
+      throws IOException, InterruptedException {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "backup",
+                "copy",
+                "--storage=" + cluster.getStorageUrl(),
+                "--task=" + task,
+                "--destination=file://" + getDestination(),
+                "--grace-period=1s"));
     arguments.addAll(List.of(options));
     recording.findKeysetFile().ifPresent(file -> arguments.add("--encryption-keyset=" + file));
-    var builder = new ProcessBuilder(JavaCommand.createCommand(List.of("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"), arguments))
-        .redirectErrorStream(true)
-        .redirectOutput(Redirect.appendTo(recording.directory().resolve("copy.log").toFile()));
+    var builder =
+        new ProcessBuilder(
+                JavaCommand.createCommand(
+                    List.of("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"), arguments))
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(recording.directory().resolve("copy.log").toFile()));
     builder.environment().putAll(cluster.getEnvironment());
     Process process = builder.start();
     try {

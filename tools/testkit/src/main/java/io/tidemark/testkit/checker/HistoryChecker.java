@@ -1,9 +1,4 @@
 package io.tidemark.testkit.checker;
-import io.tidemark.restore.catalog.BackupCatalog;
-import io.tidemark.api.IncarnationId;
-import io.tidemark.api.TaskName;
-import io.tidemark.archive.BackupLayout;
-import java.util.TreeSet;
 
 import static com.google.common.io.RecursiveDeleteOption.ALLOW_INSECURE;
 import static java.util.Comparator.comparingLong;
@@ -12,13 +7,17 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Change;
+import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.TaskName;
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.LogObjects;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.testkit.history.TransactionRecord;
 import io.tidemark.testkit.recording.LifecycleEvent;
 import io.tidemark.testkit.recording.LifecycleEvent.Task;
@@ -31,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 
 /** Checks a complete recording of a run that began with an empty store. */
@@ -144,12 +144,20 @@ public final class HistoryChecker {
   private void checkCopies(Task task, Random random) throws IOException {
     var layout = new BackupLayout(new TaskName(task.name()), new IncarnationId(task.incarnation()));
     long previousTs = 0;
-    for (Path copy : new TreeSet<>(MoreFiles.listFiles(Files.createDirectories(recording.getCopyDirectory())))) {
+    for (Path copy :
+        new TreeSet<>(MoreFiles.listFiles(Files.createDirectories(recording.getCopyDirectory())))) {
       try (ObjectStore store = ObjectStores.open(copy.toUri().toString())) {
-        long checkpointTs = store.containsObject(layout.getCheckpointName())
-            ? new BackupCatalog(store).readCheckpoint(layout).findCheckpointTs().orElse(0) : 0;
-        findings.checkCondition(Guarantee.MONOTONIC_CHECKPOINT, checkpointTs >= previousTs,
-            "the checkpoint of %s fell from %d to %d", copy, previousTs, checkpointTs);
+        long checkpointTs =
+            store.containsObject(layout.getCheckpointName())
+                ? new BackupCatalog(store).readCheckpoint(layout).findCheckpointTs().orElse(0)
+                : 0;
+        findings.checkCondition(
+            Guarantee.MONOTONIC_CHECKPOINT,
+            checkpointTs >= previousTs,
+            "the checkpoint of %s fell from %d to %d",
+            copy,
+            previousTs,
+            checkpointTs);
         if (checkpointTs > 0) {
           stateChecker.checkBackup(store, task, random);
         }
