@@ -127,6 +127,7 @@ The other entries follow by topic.
 ## Code
 
 - [Backing up a store without timestamps: etcd](other-stores.md)
+- [A second copy, and Object Lock](second-copy.md)
 - [Choosing the libraries](dependencies.md)
 - [Reading the code against its libraries](library-review.md)
 - [Code structure: what is shared, and what is not](code-structure.md)
