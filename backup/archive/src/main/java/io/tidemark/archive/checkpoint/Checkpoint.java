@@ -61,6 +61,10 @@ public record Checkpoint(
     return findCheckpointTs().orElse(task.startTs());
   }
 
+  Checkpoint withTask(TaskDescriptor newTask) {
+    return new Checkpoint(newTask, revision + 1, owner, lifecycle, publication, streams);
+  }
+
   Checkpoint withOwner(Owner newOwner) {
     return new Checkpoint(
         task, revision + 1, Optional.of(newOwner), lifecycle, publication, streams);

@@ -70,10 +70,11 @@ public final class CheckpointCodec {
   }
 
   private static void checkFormatVersion(String objectName, int formatVersion) {
-    if (formatVersion != CheckpointDocument.FORMAT_VERSION) {
+    if (formatVersion != CheckpointDocument.FORMAT_VERSION
+        && formatVersion != CheckpointDocument.CONTINUED_FORMAT_VERSION) {
       throw new TidemarkException(
-          "checkpoint %s has format_version %d, but this release reads only version %d"
-              .formatted(objectName, formatVersion, CheckpointDocument.FORMAT_VERSION));
+          "checkpoint %s has format_version %d, but this release reads only versions up to %d"
+              .formatted(objectName, formatVersion, CheckpointDocument.CONTINUED_FORMAT_VERSION));
     }
   }
 

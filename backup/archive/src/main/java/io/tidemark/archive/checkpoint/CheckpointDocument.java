@@ -42,9 +42,25 @@ record CheckpointDocument(
     @JsonSetter(nulls = Nulls.SET) @Nullable String snapshot,
     List<StreamEntry> streams,
     @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
-        Map<String, Publication.SequenceRange> foundSegments) {
+        Map<String, Publication.SequenceRange> foundSegments,
+    @JsonSetter(nulls = Nulls.SET) @JsonInclude(JsonInclude.Include.NON_NULL)
+        @Nullable ParentEntry parent) {
 
   static final int FORMAT_VERSION = 1;
+
+  /** The version of a checkpoint with a parent, which release 0.4.0 must refuse. */
+  static final int CONTINUED_FORMAT_VERSION = 2;
+
+  record ParentEntry(
+      String incarnation, @JsonFormat(shape = STRING) long restoredTs, boolean hasAllRanges) {
+    static ParentEntry fromLink(ParentLink link) {
+      return new ParentEntry(link.incarnation().value(), link.restoredTs(), link.hasAllRanges());
+    }
+
+    ParentLink toLink() {
+      return new ParentLink(new IncarnationId(incarnation), restoredTs, hasAllRanges);
+    }
+  }
 
   /** {@code lineage} is a {@link LineageMessage} in base64. */
   record StreamEntry(
@@ -86,7 +102,7 @@ record CheckpointDocument(
     TaskDescriptor task = checkpoint.task();
     Optional<Publication> publication = checkpoint.publication();
     return new CheckpointDocument(
-        FORMAT_VERSION,
+        task.parent().isPresent() ? CONTINUED_FORMAT_VERSION : FORMAT_VERSION,
         task.name().value(),
         task.incarnation().value(),
         task.clusterId(),
@@ -102,10 +118,22 @@ record CheckpointDocument(
         task.encrypted(),
         publication.map(Publication::snapshot).orElse(null),
         StreamEntry.listEntries(checkpoint),
-        publication.map(Publication::foundSegments).orElse(Map.of()));
+        publication.map(Publication::foundSegments).orElse(Map.of()),
+        task.parent().map(ParentEntry::fromLink).orElse(null));
   }
 
   Checkpoint toCheckpoint() {
+    checkArgument(
+        (parent != null) == (formatVersion == CONTINUED_FORMAT_VERSION),
+        "format_version %s does not match parent %s",
+        formatVersion,
+        parent);
+    // Start times fall along a chain of parents, so it has no cycle.
+    checkArgument(
+        parent == null || parent.restoredTs() < startTs,
+        "start_ts %s is not after the restored time of parent %s",
+        startTs,
+        parent);
     var descriptor =
         new TaskDescriptor(
             new TaskName(task),
@@ -113,7 +141,8 @@ record CheckpointDocument(
             clusterId,
             startTs,
             Optional.ofNullable(retentionMillis).map(Duration::ofMillis),
-            encrypted);
+            encrypted,
+            Optional.ofNullable(parent).map(ParentEntry::toLink));
     var lifecycle = new Lifecycle(state, intentVersion, Optional.ofNullable(failureReason));
     return new Checkpoint(descriptor, revision, toOwner(), lifecycle, toPublication(), toOffsets());
   }

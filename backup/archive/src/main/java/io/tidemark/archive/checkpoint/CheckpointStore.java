@@ -10,6 +10,7 @@ import io.tidemark.archive.storage.WriteResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CheckpointStore {
   private static final int MAX_WRITE_ATTEMPTS = 3;
+
+  /** An update competes with an owner that publishes several times a second. */
+  private static final int MAX_UPDATE_ATTEMPTS = 20;
 
   private record Version(Checkpoint checkpoint, String etag) {}
 
@@ -61,6 +65,30 @@ public final class CheckpointStore {
       return decideAndWrite(transition);
     } catch (UnavailableException e) {
       return new TransitionResult.Unknown(e);
+    }
+  }
+
+  /**
+   * Applies one of the idempotent {@link CheckpointTransitions} that need no owner, and returns the
+   * stored result.
+   *
+   * @throws UnavailableException if the update was not seen to land; it may still land later
+   */
+  @CanIgnoreReturnValue
+  public Checkpoint updateCheckpoint(UnaryOperator<Checkpoint> update) {
+    for (int attempt = 1; ; attempt++) {
+      Version current = readVersion();
+      Checkpoint next = update.apply(current.checkpoint());
+      Optional<Exception> failure =
+          next.equals(current.checkpoint()) ? Optional.empty() : writeVersion(next, current.etag());
+      if (failure.isEmpty()) {
+        return next;
+      }
+      if (attempt == MAX_UPDATE_ATTEMPTS) {
+        throw new UnavailableException(
+            "cannot update %s: %s".formatted(objectName, failure.get().getMessage()),
+            failure.get());
+      }
     }
   }
 

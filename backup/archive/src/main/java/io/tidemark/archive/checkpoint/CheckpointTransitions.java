@@ -1,5 +1,6 @@
 package io.tidemark.archive.checkpoint;
 
+import io.tidemark.api.InvalidInputException;
 import io.tidemark.archive.checkpoint.Decision.AlreadyApplied;
 import io.tidemark.archive.checkpoint.Decision.Reject;
 import io.tidemark.archive.checkpoint.Decision.Write;
@@ -7,6 +8,8 @@ import io.tidemark.archive.checkpoint.Transition.ChangeLifecycle;
 import io.tidemark.archive.checkpoint.Transition.Claim;
 import io.tidemark.archive.checkpoint.Transition.Publish;
 import io.tidemark.archive.checkpoint.Transition.RecordOffsets;
+import java.time.Duration;
+import java.util.Optional;
 
 /**
  * The pure function that decides every change to a checkpoint.
@@ -14,7 +17,7 @@ import io.tidemark.archive.checkpoint.Transition.RecordOffsets;
  * <p>Each write is conditional on the version that it was decided from, so the stored versions form
  * one chain of these decisions, however late a write arrives. Along that chain the epoch, the
  * published timestamp, the stream offsets and the intent version never fall, only the latest
- * claimant writes, and nothing follows removal.
+ * claimant publishes, and nothing follows removal.
  */
 public final class CheckpointTransitions {
   private CheckpointTransitions() {}
@@ -33,8 +36,8 @@ public final class CheckpointTransitions {
       return new Reject(RejectionReason.DEPOSED);
     }
     if (!isClaimed) {
-      return transition instanceof Claim
-          ? decideClaim(current, owner)
+      return transition instanceof Claim claim
+          ? decideClaim(current, claim)
           : new Reject(RejectionReason.NOT_CLAIMED);
     }
     return switch (transition) {
@@ -48,10 +51,19 @@ public final class CheckpointTransitions {
     };
   }
 
-  private static Decision decideClaim(Checkpoint current, Owner owner) {
-    return current.getState() == CheckpointState.REMOVED
-        ? new Reject(RejectionReason.ILLEGAL_STATE)
-        : new Write(current.withOwner(owner));
+  private static Decision decideClaim(Checkpoint current, Claim claim) {
+    if (current.getState() == CheckpointState.REMOVED) {
+      return new Reject(RejectionReason.ILLEGAL_STATE);
+    }
+    TaskDescriptor task = current.task();
+    long startTs = claim.startTs().orElse(task.startTs());
+    if (task.parent().isEmpty() || startTs == task.startTs()) {
+      return new Write(current.withOwner(claim.owner()));
+    }
+    // A second registration would omit the writes since the first.
+    return current.owner().isPresent() || startTs < task.startTs()
+        ? new Reject(RejectionReason.WRONG_INCARNATION)
+        : new Write(current.withTask(task.withStartTs(startTs)).withOwner(claim.owner()));
   }
 
   private static Decision decidePublish(Checkpoint current, Publication next) {
@@ -77,5 +89,34 @@ public final class CheckpointTransitions {
     return current.getState().canChangeTo(next.state())
         ? new Write(current.withLifecycle(next))
         : new Reject(RejectionReason.ILLEGAL_STATE);
+  }
+
+  /**
+   * Removes an incarnation without its cluster. No claim or publish can follow.
+   *
+   * @throws InvalidInputException if {@code current} is a later version than {@code observed}
+   */
+  public static Checkpoint closeCheckpoint(Checkpoint current, Checkpoint observed) {
+    if (current.getState() == CheckpointState.REMOVED) {
+      return current;
+    }
+    if (current.revision() != observed.revision()) {
+      throw new InvalidInputException(
+          "the cluster of incarnation %s is still writing its checkpoint (revision %d, then %d); use 'tidemark task remove' on that cluster"
+              .formatted(current.getIncarnation(), observed.revision(), current.revision()));
+    }
+    return current.withLifecycle(
+        new Lifecycle(CheckpointState.REMOVED, current.lifecycle().intentVersion() + 1));
+  }
+
+  /** Sets the retention, or throws {@link InvalidInputException} after a removal. */
+  public static Checkpoint changeRetention(Checkpoint current, Optional<Duration> retention) {
+    if (current.getState() == CheckpointState.REMOVED) {
+      throw new InvalidInputException(
+          "incarnation %s has been removed".formatted(current.getIncarnation()));
+    }
+    return current.task().retention().equals(retention)
+        ? current
+        : current.withTask(current.task().withRetention(retention));
   }
 }

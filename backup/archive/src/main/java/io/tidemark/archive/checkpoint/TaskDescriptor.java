@@ -6,11 +6,13 @@ import java.time.Duration;
 import java.util.Optional;
 
 /**
- * The fields of a checkpoint that never change. The task's ranges are in the snapshot manifest
- * instead, because the checkpoint is not encrypted.
+ * The settings in a checkpoint. The task's ranges are in the snapshot manifest instead, because the
+ * checkpoint is not encrypted.
  *
  * @param clusterId the only cluster whose coordinators may claim the checkpoint
  * @param retention how much history truncation must keep; empty if the operator set none
+ * @param parent present if a restore has continued a backup. Until the first claim, {@code startTs}
+ *     is then only a lower bound.
  */
 public record TaskDescriptor(
     TaskName name,
@@ -18,8 +20,27 @@ public record TaskDescriptor(
     String clusterId,
     long startTs,
     Optional<Duration> retention,
-    boolean encrypted) {
+    boolean encrypted,
+    Optional<ParentLink> parent) {
+
+  /** Describes an incarnation that takes its own base snapshot. */
+  public TaskDescriptor(
+      TaskName name,
+      IncarnationId incarnation,
+      String clusterId,
+      long startTs,
+      Optional<Duration> retention,
+      boolean encrypted) {
+    this(name, incarnation, clusterId, startTs, retention, encrypted, Optional.empty());
+  }
+
+  TaskDescriptor withStartTs(long newStartTs) {
+    return new TaskDescriptor(
+        name, incarnation, clusterId, newStartTs, retention, encrypted, parent);
+  }
+
   public TaskDescriptor withRetention(Optional<Duration> newRetention) {
-    return new TaskDescriptor(name, incarnation, clusterId, startTs, newRetention, encrypted);
+    return new TaskDescriptor(
+        name, incarnation, clusterId, startTs, newRetention, encrypted, parent);
   }
 }

@@ -88,8 +88,11 @@ public record StoredWindow(Window window, String etag) {
   public static byte[] encodeWindow(IncarnationId incarnation, Window window) {
     checkArgument(
         isWellFormed(window), "window has no snapshot at or before earliest_ts: %s", window);
-    return new BlockFileWriter(incarnation, Encryption.NONE)
-        .sealFile(FileFooter.newBuilder().setWindow(window))
-        .content();
+    var writer = new BlockFileWriter(incarnation, Encryption.NONE);
+    var footer = FileFooter.newBuilder().setWindow(window);
+    // A compactor of release 0.4.0 would ignore both fields, so it has to refuse the window.
+    return window.getPinsCount() > 0 || window.getIsDeleted()
+        ? writer.sealFile(footer, BlockFileWriter.EXTENDED_VERSION).content()
+        : writer.sealFile(footer).content();
   }
 }

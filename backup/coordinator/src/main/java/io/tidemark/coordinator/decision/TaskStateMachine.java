@@ -306,7 +306,9 @@ public final class TaskStateMachine {
   private Optional<WriteCheckpoint> selectWrite(long nowNanos) {
     Checkpoint checkpoint = stored;
     if (checkpoint == null) {
-      var claim = new Transition.Claim(spec.incarnation(), owner, clusterId);
+      var claim =
+          new Transition.Claim(
+              spec.incarnation(), owner, clusterId, OptionalLong.of(spec.startTs()));
       return Optional.of(new WriteCheckpoint(claim, Optional.empty()));
     }
     Lifecycle intended = TaskLifecycles.getIntendedLifecycle(task);

@@ -9,6 +9,8 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.RegionSet;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.format.BlockFileWriter;
+import io.tidemark.archive.keys.WriteKeySelector;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coordinator.decision.TaskCoverage;
@@ -98,6 +100,11 @@ public final class BaseSnapshotDriver implements AutoCloseable {
 
   private void advanceSnapshot() throws InterruptedException {
     if (files == null) {
+      if (storage.readCheckpoint().task().parent().isPresent()) {
+        writeInheritedManifest();
+        finishSnapshot();
+        return;
+      }
       files = new SnapshotFileSet(storage, FileCatalog.Limits.DEFAULT);
     }
     files.loadFiles();
@@ -106,9 +113,7 @@ public final class BaseSnapshotDriver implements AutoCloseable {
           context.metadata().getClusterVersion().getActiveVersion().isAtLeast(ProtocolVersion.V2));
       logger.info(
           "Base snapshot of task {} is complete: {} bytes", spec.name(), files.getStoredBytes());
-      complete = true;
-      BackupLayout layout = storage.getLayout();
-      manifestListener.accept(layout.toRelativeName(layout.getManifestName(spec.startTs())));
+      finishSnapshot();
     } else {
       var stopwatch = Stopwatch.createStarted();
       dispatchScans(storage.getLayout(), files);
@@ -116,6 +121,23 @@ public final class BaseSnapshotDriver implements AutoCloseable {
       Thread.sleep(Comparators.min(stopwatch.elapsed().multipliedBy(9), MAX_ROUND_DELAY));
       files.storeFullPart();
     }
+  }
+
+  /** The base of a continued incarnation is in its parent, so its manifest has only the ranges. */
+  private void writeInheritedManifest() {
+    BlockFileWriter writer =
+        new WriteKeySelector(storage::store, storage.getLayout(), storage.loadEncryption())
+            .createWriter();
+    SnapshotFileSet.storeManifest(
+        storage.store(),
+        storage.getLayout().getManifestName(spec.startTs()),
+        writer.sealManifest(spec.startTs(), spec.ranges(), List.of()));
+  }
+
+  private void finishSnapshot() {
+    complete = true;
+    BackupLayout layout = storage.getLayout();
+    manifestListener.accept(layout.toRelativeName(layout.getManifestName(spec.startTs())));
   }
 
   private void dispatchScans(BackupLayout layout, SnapshotFileSet fileSet) {

@@ -10,6 +10,7 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.FileMetadata;
+import io.tidemark.archive.format.SealedFile;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectSummary;
@@ -195,8 +196,12 @@ final class SnapshotFileSet {
    */
   void writeManifest(boolean isPaged) {
     checkState(isComplete(), "the snapshot of incarnation %s is incomplete", spec.incarnation());
-    String name = layout.getManifestName(spec.startTs());
-    if (store.createObject(name, catalog.sealManifest(isPaged).content())
+    storeManifest(store, layout.getManifestName(spec.startTs()), catalog.sealManifest(isPaged));
+  }
+
+  /** Stores {@code manifest} unless the object exists. */
+  static void storeManifest(ObjectStore store, String name, SealedFile manifest) {
+    if (store.createObject(name, manifest.content())
         instanceof WriteResult.Unknown(Exception cause)) {
       throw new UnavailableException(
           "cannot write %s: %s".formatted(name, cause.getMessage()), cause);

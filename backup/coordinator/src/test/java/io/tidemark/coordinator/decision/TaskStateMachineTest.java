@@ -74,7 +74,9 @@ class TaskStateMachineTest {
   @Test
   void claimsFirstAndRetriesAfterADelay() {
     var claim =
-        new WriteCheckpoint(new Transition.Claim(INCARNATION, OWNER, CLUSTER_ID), Optional.empty());
+        new WriteCheckpoint(
+            new Transition.Claim(INCARNATION, OWNER, CLUSTER_ID, OptionalLong.of(START_TS)),
+            Optional.empty());
     assertThat(handleEvents()).containsExactly(claim);
     assertThat(handleEvents()).as("while the claim is pending").isEmpty();
 

@@ -9,6 +9,7 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileReader;
@@ -73,6 +74,9 @@ public record Backup(
     Optional<StoredWindow> stored = StoredWindow.readWindow(store, layout);
     Backup initial = openWithInitialWindow(store, layout, encryption);
     if (stored.isPresent()) {
+      if (stored.get().window().getIsDeleted()) {
+        throw new DeletedBackupException(layout);
+      }
       return initial.withWindow(stored.get().window());
     }
     if (!WindowRepair.hasEvidenceOfLaterWindow(initial)) {
@@ -164,6 +168,44 @@ public record Backup(
         .filter(snapshot -> snapshot.getSnapshotTs() <= timestamp)
         .max(Comparator.comparingLong(SnapshotEntry::getSnapshotTs))
         .orElseThrow();
+  }
+
+  /** Returns whether {@code snapshot} has no files, and stands for the parent's restored state. */
+  public boolean isInherited(SnapshotEntry snapshot) {
+    return checkpoint.task().parent().isPresent()
+        && snapshot.getSnapshotTs() == checkpoint.task().startTs();
+  }
+
+  /** Returns whether any time of the window is read from the parent. */
+  public boolean dependsOnParent() {
+    return isInherited(window.getSnapshots(0));
+  }
+
+  /** Returns the link of an incarnation that has a parent. */
+  public ParentLink getParentLink() {
+    return checkpoint.task().parent().orElseThrow();
+  }
+
+  /**
+   * Opens the parent with its current window.
+   *
+   * @throws DamagedBackupException unless that window contains the restored time
+   */
+  public Backup openParent() {
+    ParentLink link = getParentLink();
+    Backup parent = open(store, new BackupLayout(layout.task(), link.incarnation()), encryption);
+    if (link.restoredTs() < parent.getEarliestTs()
+        || link.restoredTs() > parent.getCheckpointTs()) {
+      throw new DamagedBackupException(
+          "incarnation %s continues incarnation %s from %s, which is outside that window, from %s to %s"
+              .formatted(
+                  layout.incarnation(),
+                  link.incarnation(),
+                  Timestamps.format(link.restoredTs()),
+                  Timestamps.format(parent.getEarliestTs()),
+                  Timestamps.format(parent.getCheckpointTs())));
+    }
+    return parent;
   }
 
   /** Reads the task's ranges from the newest intact snapshot manifest. */
@@ -308,7 +350,10 @@ public record Backup(
             StoredWindow.readWindow(store, layout)
                 .map(StoredWindow::window)
                 .orElse(backup.window());
-        if (current.equals(backup.window()) || readCount == MAX_WINDOW_READS) {
+        // An ancestor's window may have changed instead, and a second read opens it again.
+        boolean mayHaveChanged =
+            !current.equals(backup.window()) || (readCount == 1 && backup.dependsOnParent());
+        if (!mayHaveChanged || readCount == MAX_WINDOW_READS) {
           throw e;
         }
         backup = open(store, layout, encryption);

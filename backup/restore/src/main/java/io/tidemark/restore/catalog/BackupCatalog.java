@@ -76,8 +76,7 @@ public final class BackupCatalog {
     String incarnation = layout.incarnation().value();
     try {
       Checkpoint checkpoint = readCheckpoint(layout);
-      Optional<Backup> backup =
-          checkpoint.publication().map(_ -> Backup.open(store, layout, Encryption.NONE));
+      Optional<Backup> backup = checkpoint.publication().flatMap(_ -> openUnlessDeleted(layout));
       return new BackupSummary(
           task,
           incarnation,
@@ -86,9 +85,29 @@ public final class BackupCatalog {
           checkpoint.task().startTs(),
           backup.map(Backup::getEarliestTs).orElse(null),
           backup.map(Backup::getCheckpointTs).orElse(null),
-          null);
+          null,
+          checkpoint.task().parent().map(BackupSummary.Parent::fromLink).orElse(null),
+          checkpoint.publication().isPresent() && backup.isEmpty());
     } catch (DamagedBackupException e) {
-      return new BackupSummary(task, incarnation, null, null, null, null, null, e.getMessage());
+      return new BackupSummary(
+          task,
+          incarnation,
+          null,
+          null,
+          null,
+          null,
+          null,
+          e.getMessage(),
+          null,
+          /* deleted= */ false);
+    }
+  }
+
+  private Optional<Backup> openUnlessDeleted(BackupLayout layout) {
+    try {
+      return Optional.of(Backup.open(store, layout, Encryption.NONE));
+    } catch (DeletedBackupException _) {
+      return Optional.empty();
     }
   }
 }

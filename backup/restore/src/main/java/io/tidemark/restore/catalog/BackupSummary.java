@@ -3,6 +3,7 @@ package io.tidemark.restore.catalog;
 import com.google.common.collect.Range;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.checkpoint.CheckpointState;
+import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.runtime.text.JsonTimestamp;
 import java.util.Locale;
 import java.util.Objects;
@@ -22,7 +23,28 @@ public record BackupSummary(
     @JsonTimestamp @Nullable Long startTs,
     @JsonTimestamp @Nullable Long earliestTs,
     @JsonTimestamp @Nullable Long checkpointTs,
-    @Nullable String damage) {
+    @Nullable String damage,
+    @Nullable Parent parent,
+    boolean deleted) {
+
+  /** The {@link ParentLink} of a continued incarnation. */
+  public record Parent(String incarnation, @JsonTimestamp long restoredTs, boolean hasAllRanges) {
+    static Parent fromLink(ParentLink link) {
+      return new Parent(link.incarnation().value(), link.restoredTs(), link.hasAllRanges());
+    }
+  }
+
+  /**
+   * Returns whether this incarnation has taken over the history of {@code other}: it continues all
+   * ranges of {@code other}, which has published nothing since.
+   */
+  boolean supersedes(BackupSummary other) {
+    return parent != null
+        && startTs != null
+        && parent.incarnation().equals(other.incarnation())
+        && parent.hasAllRanges()
+        && (other.deleted() || (other.checkpointTs() != null && other.checkpointTs() < startTs));
+  }
 
   /** Returns whether the window contains any time of {@code period}. */
   boolean canRestoreAny(Range<Long> period) {
@@ -41,10 +63,19 @@ public record BackupSummary(
   }
 
   public String describeWindow() {
+    if (deleted) {
+      return "nothing; the data has been deleted";
+    }
     if (earliestTs == null || checkpointTs == null) {
       return Objects.requireNonNullElse(
-          damage, "nothing is restorable until the base snapshot completes");
+          damage,
+          parent == null
+              ? "nothing is restorable until the base snapshot completes"
+              : "nothing is restorable until the restore completes");
     }
-    return Timestamps.format(earliestTs) + " to " + Timestamps.format(checkpointTs);
+    return Timestamps.format(earliestTs)
+        + " to "
+        + Timestamps.format(checkpointTs)
+        + (parent == null ? "" : ", continuing " + parent.incarnation());
   }
 }

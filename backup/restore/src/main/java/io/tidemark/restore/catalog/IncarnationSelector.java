@@ -9,6 +9,7 @@ import io.tidemark.api.TaskName;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.storage.ObjectStore;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -20,7 +21,8 @@ import java.util.stream.Collectors;
 /**
  * Selects the incarnation of a task for a command. It never chooses among several: each method
  * throws {@link InvalidInputException} with a list of them instead. A damaged incarnation is always
- * a candidate, so that damage never selects another one.
+ * a candidate, so that damage never selects another one. A chain of parents counts as its last
+ * candidate, if each child {@linkplain BackupSummary#supersedes supersedes} its parent.
  *
  * @param requested the operator's choice, if any
  */
@@ -43,18 +45,19 @@ public record IncarnationSelector(
     Range<Long> period =
         Range.encloseAll(List.of(fromTs.orElse(Long.MIN_VALUE), toTs.orElse(Long.MAX_VALUE)));
     return selectCandidate(
-        all -> {
-          Set<String> clusterIds =
-              all.stream()
-                  .filter(summary -> summary.canRestoreAny(period))
-                  .map(summary -> requireNonNull(summary.clusterId()))
-                  .collect(Collectors.toSet());
-          return summary ->
-              summary.canRestoreAny(period)
-                  || (!clusterIds.isEmpty()
-                      && !clusterIds.contains(summary.clusterId())
-                      && summary.hasStartedBy(period));
-        });
+        followChains(
+            all -> {
+              Set<String> clusterIds =
+                  all.stream()
+                      .filter(summary -> summary.canRestoreAny(period))
+                      .map(summary -> requireNonNull(summary.clusterId()))
+                      .collect(Collectors.toSet());
+              return summary ->
+                  summary.canRestoreAny(period)
+                      || (!clusterIds.isEmpty()
+                          && !clusterIds.contains(summary.clusterId())
+                          && summary.hasStartedBy(period));
+            }));
   }
 
   /** Selects the only incarnation that has not been removed. */
@@ -62,7 +65,42 @@ public record IncarnationSelector(
     Predicate<BackupSummary> isActive = summary -> summary.state() != CheckpointState.REMOVED;
     Predicate<BackupSummary> isPublished = isActive.and(summary -> summary.checkpointTs() != null);
     // A start that fails after it has created its checkpoint leaves that object unpublished.
-    return selectCandidate(all -> all.stream().anyMatch(isPublished) ? isPublished : isActive);
+    return selectCandidate(
+        followChains(all -> all.stream().anyMatch(isPublished) ? isPublished : isActive));
+  }
+
+  /** Selects the only restorable incarnation, for a command that discards history. */
+  public BackupLayout selectOnlyPublished() {
+    return selectCandidate(_ -> summary -> summary.checkpointTs() != null);
+  }
+
+  /** Selects the only incarnation that has not been deleted, for a command that ends one. */
+  public BackupLayout selectOnly() {
+    return selectCandidate(_ -> summary -> !summary.deleted());
+  }
+
+  /**
+   * Omits each candidate that a published candidate supersedes, directly or through its parents.
+   */
+  private static Function<List<BackupSummary>, Predicate<BackupSummary>> followChains(
+      Function<List<BackupSummary>, Predicate<BackupSummary>> createFilter) {
+    return all -> {
+      Predicate<BackupSummary> isCandidate = createFilter.apply(all);
+      Set<BackupSummary> superseded = new HashSet<>();
+      all.stream()
+          .filter(isCandidate.and(summary -> summary.checkpointTs() != null))
+          .forEach(child -> addAncestors(child, all, superseded));
+      return isCandidate.and(summary -> !superseded.contains(summary));
+    };
+  }
+
+  private static void addAncestors(
+      BackupSummary child, List<BackupSummary> all, Set<BackupSummary> superseded) {
+    for (BackupSummary other : all) {
+      if (child.supersedes(other) && superseded.add(other)) {
+        addAncestors(other, all, superseded);
+      }
+    }
   }
 
   private BackupLayout selectCandidate(

@@ -80,6 +80,7 @@ public record WindowRepair(Backup backup, List<String> problems) {
             .setEarliestTs(snapshots.getFirst().entry().getSnapshotTs())
             .addAllSnapshots(Lists.transform(snapshots, Candidate::entry))
             .addAllCompactedLogs(Lists.transform(logs, Candidate::entry))
+            .addAllPins(Descendants.listNeededPins(store, layout))
             .build();
     return new WindowRepair(
         // The checkpoint is read again, because a window never extends past it.

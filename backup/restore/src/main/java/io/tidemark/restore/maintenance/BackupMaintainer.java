@@ -94,6 +94,7 @@ public final class BackupMaintainer {
     long earliestTs = Math.max(beforeTs, backup.getEarliestTs());
     backup.checkTimestamp(earliestTs);
     checkRetention(backup, beforeTs, "this machine's clock", clock);
+    WindowTransitions.checkUnpinned(backup.window().getPinsList(), beforeTs);
     boolean buildsSnapshot =
         beforeTs == earliestTs && beforeTs > WindowTransitions.getNewestSnapshotTs(backup.window());
     long baseTs = buildsSnapshot ? earliestTs : backup.findSnapshot(earliestTs).getSnapshotTs();
@@ -123,6 +124,7 @@ public final class BackupMaintainer {
   public Usage collectGarbage(Backup backup) {
     Usage retired =
         deleteExpiredObjects(startGracePeriods(retireAbandonedDirectories(backup)), _ -> true);
+    Pins.releasePin(backup.store(), backup.checkpoint().task());
     return retired.plus(deleteSurplusObjects(BackupWrites.reopenBackup(backup), Long.MIN_VALUE));
   }
 

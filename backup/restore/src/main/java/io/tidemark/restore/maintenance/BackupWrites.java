@@ -17,6 +17,7 @@ import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.WriteResult;
 import io.tidemark.archive.window.StoredWindow;
 import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.DeletedBackupException;
 import io.tidemark.restore.catalog.Inventory;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import java.time.Duration;
@@ -96,8 +97,13 @@ final class BackupWrites {
    * After a rejection or an unknown outcome it reads the window back and decides again.
    */
   static Backup updateWindow(Backup backup, UnaryOperator<Window> transition) {
-    RETRY_POLICY.runWithRetries(() -> compareAndSetWindow(backup, transition));
+    applyTransition(backup, transition);
     return reopenBackup(backup);
+  }
+
+  /** As {@link #updateWindow}, but does not open the result. */
+  static void applyTransition(Backup backup, UnaryOperator<Window> transition) {
+    Failsafe.with(RETRY_POLICY).run(() -> compareAndSetWindow(backup, transition));
   }
 
   /** Names {@code log} in the window, after finding its objects through the same store. */
@@ -124,6 +130,9 @@ final class BackupWrites {
         stored
             .map(StoredWindow::window)
             .orElseGet(() -> Backup.createInitialWindow(layout, backup.checkpoint()));
+    if (current.getIsDeleted()) {
+      throw new DeletedBackupException(layout);
+    }
     Window next = transition.apply(current);
     if (next.equals(current)) {
       return;

@@ -48,7 +48,11 @@ public record MaintenanceSchedule(
    * reads the snapshot that replaces them.
    */
   public Backup runDirectoryDeletionStep(Backup backup) {
-    return deleteExpiredObjects(backup, Retirement::hasDirectory);
+    Backup current = deleteExpiredObjects(backup, Retirement::hasDirectory);
+    if (!current.dependsOnParent()) {
+      Pins.releasePin(current.store(), current.checkpoint().task());
+    }
+    return current;
   }
 
   /** Runs both kinds of deletion. */

@@ -15,6 +15,7 @@ import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.archive.proto.Retirement;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
+import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectSummary;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.Inventory;
@@ -185,14 +186,18 @@ final class ObjectGarbageCollector {
   }
 
   private Usage deleteObjects(Stream<ObjectSummary> objects) {
+    return deleteObjects(backup.store(), objects);
+  }
+
+  static Usage deleteObjects(ObjectStore store, Stream<ObjectSummary> objects) {
     return Usage.sumAll(
         objects
             .gather(Gatherers.windowFixed(DELETE_BATCH_SIZE))
-            .gather(Gatherers.mapConcurrent(PARALLEL_DELETES, this::deleteBatch)));
+            .gather(Gatherers.mapConcurrent(PARALLEL_DELETES, batch -> deleteBatch(store, batch))));
   }
 
-  private Usage deleteBatch(List<ObjectSummary> batch) {
-    backup.store().deleteObjects(Lists.transform(batch, ObjectSummary::name));
+  private static Usage deleteBatch(ObjectStore store, List<ObjectSummary> batch) {
+    store.deleteObjects(Lists.transform(batch, ObjectSummary::name));
     return Usage.sumAll(batch.stream().map(Usage::of));
   }
 }

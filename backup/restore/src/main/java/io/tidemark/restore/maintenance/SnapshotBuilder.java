@@ -1,5 +1,6 @@
 package io.tidemark.restore.maintenance;
 
+import com.google.common.collect.Iterators;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
@@ -8,11 +9,14 @@ import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.format.SealedFile;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.HistoryPeriod;
+import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.scan.CompactedState;
+import io.tidemark.restore.sort.ExternalSorter;
 import io.tidemark.restore.sort.RecordCursor;
 import io.tidemark.restore.sort.SortResources;
+import io.tidemark.restore.sort.VersionPolicy;
 import io.tidemark.runtime.concurrent.ThreadPool;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -54,12 +58,15 @@ final class SnapshotBuilder {
     }
   }
 
+  private final SortResources resources;
   private final SortResources sliceResources;
   private final SortedFileWriter fileWriter;
 
   /** Each thread of {@code fileWriter} uses as much heap for its input as for its output. */
-  SnapshotBuilder(Path temporaryDirectory, SortedFileWriter fileWriter) {
-    sliceResources = new SortResources(temporaryDirectory, fileWriter.getBytesPerThread(), 1);
+  SnapshotBuilder(SortResources resources, SortedFileWriter fileWriter) {
+    this.resources = resources;
+    sliceResources =
+        new SortResources(resources.temporaryDirectory(), fileWriter.getBytesPerThread(), 1);
     this.fileWriter = fileWriter;
   }
 
@@ -89,12 +96,23 @@ final class SnapshotBuilder {
     List<KeyRange> slices = new ArrayList<>(state.splitKeySpace(sliceBytes));
     Collections.shuffle(slices);
     List<Boolean> wasBuilt;
-    try (var pool = new ThreadPool("build-snapshot", fileWriter.getThreadCount())) {
-      wasBuilt = pool.mapAll(slices, slice -> buildSlice(backup, snapshotTs, state, parts, slice));
+    try (var uncompacted = new ExternalSorter(resources, VersionPolicy.NEWEST);
+        var pool = new ThreadPool("build-snapshot", fileWriter.getThreadCount())) {
+      for (HistoryPeriod period : state.listUncompactedPeriods()) {
+        new BackupReader(period.backup(), resources)
+            .scanLog(
+                period.fromTs(), period.toTs(), backup.readTaskRanges(), uncompacted::addSequence);
+      }
+      uncompacted.finishInput();
+      uncompacted.consolidateRuns();
+      wasBuilt =
+          pool.mapAll(
+              slices, slice -> buildSlice(backup, snapshotTs, state, uncompacted, parts, slice));
     }
     // The new snapshot claims all of the task's ranges, which must not hide a hole in its input.
-    SnapshotEntry base = backup.findSnapshot(snapshotTs);
-    SnapshotParts.checkCoverage(backup, base.getManifestName(), backup.readSnapshotManifest(base));
+    Backup root = state.getRootPeriod().backup();
+    SnapshotEntry base = root.findSnapshot(state.getRootPeriod().fromTs());
+    SnapshotParts.checkCoverage(root, base.getManifestName(), root.readSnapshotManifest(base));
     SnapshotEntry entry = parts.storeSnapshot();
     logger.info(
         "Built {} of the {} slices of the snapshot of task {} at {}",
@@ -107,7 +125,12 @@ final class SnapshotBuilder {
 
   /** Returns false if no part of {@code slice} was missing. */
   private boolean buildSlice(
-      Backup backup, long snapshotTs, CompactedState state, SnapshotParts parts, KeyRange slice) {
+      Backup backup,
+      long snapshotTs,
+      CompactedState state,
+      ExternalSorter uncompacted,
+      SnapshotParts parts,
+      KeyRange slice) {
     KeyRanges ranges = parts.findMissingRanges(KeyRanges.of(slice));
     if (ranges.isEmpty()) {
       return false;
@@ -120,7 +143,10 @@ final class SnapshotBuilder {
     parts.storePart(
         ranges,
         state.readRecords(
-            ranges, sliceResources, cursor -> fileWriter.writeFiles(backup, cursor, slice, kind)));
+            ranges,
+            Iterators.concat(Iterators.transform(ranges.iterator(), uncompacted::readBlocks)),
+            sliceResources,
+            cursor -> fileWriter.writeFiles(backup, cursor, slice, kind)));
     return true;
   }
 

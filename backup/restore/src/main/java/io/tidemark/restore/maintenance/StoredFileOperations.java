@@ -46,7 +46,7 @@ final class StoredFileOperations implements FileOperations {
   StoredFileOperations(SortResources resources, long fileBufferBytes) {
     this.resources = resources;
     fileWriter = new SortedFileWriter(fileBufferBytes, resources.threadCount());
-    snapshotBuilder = new SnapshotBuilder(resources.temporaryDirectory(), fileWriter);
+    snapshotBuilder = new SnapshotBuilder(resources, fileWriter);
   }
 
   @Override

@@ -1,6 +1,9 @@
 package io.tidemark.restore.maintenance;
 
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Timestamps;
 import io.tidemark.archive.proto.CompactedLogEntry;
+import io.tidemark.archive.proto.Pin;
 import io.tidemark.archive.proto.Retirement;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
@@ -47,8 +50,13 @@ final class WindowTransitions {
         : window;
   }
 
-  /** Raises the earliest time to {@code earliestTs}, and retires what only earlier times need. */
-  static Window raiseEarliestTs(Window window, long earliestTs) {
+  /**
+   * Raises the earliest time to {@code requestedTs} or to the first pin, and retires what only
+   * earlier times need.
+   */
+  static Window raiseEarliestTs(Window window, long requestedTs) {
+    long earliestTs =
+        window.getPinsList().stream().map(Pin::getRestoredTs).reduce(requestedTs, Math::min);
     Window.Builder next =
         window.toBuilder().setEarliestTs(Math.max(window.getEarliestTs(), earliestTs));
     while (next.getSnapshotsCount() > 1
@@ -159,6 +167,42 @@ final class WindowTransitions {
                 .filter(retirement -> !finished.contains(retirement))
                 .toList())
         .build();
+  }
+
+  /** Adds {@code pin}, or throws {@link InvalidInputException} if its time has been given up. */
+  static Window addPin(Window window, Pin pin) {
+    if (pin.getRestoredTs() < window.getEarliestTs()) {
+      throw new InvalidInputException(
+          "cannot continue the backup from %s: its earliest restorable time has risen to %s"
+              .formatted(
+                  Timestamps.format(pin.getRestoredTs()),
+                  Timestamps.format(window.getEarliestTs())));
+    }
+    return window.getPinsList().contains(pin) ? window : window.toBuilder().addPins(pin).build();
+  }
+
+  static Window removePins(Window window, List<Pin> released) {
+    return window.toBuilder()
+        .clearPins()
+        .addAllPins(window.getPinsList().stream().filter(pin -> !released.contains(pin)).toList())
+        .build();
+  }
+
+  /** Retires everything, or throws {@link InvalidInputException} if a child has pinned a time. */
+  static Window markDeleted(Window window) {
+    checkUnpinned(window.getPinsList(), Long.MAX_VALUE);
+    return window.toBuilder().setIsDeleted(true).build();
+  }
+
+  /** Throws {@link InvalidInputException} if one of {@code pins} is before {@code beforeTs}. */
+  static void checkUnpinned(List<Pin> pins, long beforeTs) {
+    for (Pin pin : pins) {
+      if (pin.getRestoredTs() < beforeTs) {
+        throw new InvalidInputException(
+            "incarnation %s continues this backup and needs its state at %s; wait until its retention has passed its own first snapshot, or close and delete it first"
+                .formatted(pin.getChild(), Timestamps.format(pin.getRestoredTs())));
+      }
+    }
   }
 
   static long getNewestSnapshotTs(Window window) {

@@ -250,6 +250,19 @@ public final class BackupReader {
                 scan -> scan.scanLog(afterTs, untilTs, BackupScan.Strictness.NEEDED_OBJECTS)));
   }
 
+  /**
+   * Passes the versions with {@code afterTs < commitTs <= untilTs} to {@code consumer}, as {@link
+   * #scanUncompactedLog} does, with exactly this window.
+   */
+  public void scanLog(
+      long afterTs, long untilTs, KeyRanges ranges, Consumer<List<byte[]>> consumer) {
+    runScan(
+        backup,
+        ranges,
+        consumer,
+        scan -> scan.scanLog(afterTs, untilTs, BackupScan.Strictness.NEEDED_OBJECTS));
+  }
+
   /** Reads and proves what a restore to {@code timestamp} needs, with exactly this window. */
   @CanIgnoreReturnValue
   public ScanTotals proveState(long timestamp, KeyRanges ranges) {

@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.ReplayState;
@@ -39,6 +40,8 @@ public final class BackupScan {
   private final KeyRanges ranges;
   private final ScanPipeline pipeline;
   private final ScanObserver observer;
+  private final FileScanner scanner;
+  private ScanTotals inheritedTotals = ScanTotals.EMPTY;
 
   /** Creates a scan of {@code ranges}, which must be within the task's ranges. */
   public BackupScan(Backup backup, KeyRanges ranges, FileScanner scanner, ScanObserver observer) {
@@ -46,6 +49,7 @@ public final class BackupScan {
     this.ranges = ranges;
     this.pipeline = new ScanPipeline(scanner);
     this.observer = observer;
+    this.scanner = scanner;
   }
 
   /** Scans versions of which the newest for each key is its state at {@code timestamp}. */
@@ -60,8 +64,7 @@ public final class BackupScan {
   public DeferredFiles scanState(long timestamp, LongPredicate shouldDefer) {
     backup.checkTimestamp(timestamp);
     SnapshotEntry snapshot = backup.findSnapshot(timestamp);
-    DeferredFiles deferredFiles =
-        new SnapshotScan(backup, snapshot, ranges).scanFiles(pipeline, observer, shouldDefer);
+    DeferredFiles deferredFiles = scanSnapshot(snapshot, shouldDefer);
     // A segment can hold a put from before the snapshot without the delete that followed it.
     scanLog(snapshot.getSnapshotTs(), timestamp, Strictness.NEEDED_OBJECTS);
     return deferredFiles;
@@ -69,7 +72,42 @@ public final class BackupScan {
 
   /** Scans a snapshot, and checks that the footers of its files cover the ranges. */
   public void scanSnapshot(SnapshotEntry snapshot) {
-    new SnapshotScan(backup, snapshot, ranges).scanFiles(pipeline, observer, _ -> false);
+    var _ = scanSnapshot(snapshot, _ -> false);
+  }
+
+  private DeferredFiles scanSnapshot(SnapshotEntry snapshot, LongPredicate shouldDefer) {
+    return backup.isInherited(snapshot)
+        ? scanParentState(snapshot, shouldDefer)
+        : new SnapshotScan(backup, snapshot, ranges).scanFiles(pipeline, observer, shouldDefer);
+  }
+
+  /** Every version of the parent is older than every version of the child, so they merge as one. */
+  private DeferredFiles scanParentState(SnapshotEntry base, LongPredicate shouldDefer) {
+    ParentLink link = backup.getParentLink();
+    ScanObserver parentObserver =
+        new ScanObserver() {
+          @Override
+          public void onSnapshotProgress(long scannedFiles, long totalFiles) {
+            observer.onSnapshotProgress(scannedFiles, totalFiles);
+          }
+        };
+    try {
+      var scan =
+          new BackupScan(
+              backup.openParent(),
+              ranges,
+              new AncestorScanner(scanner, link.incarnation()),
+              parentObserver);
+      DeferredFiles deferredFiles = scan.scanState(link.restoredTs(), shouldDefer);
+      inheritedTotals = inheritedTotals.plus(scan.getTotals());
+      return deferredFiles;
+    } catch (DamagedBackupException e) {
+      // An earlier time that the parent proves is no state of the child.
+      throw new DamagedSnapshotException(
+          base.getSnapshotTs(),
+          ranges.getSpan(),
+          "in parent incarnation %s, %s".formatted(link.incarnation(), e.getMessage()));
+    }
   }
 
   /** Scans every version with {@code afterTs < commitTs <= untilTs}. */
@@ -125,6 +163,6 @@ public final class BackupScan {
   }
 
   public ScanTotals getTotals() {
-    return pipeline.getTotals();
+    return pipeline.getTotals().plus(inheritedTotals);
   }
 }

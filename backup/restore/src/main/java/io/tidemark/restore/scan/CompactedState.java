@@ -10,6 +10,7 @@ import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.RecordSummary;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.HistoryPeriod;
 import io.tidemark.restore.sort.ExternalSorter;
 import io.tidemark.restore.sort.KeyDistribution;
 import io.tidemark.restore.sort.KeySample;
@@ -25,17 +26,20 @@ import java.util.stream.Stream;
 
 /**
  * The state at a time up to which the log is compacted. The files of a snapshot and of compacted
- * logs are large and sorted, so they are merged directly from storage, in any key range. Immutable.
+ * logs are large and sorted, so they are merged directly from storage, in any key range. An
+ * inherited base adds the files of the ancestors. Immutable.
  */
 public final class CompactedState {
   /** The heap that an open file needs for its block index and one decoded block. */
   private static final int OPEN_FILE_BYTES = 512 << 10;
 
+  /** The files of one snapshot or of one incarnation's logs, and the times to select from them. */
+  private record Layer(List<FileReference> files, long afterTs, long untilTs) {}
+
   private final Backup backup;
-  private final long timestamp;
-  private final long snapshotTs;
-  private final List<FileReference> snapshotFiles;
-  private final List<FileReference> logFiles;
+  private final List<Layer> layers = new ArrayList<>();
+  private final List<HistoryPeriod> uncompactedPeriods = new ArrayList<>();
+  private final HistoryPeriod root;
 
   /** Reads the manifests. It does not check that the snapshot's files cover the task's ranges. */
   public CompactedState(Backup backup, long timestamp) {
@@ -45,13 +49,38 @@ public final class CompactedState {
         timestamp,
         backup.getCompactedTs());
     this.backup = backup;
-    this.timestamp = timestamp;
-    SnapshotEntry snapshot = backup.findSnapshot(timestamp);
-    snapshotTs = snapshot.getSnapshotTs();
-    snapshotFiles = backup.readSnapshotManifest(snapshot).streamFiles().toList();
-    logFiles =
-        new CompactedLogScan(backup, new RecordFilter(KeyRanges.ALL, snapshotTs, timestamp))
-            .listFiles();
+    root = addLayers(backup, timestamp);
+  }
+
+  /** Returns the period that starts at the snapshot with files. */
+  private HistoryPeriod addLayers(Backup source, long untilTs) {
+    SnapshotEntry snapshot = source.findSnapshot(untilTs);
+    long snapshotTs = snapshot.getSnapshotTs();
+    // A log file can hold a put from before the snapshot without the delete that followed it.
+    var logs = new CompactedLogScan(source, new RecordFilter(KeyRanges.ALL, snapshotTs, untilTs));
+    layers.add(new Layer(logs.listFiles(), snapshotTs, untilTs));
+    if (logs.getEndTs() < untilTs) {
+      uncompactedPeriods.add(new HistoryPeriod(source, logs.getEndTs(), untilTs));
+    }
+    if (source.isInherited(snapshot)) {
+      return addLayers(source.openParent(), source.getParentLink().restoredTs());
+    }
+    layers.add(
+        new Layer(
+            source.readSnapshotManifest(snapshot).streamFiles().toList(),
+            Long.MIN_VALUE,
+            snapshotTs));
+    return new HistoryPeriod(source, snapshotTs, untilTs);
+  }
+
+  /** Returns the period that starts at the snapshot whose files this state reads. */
+  public HistoryPeriod getRootPeriod() {
+    return root;
+  }
+
+  /** Lists the periods of ancestors that only segments hold. The caller has to read them. */
+  public List<HistoryPeriod> listUncompactedPeriods() {
+    return List.copyOf(uncompactedPeriods);
   }
 
   /** Partitions the key space at file boundaries, into ranges of about {@code logicalBytes}. */
@@ -70,36 +99,42 @@ public final class CompactedState {
   }
 
   private Stream<RecordSummary> streamSummaries() {
-    return Stream.concat(snapshotFiles.stream(), logFiles.stream()).map(FileReference::getRecords);
+    return layers.stream().flatMap(layer -> layer.files().stream()).map(FileReference::getRecords);
   }
 
   /**
    * Applies {@code reader} to the newest version of each key in {@code ranges}, deletes included.
    * If more files overlap than {@code resources} can keep open, the smallest go through local disk.
+   *
+   * @param uncompactedBlocks the sorted versions of the {@linkplain #listUncompactedPeriods
+   *     uncompacted periods} in {@code ranges}
    */
   public <T> T readRecords(
-      KeyRanges ranges, SortResources resources, Function<RecordCursor, T> reader) {
-    var snapshotFilter = new RecordFilter(ranges, Long.MIN_VALUE, snapshotTs);
-    // A log file can hold a put from before the snapshot without the delete that followed it.
-    var logFilter = new RecordFilter(ranges, snapshotTs, timestamp);
+      KeyRanges ranges,
+      Iterator<byte[]> uncompactedBlocks,
+      SortResources resources,
+      Function<RecordCursor, T> reader) {
     List<FileSequence> sequences =
-        Stream.concat(
-                FileSequence.groupFiles(snapshotFiles, snapshotFilter).stream(),
-                FileSequence.groupFiles(logFiles, logFilter).stream())
+        layers.stream()
+            .flatMap(
+                layer ->
+                    FileSequence.groupFiles(
+                        layer.files(), new RecordFilter(ranges, layer.afterTs(), layer.untilTs()))
+                        .stream())
             .sorted(Comparator.comparingLong(FileSequence::getSizeBytes).reversed())
             .toList();
     long bufferBytes = resources.memoryBytes() / 2;
     int maxOpenCount = Math.clamp(bufferBytes / OPEN_FILE_BYTES, 1, Integer.MAX_VALUE);
+    List<Iterator<byte[]>> inputs = new ArrayList<>(List.of(uncompactedBlocks));
     if (sequences.size() <= maxOpenCount) {
-      return reader.apply(
-          new RecordCursor(openSequences(sequences, bufferBytes), VersionPolicy.NEWEST));
+      inputs.addAll(openSequences(sequences, bufferBytes));
+      return reader.apply(new RecordCursor(inputs, VersionPolicy.NEWEST));
     }
     List<List<FileSequence>> batches = Lists.partition(sequences, maxOpenCount);
     try (var sorter = new ExternalSorter(resources, VersionPolicy.NEWEST)) {
       batches.stream().skip(1).forEach(batch -> sorter.addRun(openSequences(batch, bufferBytes)));
       sorter.consolidateRuns();
-      List<Iterator<byte[]>> inputs =
-          new ArrayList<>(openSequences(batches.getFirst(), bufferBytes));
+      inputs.addAll(openSequences(batches.getFirst(), bufferBytes));
       inputs.add(sorter.readBlocks(KeyRange.ALL));
       return reader.apply(new RecordCursor(inputs, VersionPolicy.NEWEST));
     }

@@ -79,6 +79,8 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
   @Override
   public ScanResponse scanFiles(ScanRequest request, int partition, BooleanSupplier isCanceled) {
     RecordFilter filter = RecordFilter.fromRequest(request);
+    IncarnationId expected =
+        request.hasAncestor() ? new IncarnationId(request.getAncestor()) : incarnation;
     if (request.getJoinedBlocksCount() > 0) {
       consumer.accept(request.getJoinedBlocksList().stream().map(ByteString::toByteArray).toList());
     }
@@ -89,7 +91,7 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
                 file ->
                     isCanceled.getAsBoolean()
                         ? ScannedFile.getDefaultInstance()
-                        : scanFile(file, filter)))
+                        : scanFile(file, expected, filter)))
         .build();
   }
 
@@ -97,10 +99,10 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
    * The intact blocks of a damaged file may have been delivered. That is harmless: they hold
    * committed writes, and the file contributes nothing to the proof.
    */
-  private ScannedFile scanFile(ScanInput file, RecordFilter filter) {
+  private ScannedFile scanFile(ScanInput file, IncarnationId expected, RecordFilter filter) {
     try {
       List<BlockFileReader> readers = openFiles(file, filter);
-      readers.forEach(reader -> checkIdentity(file, reader));
+      readers.forEach(reader -> checkIdentity(file, expected, reader));
       if (readsRecords(file, filter)) {
         prefetchPolicy.recordObject(readers, filter);
       }
@@ -153,9 +155,10 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
     return !filter.ranges().isEmpty() && file.getDeferredSampleCount() == 0;
   }
 
-  private void checkIdentity(ScanInput file, BlockFileReader reader) {
+  private static void checkIdentity(
+      ScanInput file, IncarnationId expected, BlockFileReader reader) {
     FileFooter footer = reader.getFooter();
-    if (!footer.getIncarnation().equals(incarnation.value())) {
+    if (!footer.getIncarnation().equals(expected.value())) {
       throw new DamagedObjectException(
           file.getName(), "belongs to incarnation " + footer.getIncarnation());
     }

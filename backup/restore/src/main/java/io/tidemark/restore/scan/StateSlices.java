@@ -24,6 +24,11 @@ public final class StateSlices {
       Backup backup, long timestamp, KeyRanges ranges, long logicalBytes) {
     backup.checkTimestamp(timestamp);
     SnapshotEntry snapshot = backup.findSnapshot(timestamp);
+    if (backup.isInherited(snapshot)) {
+      // A child gets its own snapshot long before its log is comparable to a slice.
+      return splitRanges(
+          backup.openParent(), backup.getParentLink().restoredTs(), ranges, logicalBytes);
+    }
     var logs =
         new CompactedLogScan(backup, new RecordFilter(ranges, snapshot.getSnapshotTs(), timestamp));
     var samples = new SampleSet();

@@ -23,6 +23,7 @@ import io.tidemark.runtime.concurrent.Futures;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -96,6 +97,13 @@ final class VerificationPass {
 
   private void submitStep(VerificationStep step, KeyRanges ranges, FileScanner scanner) {
     switch (step) {
+      case VerificationStep.Snapshot(SnapshotEntry entry) when backup.isInherited(entry) -> {
+        finishReads(0);
+        submitRead(
+            () -> verifyParentState(entry, ranges),
+            position -> position.finishSnapshot(entry.getSnapshotTs()));
+        finishReads(0); // The parent's verification needs the memory.
+      }
       case VerificationStep.Snapshot(SnapshotEntry entry) -> {
         if (isFull()) {
           submitFiles(
@@ -185,6 +193,14 @@ final class VerificationPass {
               progress.totals().plus(totals));
       listener.accept(progress);
     }
+  }
+
+  private ScanTotals verifyParentState(SnapshotEntry base, KeyRanges ranges) {
+    Inventory.checkSnapshot(backup, base);
+    OptionalLong restoredTs = OptionalLong.of(backup.getParentLink().restoredTs());
+    var parentRequest =
+        new VerificationRequest(restoredTs, restoredTs, ranges, request.depth(), request.shard());
+    return new BackupVerifier(parentRequest, resources).verifyBackup(backup.openParent()).totals();
   }
 
   /** A full verification has read the files, and still has to prove that they cover the ranges. */
