@@ -151,6 +151,11 @@ public final class BackupAgent implements AutoCloseable {
     }
     RegistryState state = cachedRegistry.get();
     for (TaskRecord task : state.listLiveTasks()) {
+      TaskAgent agent = agents.get(task.getIncarnation());
+      if (agent != null && !agent.canRunTask(task)) {
+        // The new agent starts a new run from the groups' cursors, as after a restart.
+        Thread.startVirtualThread(requireNonNull(agents.remove(task.getIncarnation()))::close);
+      }
       agents.computeIfAbsent(task.getIncarnation(), _ -> startTask(task)).updateTask(task);
     }
     for (IncarnationId ended :

@@ -78,6 +78,11 @@ final class TaskAgent implements AutoCloseable {
             publisher::publishUploads);
   }
 
+  /** Returns false if {@code newTask} has other intervals, which need a new agent. */
+  boolean canRunTask(TaskRecord newTask) {
+    return task.get().spec().hasSameIntervals(newTask.spec());
+  }
+
   /** Applies a newer record of the same incarnation. */
   void updateTask(TaskRecord newTask) {
     if (task.getAndSet(newTask).intent() != newTask.intent()) {

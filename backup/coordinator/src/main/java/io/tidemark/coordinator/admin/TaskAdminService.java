@@ -12,6 +12,8 @@ import io.tidemark.api.proto.ChangeTaskResponse;
 import io.tidemark.api.proto.StartTaskRequest;
 import io.tidemark.api.proto.TaskAdminGrpc;
 import io.tidemark.api.proto.TaskReference;
+import io.tidemark.api.proto.UpdateTaskRequest;
+import io.tidemark.api.proto.UpdateTaskResponse;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
@@ -30,7 +32,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Starts, pauses, resumes and removes tasks. */
+/** Starts, updates, pauses, resumes and removes tasks. */
 public final class TaskAdminService extends TaskAdminGrpc.TaskAdminImplBase {
   private final CoordinatorContext context;
 
@@ -55,6 +57,11 @@ public final class TaskAdminService extends TaskAdminGrpc.TaskAdminImplBase {
   @Override
   public void changeTask(ChangeTaskRequest request, StreamObserver<ChangeTaskResponse> observer) {
     RpcErrors.respond(observer, () -> applyChange(request));
+  }
+
+  @Override
+  public void updateTask(UpdateTaskRequest request, StreamObserver<UpdateTaskResponse> observer) {
+    RpcErrors.respond(observer, () -> new TaskUpdater(context).updateTask(request));
   }
 
   private ChangeTaskResponse applyChange(ChangeTaskRequest request) {

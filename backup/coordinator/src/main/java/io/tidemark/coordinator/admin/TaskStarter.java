@@ -18,7 +18,6 @@ import io.tidemark.archive.checkpoint.Transition;
 import io.tidemark.archive.encryption.Keyset;
 import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.storage.ConditionalWriteProbe;
-import io.tidemark.coordinator.client.TaskOptions;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coordinator.heap.HeapBudget;
@@ -32,8 +31,6 @@ import java.util.Optional;
 record TaskStarter(CoordinatorContext context) {
   /** Below every real epoch, so that this claim cannot depose an owner. */
   private static final long UNELECTED_EPOCH = 0;
-
-  private static final Duration IDLE_FLUSH_INTERVAL = Duration.ofSeconds(2);
 
   /** Starts the task. Repeating a request returns the registration that it made. */
   TaskRecord startTask(StartTaskRequest request) {
@@ -107,11 +104,11 @@ record TaskStarter(CoordinatorContext context) {
         startTs,
         context.sourceStore().extendTaskRanges(KeyRanges.fromMessages(request.getRangesList())),
         choosesIntervals
-            ? TaskOptions.chooseFlushInterval(context.getNodes().size())
+            ? TaskSpec.chooseFlushInterval(context.getNodes().size())
             : Duration.ofMillis(request.getFlushIntervalMillis()),
         request.hasRetentionMillis() ? Duration.ofMillis(request.getRetentionMillis()) : null,
         request.hasEncryptionKeysetPath() ? request.getEncryptionKeysetPath() : null,
-        choosesIntervals ? IDLE_FLUSH_INTERVAL : null);
+        choosesIntervals ? TaskSpec.DEFAULT_IDLE_FLUSH_INTERVAL : null);
   }
 
   /** Reports unreachable storage as bad input, so that the client fails instead of retrying. */

@@ -23,6 +23,8 @@ import io.tidemark.api.proto.TaskNameRequest;
 import io.tidemark.api.proto.TaskQueryGrpc;
 import io.tidemark.api.proto.TaskReference;
 import io.tidemark.api.proto.TaskStatus;
+import io.tidemark.api.proto.UpdateTaskRequest;
+import io.tidemark.api.proto.UpdateTaskResponse;
 import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.archive.storage.S3Settings;
 import io.tidemark.coordinator.context.StorageCache;
@@ -35,6 +37,7 @@ import io.tidemark.runtime.rpc.ChannelPool;
 import io.tidemark.runtime.rpc.RpcErrors;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -90,6 +93,21 @@ public final class TaskAdminClient implements AutoCloseable {
     Deadline deadline = createDeadline(timeout);
     return retryUntil(
         deadline, () -> createAdminStub(deadline, START_ATTEMPT_TIMEOUT).startTask(request));
+  }
+
+  /** Changes the settings that are present, in the same incarnation and without a new snapshot. */
+  @CanIgnoreReturnValue
+  public UpdateTaskResponse updateTask(
+      TaskName name,
+      Optional<Duration> retention,
+      Optional<Duration> flushInterval,
+      Duration timeout) {
+    Deadline deadline = createDeadline(timeout);
+    var request = UpdateTaskRequest.newBuilder().setTask(resolveTask(name, deadline));
+    retention.map(Duration::toMillis).ifPresent(request::setRetentionMillis);
+    flushInterval.map(Duration::toMillis).ifPresent(request::setFlushIntervalMillis);
+    return retryUntil(
+        deadline, () -> createAdminStub(deadline, ATTEMPT_TIMEOUT).updateTask(request.build()));
   }
 
   /** Stops publishing and uploading. The store retains the task's backlog. */

@@ -5,15 +5,13 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.proto.StartTaskRequest;
 import io.tidemark.archive.storage.StorageUrl;
+import io.tidemark.metadata.task.TaskSpec;
 import java.nio.file.Path;
 import java.time.Duration;
 
 /** The settings of a new task. Immutable. */
 public final class TaskOptions {
-  public static final Duration DEFAULT_FLUSH_INTERVAL = Duration.ofMillis(250);
-
-  private static final Duration LARGE_CLUSTER_FLUSH_INTERVAL = Duration.ofMillis(160);
-  private static final int MAX_SMALL_CLUSTER_NODE_COUNT = 16;
+  public static final Duration DEFAULT_FLUSH_INTERVAL = TaskSpec.DEFAULT_FLUSH_INTERVAL;
 
   private final StartTaskRequest request;
 
@@ -35,16 +33,6 @@ public final class TaskOptions {
                 .setFlushIntervalMillis(DEFAULT_FLUSH_INTERVAL.toMillis())
                 .setHasDefaultInterval(true))
         .withRanges(KeyRanges.ALL);
-  }
-
-  /**
-   * Returns the default flush interval of a busy cluster. A large one waits for the slowest of many
-   * groups, and needs a shorter interval for a lag of 1 s. See journal/one-second-lag.md.
-   */
-  public static Duration chooseFlushInterval(int nodeCount) {
-    return nodeCount > MAX_SMALL_CLUSTER_NODE_COUNT
-        ? LARGE_CLUSTER_FLUSH_INTERVAL
-        : DEFAULT_FLUSH_INTERVAL;
   }
 
   /** Sets the time of the base snapshot, which must be within the store's retained history. */

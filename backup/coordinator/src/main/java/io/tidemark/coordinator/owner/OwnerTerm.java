@@ -101,7 +101,7 @@ final class OwnerTerm implements AutoCloseable {
     Set<IncarnationId> suspendedTasks = heapMonitor.selectSuspendedTasks(registry);
     drivers.forEach(
         (incarnation, driver) -> {
-          if (registry.findTask(incarnation).isEmpty()
+          if (registry.findTask(incarnation).filter(driver::canRunTask).isEmpty()
               || driver.hasStaleHandle()
               || driver.isSuspended() != suspendedTasks.contains(incarnation)) {
             drivers.remove(incarnation);

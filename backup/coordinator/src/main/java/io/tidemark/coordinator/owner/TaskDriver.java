@@ -136,6 +136,11 @@ final class TaskDriver implements AutoCloseable {
     subscriptions.setNodes(newTask.isLive() && !isSuspended ? nodes : Set.of());
   }
 
+  /** Returns false if {@code newTask} has other intervals, which need a new driver. */
+  boolean canRunTask(TaskRecord newTask) {
+    return spec.hasSameIntervals(newTask.spec());
+  }
+
   /** Returns the highest checkpoint that this driver has seen in storage. */
   OptionalLong findPublishedTs() {
     return storedCheckpoint.map(Checkpoint::findCheckpointTs).orElse(OptionalLong.empty());

@@ -20,7 +20,8 @@ import java.util.stream.Stream;
  *
  * <p>Invariants: {@code retentionTs} is at most the published checkpoint of every live task. Until
  * a live task first publishes, both {@code retentionTs} and {@code gcTs} are at most its start
- * time. Neither decreases. No live task overlaps an active restore.
+ * time. Neither decreases. No live task overlaps an active restore, except the one that continues
+ * its backup, once all data is loaded.
  *
  * <p>Every transition is idempotent, returns an equal state if it changes nothing, and otherwise
  * increments {@code version}. A refusal throws {@link InvalidInputException}.
@@ -99,6 +100,30 @@ public record RegistryState(
     checkCapacity(spec.ranges());
     var task = new TaskRecord(spec, version + 1, TaskIntent.RUN, version + 1, null, spec.startTs());
     return withEntries(Stream.concat(tasks.stream(), Stream.of(task)).toList(), restores);
+  }
+
+  /**
+   * Adds the task that continues the backup of an active restore. The caller has checked that all
+   * data is loaded, and lets the ranges serve only afterward.
+   */
+  public RegistryState registerContinuation(String restoreId, TaskSpec spec) {
+    if (findRestore(restoreId).filter(RestoreReservation::isActive).isEmpty()) {
+      return this;
+    }
+    List<RestoreReservation> others =
+        restores.stream().filter(restore -> !restore.id().equals(restoreId)).toList();
+    return withEntries(
+        new RegistryState(version, retentionTs, gcTs, tasks, others).registerTask(spec).tasks,
+        restores);
+  }
+
+  /** Changes the settings of a live task. */
+  public RegistryState updateSpec(IncarnationId incarnation, UnaryOperator<TaskSpec> update) {
+    if (!listLiveIncarnations().contains(incarnation)) {
+      throw new InvalidInputException(
+          "incarnation %s has failed or been removed".formatted(incarnation));
+    }
+    return updateTask(incarnation, task -> task.withSpec(update.apply(task.spec())));
   }
 
   /** Records an intent. Removal is always accepted; pausing and resuming need a live task. */

@@ -47,6 +47,10 @@ public record TaskRecord(
     return new TaskRecord(spec, registryVersion, newIntent, version, newFailureReason, holdTs);
   }
 
+  TaskRecord withSpec(TaskSpec newSpec) {
+    return new TaskRecord(newSpec, registryVersion, intent, intentVersion, failureReason, holdTs);
+  }
+
   TaskRecord withHoldAtLeast(long checkpointTs) {
     return new TaskRecord(
         spec,

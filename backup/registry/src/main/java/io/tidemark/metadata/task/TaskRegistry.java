@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * Stores the {@link RegistryState} in one znode, which serializes all of its transitions. Each
@@ -180,5 +181,22 @@ public final class TaskRegistry {
   @CanIgnoreReturnValue
   public RegistryState finishRestore(String id, long endTs) {
     return document.updateValue(state -> state.finishRestore(id, endTs));
+  }
+
+  /**
+   * Registers nothing if the task has been registered and has ended: the ranges may have served.
+   */
+  @CanIgnoreReturnValue
+  public RegistryState registerContinuation(String restoreId, TaskSpec spec) {
+    return document.updateValue(
+        state ->
+            hasRecordedEnd(spec.incarnation())
+                ? state
+                : state.registerContinuation(restoreId, spec));
+  }
+
+  @CanIgnoreReturnValue
+  public RegistryState updateSpec(IncarnationId incarnation, UnaryOperator<TaskSpec> update) {
+    return document.updateValue(state -> state.updateSpec(incarnation, update));
   }
 }

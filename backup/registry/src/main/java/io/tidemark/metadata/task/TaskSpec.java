@@ -12,7 +12,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The settings of one incarnation, which never change.
+ * The settings of one incarnation. Only the intervals and the retention can change.
  *
  * @param storageUrl the storage root; the incarnation's objects are under {@code NAME/INCARNATION/}
  * @param retention the length of the restorable window, or null to keep everything
@@ -33,6 +33,11 @@ public record TaskSpec(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration idleFlushInterval) {
   public static final Duration MIN_FLUSH_INTERVAL = Duration.ofMillis(10);
   public static final Duration MAX_FLUSH_INTERVAL = Duration.ofHours(1);
+
+  public static final Duration DEFAULT_FLUSH_INTERVAL = Duration.ofMillis(250);
+  public static final Duration DEFAULT_IDLE_FLUSH_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration LARGE_CLUSTER_FLUSH_INTERVAL = Duration.ofMillis(160);
+  private static final int MAX_SMALL_CLUSTER_NODE_COUNT = 16;
 
   public TaskSpec {
     if (ranges.isEmpty()) {
@@ -61,6 +66,40 @@ public record TaskSpec(
       @Nullable String keysetPath) {
     this(
         name, incarnation, storageUrl, startTs, ranges, flushInterval, retention, keysetPath, null);
+  }
+
+  /**
+   * Returns the default flush interval of a busy cluster. A large one waits for the slowest of many
+   * groups, and needs a shorter interval for a lag of 1 s. See journal/one-second-lag.md.
+   */
+  public static Duration chooseFlushInterval(int nodeCount) {
+    return nodeCount > MAX_SMALL_CLUSTER_NODE_COUNT
+        ? LARGE_CLUSTER_FLUSH_INTERVAL
+        : DEFAULT_FLUSH_INTERVAL;
+  }
+
+  /** Sets an interval that applies whether or not the cluster has writes. */
+  public TaskSpec withFlushInterval(Duration newInterval) {
+    return new TaskSpec(
+        name, incarnation, storageUrl, startTs, ranges, newInterval, retention, keysetPath);
+  }
+
+  public TaskSpec withRetention(Duration newRetention) {
+    return new TaskSpec(
+        name,
+        incarnation,
+        storageUrl,
+        startTs,
+        ranges,
+        flushInterval,
+        newRetention,
+        keysetPath,
+        idleFlushInterval);
+  }
+
+  public boolean hasSameIntervals(TaskSpec other) {
+    return flushInterval.equals(other.flushInterval)
+        && Objects.equals(idleFlushInterval, other.idleFlushInterval);
   }
 
   /** Returns the longest time between two flushes of a healthy node. */

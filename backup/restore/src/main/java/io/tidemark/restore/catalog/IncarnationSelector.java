@@ -74,9 +74,12 @@ public record IncarnationSelector(
     return selectCandidate(_ -> summary -> summary.checkpointTs() != null);
   }
 
-  /** Selects the only incarnation that has not been deleted, for a command that ends one. */
+  /**
+   * Selects the only incarnation. A deleted one counts, so a repeated deletion never selects
+   * another.
+   */
   public BackupLayout selectOnly() {
-    return selectCandidate(_ -> summary -> !summary.deleted());
+    return selectCandidate(_ -> _ -> true);
   }
 
   /**

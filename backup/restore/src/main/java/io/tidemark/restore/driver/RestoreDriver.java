@@ -82,6 +82,7 @@ public final class RestoreDriver implements AutoCloseable {
   public RestoreResult runRestore(
       ObjectStore store, RestoreRequest request, RestoreListener listener) {
     Optional<UnfinishedRestore> resumed = findResumable(store, request);
+    resumed.ifPresent(restore -> restore.checkContinuation(request.continuesBackup()));
     if (resumed.filter(UnfinishedRestore::isCommitting).isPresent()) {
       return commitRestore(resumed.get(), listener);
     }
@@ -109,12 +110,21 @@ public final class RestoreDriver implements AutoCloseable {
       Optional<UnfinishedRestore> resumed,
       RestoreListener listener) {
     RestoreReservation restore =
-        resumed.map(UnfinishedRestore::reservation).orElseGet(() -> planRestore(point));
+        resumed.map(UnfinishedRestore::reservation).orElseGet(() -> planRestore(point, request));
     if (resumed.isEmpty()) {
-      registry.addRestore(restore, RestoreState.createInitial(request));
+      registry.addRestore(
+          restore,
+          RestoreState.createInitial(
+              request,
+              request.continuesBackup()
+                  ? Continuation.planChild(point.backup(), request.location())
+                  : null));
     }
     RestoreState state;
     try {
+      new UnfinishedRestore(restore, registry.readState(restore.id()))
+          .findContinuation()
+          .ifPresent(child -> child.pinBase(point, restore, cluster.metadata().getClusterId()));
       state =
           retryRead(
               point,
@@ -140,14 +150,19 @@ public final class RestoreDriver implements AutoCloseable {
       TaskName task,
       Optional<IncarnationId> incarnation,
       RecoveryTarget target,
-      KeyRanges ranges) {
+      KeyRanges ranges,
+      boolean continuesBackup) {
     return registry.listUnfinishedRestores().stream()
         .filter(UnfinishedRestore::isCommitting)
         .filter(restore -> restore.hasSource(storageUrl, task, incarnation))
         .filter(restore -> restore.hasRanges(ranges) && restore.hasTarget(target))
         .findFirst()
         .map(RestoreDriver::logResumption)
-        .map(restore -> commitRestore(restore, RestoreListener.NONE));
+        .map(
+            restore -> {
+              restore.checkContinuation(continuesBackup);
+              return commitRestore(restore, RestoreListener.NONE);
+            });
   }
 
   /** Checks, reads and merges exactly as a new restore would, but changes nothing in the target. */
@@ -163,7 +178,7 @@ public final class RestoreDriver implements AutoCloseable {
 
   private RestoreResult runDryRun(
       RecoveryPoint point, RestoreRequest request, RestoreListener listener) {
-    KeyRanges ranges = planRestore(point).ranges();
+    KeyRanges ranges = planRestore(point, request).ranges();
     return retryRead(
         point,
         backup -> {
@@ -190,7 +205,7 @@ public final class RestoreDriver implements AutoCloseable {
 
   /**
    * Erases the unfinished restores of {@code task} that overlap {@code ranges}, and returns their
-   * number. It does not access the backup's storage.
+   * number. It succeeds without the backup's storage.
    */
   @CanIgnoreReturnValue
   public int abortRestores(TaskName task, Optional<IncarnationId> incarnation, KeyRanges ranges) {
@@ -215,16 +230,37 @@ public final class RestoreDriver implements AutoCloseable {
   private RestoreResult commitRestore(UnfinishedRestore loaded, RestoreListener listener) {
     RestoreReservation restore = loaded.reservation();
     listener.onProgress(Stage.COMMITTING, 0);
-    RETRY_POLICY.runWithRetries(
-        () -> {
-          cluster.commitRestore(restore);
-          registry.finishRestore(restore.id(), cluster.target().fetchTimestamp());
-        });
+    Failsafe.with(RETRY_POLICY)
+        .run(
+            () -> {
+              cluster.commitRestore(restore, startTs -> registerChild(loaded, startTs));
+              registry.finishRestore(restore.id(), cluster.target().fetchTimestamp());
+            });
     return new RestoreResult(
         restore.source(),
         restore.restoredTs(),
         loaded.state().loadedChecksum(),
-        loaded.state().totals());
+        loaded.state().totals(),
+        loaded.findContinuation().map(Continuation::child));
+  }
+
+  private void registerChild(UnfinishedRestore loaded, long startTs) {
+    RestoreReservation restore = loaded.reservation();
+    loaded
+        .findContinuation()
+        .map(child -> child.createSpec(restore.ranges(), startTs, cluster.countNodes()))
+        .ifPresent(spec -> registry.registerContinuation(restore.id(), spec));
+  }
+
+  private static void closeChild(Continuation continuation) {
+    try {
+      continuation.closeChild();
+    } catch (TidemarkException e) {
+      logger.warn(
+          "The backup may keep a pin until you run 'tidemark backup close --incarnation {}': {}",
+          continuation.child(),
+          e.getMessage());
+    }
   }
 
   private void abortRestore(RestoreReservation restore) {
@@ -237,6 +273,7 @@ public final class RestoreDriver implements AutoCloseable {
               .formatted(aborted.formatResumeOptions()));
     }
     cluster.abortRestore(restore.id());
+    aborted.findContinuation().ifPresent(RestoreDriver::closeChild);
     registry.finishRestore(restore.id(), cluster.target().fetchTimestamp());
   }
 
@@ -265,7 +302,11 @@ public final class RestoreDriver implements AutoCloseable {
     return RETRY_POLICY.callWithRetries(() -> point.backup().readWithCurrentWindow(read));
   }
 
-  private RestoreReservation planRestore(RecoveryPoint point) {
+  private RestoreReservation planRestore(RecoveryPoint point, RestoreRequest request) {
+    if (request.continuesBackup()) {
+      Continuation.checkBase(point);
+      registry.checkNameUnused(request.location().layout().task());
+    }
     var restore =
         new RestoreReservation(
             UUID.randomUUID().toString(),

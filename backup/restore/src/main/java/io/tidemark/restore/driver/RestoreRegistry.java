@@ -2,10 +2,12 @@ package io.tidemark.restore.driver;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.RestoreReservation;
 import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.metadata.zookeeper.Document;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +56,18 @@ final class RestoreRegistry {
   /** Throws {@link InvalidInputException} if a task or another restore excludes {@code restore}. */
   void checkReservable(RestoreReservation restore) {
     var _ = tasks.readState().reserveRestore(restore);
+  }
+
+  /** Throws {@link InvalidInputException} if the target has a task with {@code name}. */
+  void checkNameUnused(TaskName name) {
+    if (tasks.readState().findTask(name).isPresent()) {
+      throw new InvalidInputException(
+          "cannot continue the backup: the target already has a task '%s'".formatted(name));
+    }
+  }
+
+  void registerContinuation(String restoreId, TaskSpec spec) {
+    tasks.registerContinuation(restoreId, spec);
   }
 
   void addRestore(RestoreReservation restore, RestoreState initialState) {

@@ -8,5 +8,12 @@ import io.tidemark.restore.read.RecoveryTarget;
  * What to restore.
  *
  * @param ranges all keys for the task's ranges, or else ranges within those
+ * @param continuesBackup whether the target then backs the ranges up as a child of the restored
+ *     incarnation
  */
-public record RestoreRequest(BackupLocation location, RecoveryTarget target, KeyRanges ranges) {}
+public record RestoreRequest(
+    BackupLocation location, RecoveryTarget target, KeyRanges ranges, boolean continuesBackup) {
+  public RestoreRequest(BackupLocation location, RecoveryTarget target, KeyRanges ranges) {
+    this(location, target, ranges, /* continuesBackup= */ false);
+  }
+}

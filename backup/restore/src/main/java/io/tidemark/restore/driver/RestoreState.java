@@ -32,13 +32,15 @@ record RestoreState(
    *
    * @param storageUrl null if release 0.4.0 or an earlier one began the restore
    * @param targetKind how the restored time was chosen; null in the same case
+   * @param continuation null unless the restore continues its backup
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Scope(
       TaskName task,
       boolean isWholeTask,
       @Nullable String storageUrl,
-      @Nullable TargetKind targetKind) {}
+      @Nullable TargetKind targetKind,
+      @Nullable Continuation continuation) {}
 
   enum TargetKind {
     TIME,
@@ -62,13 +64,14 @@ record RestoreState(
     ABORTING
   }
 
-  static RestoreState createInitial(RestoreRequest request) {
+  static RestoreState createInitial(RestoreRequest request, @Nullable Continuation continuation) {
     var scope =
         new Scope(
             request.location().layout().task(),
             request.ranges().equals(KeyRanges.ALL),
             request.location().storageUrl(),
-            TargetKind.fromTarget(request.target()));
+            TargetKind.fromTarget(request.target()),
+            continuation);
     return new RestoreState(
         scope, Phase.READING, KeyRanges.of(), StateChecksum.EMPTY, ScanTotals.EMPTY);
   }

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 
 /** The steps of a restore that involve all groups or nodes of the target. Each is idempotent. */
@@ -122,11 +123,17 @@ record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool 
     return routes;
   }
 
-  void commitRestore(RestoreReservation restore) {
+  int countNodes() {
+    return metadata.getMembership().readMembers(MemberRole.NODE).size();
+  }
+
+  /** Passes {@code beforeServing} a time after the restored one, and then lets the ranges serve. */
+  void commitRestore(RestoreReservation restore, LongConsumer beforeServing) {
     // Otherwise a new write could get a lower timestamp than the restored version that it replaces.
     pollUntil(
         "the target's clock is behind the restored time",
         () -> target.fetchTimestamp() > restore.restoredTs());
+    beforeServing.accept(target.fetchTimestamp());
     // A transaction that saw the empty ranges began before they were fenced, and so before endTs.
     long endTs = target.fetchTimestamp();
     forEachGroup(group -> target.commitRestore(restore.id(), group, endTs));

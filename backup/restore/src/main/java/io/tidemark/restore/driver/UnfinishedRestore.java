@@ -1,6 +1,7 @@
 package io.tidemark.restore.driver;
 
 import io.tidemark.api.IncarnationId;
+import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
 import io.tidemark.metadata.task.RestoreReservation;
@@ -45,5 +46,18 @@ record UnfinishedRestore(RestoreReservation reservation, RestoreState state) {
   /** Returns the options with which the restore command continues this restore. */
   String formatResumeOptions() {
     return "--incarnation %s --to %d".formatted(reservation.source(), reservation.restoredTs());
+  }
+
+  Optional<Continuation> findContinuation() {
+    return Optional.ofNullable(state.scope().continuation());
+  }
+
+  /** Throws {@link InvalidInputException} if a command asks for a child that was not planned. */
+  void checkContinuation(boolean isRequested) {
+    if (isRequested && findContinuation().isEmpty()) {
+      throw new InvalidInputException(
+          "the restore in progress was started without --continue-backup; resume it without that option and then start a task"
+              + (isCommitting() ? "" : ", or erase it with --abort"));
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.restore.maintenance;
 
+import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
@@ -11,9 +12,13 @@ import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.Descendants;
 import java.util.List;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Adds and removes the pins with which continued incarnations keep their parents' data. */
 public final class Pins {
+  private static final Logger logger = LoggerFactory.getLogger(Pins.class);
+
   private Pins() {}
 
   /**
@@ -31,9 +36,16 @@ public final class Pins {
    * Removes the pin of {@code child} from its parent, if it has one that it can never need again.
    */
   static void releasePin(ObjectStore store, TaskDescriptor child) {
-    child
-        .parent()
-        .ifPresent(link -> releasePins(store, new BackupLayout(child.name(), link.incarnation())));
+    try {
+      child
+          .parent()
+          .ifPresent(
+              link -> releasePins(store, new BackupLayout(child.name(), link.incarnation())));
+    } catch (DamagedBackupException e) {
+      // A repair of the parent's window keeps only the pins that are needed.
+      logger.warn(
+          "Cannot release the pin of incarnation {}: {}", child.incarnation(), e.getMessage());
+    }
   }
 
   /** Removes each pin of {@code parent} whose child can never need it again. */

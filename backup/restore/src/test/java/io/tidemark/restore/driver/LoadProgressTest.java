@@ -24,7 +24,8 @@ class LoadProgressTest {
           new RestoreRequest(
               new BackupLocation("file:///backup", TestBackup.LAYOUT, null),
               new RecoveryTarget.Latest(),
-              KeyRanges.ALL));
+              KeyRanges.ALL),
+          null);
 
   /** Each attempt loads the first 200 remaining ranges in random order, but omits 40 of them. */
   @Test

@@ -21,7 +21,8 @@ class RestoreStateTest {
               new RestoreRequest(
                   new BackupLocation("file:///backup", TestBackup.LAYOUT, null),
                   new RecoveryTarget.Latest(),
-                  KeyRanges.ALL))
+                  KeyRanges.ALL),
+              null)
           .beginLoading(TOTALS);
 
   @Test

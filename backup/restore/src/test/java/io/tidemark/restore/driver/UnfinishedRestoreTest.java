@@ -51,7 +51,7 @@ class UnfinishedRestoreTest {
 
   @Test
   void restoreOfAnEarlierReleaseNeedsItsTimeAndKeepsItsFormat() {
-    var scope = new RestoreState.Scope(TASK, true, null, null);
+    var scope = new RestoreState.Scope(TASK, true, null, null, null);
     RestoreState state = beginRestore(RESTORED_TIME).state();
     var restore =
         new UnfinishedRestore(
@@ -73,6 +73,6 @@ class UnfinishedRestoreTest {
     var location = new BackupLocation(URL, TestBackup.LAYOUT, null);
     return new UnfinishedRestore(
         RESERVATION,
-        RestoreState.createInitial(new RestoreRequest(location, target, KeyRanges.ALL)));
+        RestoreState.createInitial(new RestoreRequest(location, target, KeyRanges.ALL), null));
   }
 }

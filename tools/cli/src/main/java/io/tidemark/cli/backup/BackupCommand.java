@@ -20,5 +20,7 @@ import picocli.CommandLine.Command;
       BackupCompactCommand.class,
       BackupTruncateCommand.class,
       BackupRepairCommand.class,
+      BackupCloseCommand.class,
+      BackupDeleteCommand.class,
     })
 public final class BackupCommand {}

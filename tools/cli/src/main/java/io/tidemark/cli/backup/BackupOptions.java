@@ -6,8 +6,10 @@ import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.BackupLocation;
+import io.tidemark.restore.catalog.HistoryPeriod;
 import io.tidemark.restore.catalog.IncarnationSelector;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,22 @@ public final class BackupOptions extends StorageOption {
   /** Opens the only published incarnation, or the one that the operator chose. */
   Backup openBackup(ObjectStore store) {
     return openBackup(store, OptionalLong.empty(), OptionalLong.empty());
+  }
+
+  /** As {@link #openBackup(ObjectStore)}, but never chooses between a parent and its child. */
+  Backup openOnlyBackup(ObjectStore store) {
+    return Backup.open(
+        store, createSelector(store).selectOnlyPublished(), Encryption.load(keysetFile));
+  }
+
+  /**
+   * Lists the periods up to {@code toTs}. They include ancestors unless the operator chose an
+   * incarnation.
+   */
+  List<HistoryPeriod> listPeriods(Backup backup, OptionalLong fromTs, long toTs) {
+    return incarnation == null
+        ? HistoryPeriod.listPeriods(backup, fromTs, toTs)
+        : List.of(new HistoryPeriod(backup, fromTs.orElse(backup.getEarliestTs()), toTs));
   }
 
   /** Opens the incarnation of the period from {@code fromTs} to {@code toTs}. */

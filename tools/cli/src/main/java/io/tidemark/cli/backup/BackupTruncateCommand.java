@@ -49,7 +49,7 @@ final class BackupTruncateCommand extends MaintenanceCommand {
   protected void execute() {
     try (ObjectStore store = backupOptions.openStore()) {
       // The time never selects the incarnation: a typo in it must not truncate a different one.
-      Backup backup = backupOptions.openBackup(store);
+      Backup backup = backupOptions.openOnlyBackup(store);
       BackupMaintainer maintainer = maintenanceOptions.createMaintainer();
       TruncationPlan plan = maintainer.planTruncation(backup, beforeTs);
       if (isConfirmed) {

@@ -3,6 +3,7 @@ package io.tidemark.cli.backup;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
+import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.source.BatchTarget;
@@ -51,7 +52,8 @@ public final class RestoreCommand extends BaseCommand {
       long logicalBytes,
       long objectCount,
       double elapsedSeconds,
-      boolean dryRun) {}
+      boolean dryRun,
+      @Nullable String childIncarnation) {}
 
   private record AdapterResult(
       String incarnation,
@@ -96,6 +98,12 @@ public final class RestoreCommand extends BaseCommand {
       description =
           "Check the target, read and prove the backup and print the checksum, but change nothing.")
   private boolean dryRun;
+
+  @Option(
+      names = "--continue-backup",
+      description =
+          "Also back up the target, from before its first write, as a child of the restored incarnation. It takes no base snapshot, and writes to the backup's storage. Omit it in a drill.")
+  private boolean continuesBackup;
 
   @Option(
       names = "--abort",
@@ -193,7 +201,8 @@ public final class RestoreCommand extends BaseCommand {
                 backupOptions.getTask(),
                 backupOptions.getIncarnation(),
                 recoveryTarget,
-                ranges);
+                ranges,
+                continuesBackup);
     RestoreResult restored = finished.orElseGet(() -> loadBackup(driver, recoveryTarget, ranges));
     if (!dryRun) {
       backupOptions.recordCommand(
@@ -217,18 +226,23 @@ public final class RestoreCommand extends BaseCommand {
             totals.logicalBytes(),
             totals.objectCount(),
             stopwatch.elapsed().toMillis() / 1e3,
-            dryRun);
+            dryRun,
+            restored.child().map(IncarnationId::value).orElse(null));
     printResult(
         result,
         "%s %,d keys at %s from %,d records in %.1f s.%nIncarnation: %s%nChecksum: %s"
-            .formatted(
-                dryRun ? "Would restore" : "Restored",
-                result.keyCount(),
-                Timestamps.format(result.restoredTs()),
-                result.recordCount(),
-                result.elapsedSeconds(),
-                result.incarnation(),
-                result.checksum()));
+                .formatted(
+                    dryRun ? "Would restore" : "Restored",
+                    result.keyCount(),
+                    Timestamps.format(result.restoredTs()),
+                    result.recordCount(),
+                    result.elapsedSeconds(),
+                    result.incarnation(),
+                    result.checksum())
+            + restored
+                .child()
+                .map(child -> "\nThe backup continues as incarnation " + child + ".")
+                .orElse(""));
   }
 
   private RestoreResult loadBackup(
@@ -239,7 +253,8 @@ public final class RestoreCommand extends BaseCommand {
           new RestoreRequest(
               backupOptions.selectLocation(store, recoveryTarget.findTimestamp()),
               recoveryTarget,
-              ranges);
+              ranges,
+              continuesBackup);
       RestoreResult restored =
           dryRun
               ? driver.runDryRun(store, request, progress)

@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       TaskStatusCommand.class,
       TaskListCommand.class,
       TaskWaitCommand.class,
+      TaskUpdateCommand.class,
       TaskPauseCommand.class,
       TaskResumeCommand.class,
       TaskRemoveCommand.class

@@ -1,0 +1,122 @@
+package io.tidemark.restore.driver;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.TaskName;
+import io.tidemark.api.Timestamps;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.CheckpointState;
+import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.checkpoint.ParentLink;
+import io.tidemark.archive.checkpoint.TaskDescriptor;
+import io.tidemark.archive.keys.KeyRecordStore;
+import io.tidemark.archive.storage.ConditionalWriteProbe;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.metadata.task.RestoreReservation;
+import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.BackupCatalog;
+import io.tidemark.restore.catalog.BackupLocation;
+import io.tidemark.restore.maintenance.IncarnationEnd;
+import io.tidemark.restore.maintenance.Pins;
+import io.tidemark.restore.read.RecoveryPoint;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The child incarnation with which a restore continues its backup. Each step is idempotent.
+ *
+ * @param retention the parent's, or null to keep everything
+ * @param keysetPath null for no encryption
+ */
+record Continuation(
+    IncarnationId child,
+    String storageUrl,
+    TaskName task,
+    @Nullable Duration retention,
+    @Nullable String keysetPath) {
+  /** Chooses the settings of a new child of {@code parent}. */
+  static Continuation planChild(Backup parent, BackupLocation location) {
+    TaskDescriptor task = parent.checkpoint().task();
+    return new Continuation(
+        IncarnationId.generate(),
+        location.storageUrl(),
+        location.layout().task(),
+        task.retention().orElse(null),
+        task.encrypted() ? requireNonNull(location.keysetFile()).toString() : null);
+  }
+
+  /** Throws {@link InvalidInputException} unless a child could read {@code point} as its base. */
+  static void checkBase(RecoveryPoint point) {
+    if (point.backup().isWindowPinned()) {
+      throw new InvalidInputException(
+          "cannot continue the backup: %s is provable only around damaged objects; restore without --continue-backup, and then start a new task"
+              .formatted(Timestamps.format(point.timestamp())));
+    }
+  }
+
+  /** Creates the child's checkpoint object, and then pins the restored time in the parent. */
+  void pinBase(RecoveryPoint point, RestoreReservation restore, String clusterId) {
+    checkBase(point);
+    Backup parent = point.backup();
+    ObjectStore store = parent.store();
+    BackupLayout layout = new BackupLayout(task, child);
+    ConditionalWriteProbe.checkStorage(store, layout.getRootDirectory());
+    if (keysetPath != null) {
+      new KeyRecordStore(store, layout)
+          .createRecord(parent.encryption().findKeyset().orElseThrow());
+    }
+    var link =
+        new ParentLink(
+            restore.source(),
+            restore.restoredTs(),
+            restore.ranges().equals(parent.readTaskRanges()));
+    Checkpoint checkpoint =
+        new CheckpointStore(store, layout)
+            .createCheckpoint(
+                new TaskDescriptor(
+                    task,
+                    child,
+                    clusterId,
+                    restore.restoredTs() + 1,
+                    Optional.ofNullable(retention),
+                    keysetPath != null,
+                    Optional.of(link)));
+    if (checkpoint.getState() == CheckpointState.REMOVED) {
+      throw new InvalidInputException(
+          "incarnation %s, which was to continue the backup, has been closed; run the restore with --abort, and then again"
+              .formatted(child));
+    }
+    Pins.addPin(parent, child, restore.restoredTs());
+  }
+
+  TaskSpec createSpec(KeyRanges ranges, long startTs, int nodeCount) {
+    return new TaskSpec(
+        task,
+        child,
+        storageUrl,
+        startTs,
+        ranges,
+        TaskSpec.chooseFlushInterval(nodeCount),
+        retention,
+        keysetPath,
+        TaskSpec.DEFAULT_IDLE_FLUSH_INTERVAL);
+  }
+
+  /** Closes the child of an aborted restore, which releases its pin. */
+  void closeChild() {
+    var layout = new BackupLayout(task, child);
+    try (ObjectStore store = ObjectStores.open(storageUrl)) {
+      if (store.containsObject(layout.getCheckpointName())) {
+        new IncarnationEnd(store, layout)
+            .closeIncarnation(new BackupCatalog(store).readCheckpoint(layout));
+      }
+    }
+  }
+}
