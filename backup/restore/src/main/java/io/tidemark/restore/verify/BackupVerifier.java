@@ -33,8 +33,9 @@ public final class BackupVerifier {
   }
 
   /**
-   * Verifies what follows {@code position}. The period of the result starts later than requested if
-   * retention has overtaken the verification.
+   * Verifies what follows {@code position}. If retention overtakes the verification, a request
+   * without {@code fromTs} continues from the new earliest time, and one whose {@code fromTs} has
+   * expired fails.
    *
    * @param totals what has been read before {@code position}
    * @param listener receives each advance, on the calling thread
@@ -70,6 +71,7 @@ public final class BackupVerifier {
   }
 
   private VerificationProgress dropExpiredTimes(Backup current, VerificationProgress progress) {
+    request.fromTs().ifPresent(current::checkTimestamp);
     long toTs =
         request.toTs().isEmpty() && progress.toTs() < current.getEarliestTs()
             ? current.getCheckpointTs()

@@ -79,9 +79,7 @@ class VerificationTest extends MaintenanceFixture {
     assertThatThrownBy(() -> createVerifier(FULL.withToTs(getTimestamp(5))).verifyBackup(stale))
         .isInstanceOf(InvalidInputException.class)
         .hasMessageContaining("outside the restorable window");
-    assertThatThrownBy(
-            () ->
-                createVerifier(FULL.withFromTs(getTimestamp(5))).verifyBackup(source.openBackup()))
+    assertThatThrownBy(() -> createVerifier(FULL.withFromTs(getTimestamp(5))).verifyBackup(stale))
         .hasMessageContaining("outside the restorable window");
     assertThat(createVerifier(FULL).verifyBackup(stale).fromTs()).isEqualTo(getTimestamp(20));
   }
