@@ -1,5 +1,7 @@
 package io.tidemark.agent;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.RateLimiter;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.tidemark.agent.check.ViolationLatch;
@@ -80,7 +82,7 @@ final class TaskAgent implements AutoCloseable {
 
   /** Returns false if {@code newTask} has other intervals, which need a new agent. */
   boolean canRunTask(TaskRecord newTask) {
-    return task.get().spec().hasSameIntervals(newTask.spec());
+    return requireNonNull(task.get()).spec().hasSameIntervals(newTask.spec());
   }
 
   /** Applies a newer record of the same incarnation. */

@@ -54,6 +54,15 @@ public record BackupCopier(
   /** Runs one round. Throws {@link UnavailableException} if a concurrent round has overtaken it. */
   public Result copyBackup(ObjectStore sourceStore, BackupLayout layout, Encryption encryption) {
     var copied = new AtomicReference<>(new Usage(0, 0));
+    Backup copy = copyIncarnation(sourceStore, layout, encryption, copied);
+    return new Result(copy, requireNonNull(copied.get()));
+  }
+
+  private Backup copyIncarnation(
+      ObjectStore sourceStore,
+      BackupLayout layout,
+      Encryption encryption,
+      AtomicReference<Usage> copied) {
     // Read before the source, so that a lower checkpoint there is never the effect of a race.
     StoredObject stored =
         destination
@@ -64,10 +73,17 @@ public record BackupCopier(
           "the destination holds the original of incarnation %s, not a copy; choose another --destination"
               .formatted(layout.incarnation()));
     }
-    Backup copy =
-        Backup.open(sourceStore, layout, encryption)
-            .readWithCurrentWindow(source -> extendCopy(source, stored, copied));
-    return new Result(copy, requireNonNull(copied.get()));
+    return Backup.open(sourceStore, layout, encryption)
+        .readWithCurrentWindow(source -> extendCopy(source, stored, copied));
+  }
+
+  /** Copies the ancestors that {@code child} reads, and pins its base in the parent's copy. */
+  private void copyAncestors(Backup child, AtomicReference<Usage> copied) {
+    Backup parentCopy =
+        new BackupCopier(destination, Optional.empty(), schedule, resources)
+            .copyIncarnation(
+                child.store(), child.openParent().layout(), child.encryption(), copied);
+    Pins.addPin(parentCopy, child.layout().incarnation(), child.getParentLink().restoredTs());
   }
 
   /** Applies the copy's retention, and deletes what the copy's own window has replaced. */
@@ -103,6 +119,9 @@ public record BackupCopier(
             .map(base -> CopyTransitions.extendWindow(base, source.window()))
             .orElseGet(() -> CopyTransitions.createWindow(source.window()));
     CopyTransitions.checkContinuity(window, source.window());
+    if (current.isEmpty() && source.dependsOnParent()) {
+      copyAncestors(source, copied);
+    }
     Backup staged =
         new Backup(destination, layout, source.encryption(), next, window).pinWindow(window);
     var objects = new ObjectCopier(source, staged, copied);

@@ -9,6 +9,7 @@ import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.option.RangeOptions;
 import io.tidemark.cli.option.TimestampConverter;
+import io.tidemark.restore.catalog.HistoryPeriod;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
@@ -118,31 +119,33 @@ final class BackupChangesCommand extends BaseCommand {
   }
 
   private void exportChanges(RecoveryPoint point) {
-    printProgress(
-        "Listing the writes of incarnation %s up to %s"
-            .formatted(
-                point.backup().layout().incarnation(), Timestamps.format(point.timestamp())));
+    List<HistoryPeriod> periods =
+        backupOptions.listPeriods(point.backup(), fromTs, point.timestamp());
     if (countInterval == null) {
-      readChanges(point, change -> printJsonLine(formatWrite(change)));
+      periods.forEach(
+          period ->
+              readChanges(period, point.ranges(), change -> printJsonLine(formatWrite(change))));
     } else {
       var counter = new ChangeCounter(countInterval, this::printJsonLine);
-      readChanges(point, counter::addChange);
+      periods.forEach(period -> readChanges(period, point.ranges(), counter::addChange));
       counter.finishInterval();
     }
   }
 
-  private void readChanges(RecoveryPoint point, Consumer<Change> consumer) {
-    var reader = new BackupReader(point.backup(), temporaryDirectory.getResources());
-    long afterTs = fromTs.orElse(point.backup().getEarliestTs());
+  private void readChanges(HistoryPeriod period, KeyRanges ranges, Consumer<Change> consumer) {
+    printProgress(
+        "Listing the writes of incarnation %s up to %s"
+            .formatted(period.backup().layout().incarnation(), Timestamps.format(period.toTs())));
+    var reader = new BackupReader(period.backup(), temporaryDirectory.getResources());
     if (printsPreviousValues) {
       reader.exportChangesWithPreviousValues(
-          afterTs,
-          point.timestamp(),
-          point.ranges(),
+          period.fromTs(),
+          period.toTs(),
+          ranges,
           (change, previous) ->
               printJsonLine(new Replacement(formatWrite(change), formatValue(previous))));
     } else {
-      reader.exportChanges(afterTs, point.timestamp(), point.ranges(), consumer);
+      reader.exportChanges(period.fromTs(), period.toTs(), ranges, consumer);
     }
   }
 

@@ -4,11 +4,15 @@ import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.window.DamageReports;
 import io.tidemark.archive.window.StoredVerification;
 import io.tidemark.cli.command.BaseCommand;
+import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.BackupCatalog;
+import io.tidemark.restore.catalog.BackupSummary;
+import io.tidemark.restore.catalog.DeletedBackupException;
 import io.tidemark.runtime.text.Durations;
 import io.tidemark.runtime.text.JsonTimestamp;
 import java.time.Duration;
@@ -53,14 +57,36 @@ final class BackupCheckCommand extends BaseCommand {
     try (ObjectStore store = backupOptions.openStore()) {
       BackupLayout layout = backupOptions.createSelector(store).selectActive();
       var catalog = new BackupCatalog(store);
+      BackupSummary summary = catalog.summarizeBackup(layout);
       Optional<String> damage =
-          Optional.ofNullable(catalog.summarizeBackup(layout).damage())
-              .or(new DamageReports(store, layout)::describeDamage);
+          Optional.ofNullable(summary.damage())
+              .or(new DamageReports(store, layout)::describeDamage)
+              .or(
+                  () ->
+                      summary.checkpointTs() == null
+                          ? Optional.empty()
+                          : findAncestorDamage(store, layout));
+      if (summary.deleted()) {
+        throw new DeletedBackupException(layout);
+      }
       checkBackup(
           layout,
           catalog.readCheckpoint(layout).findCheckpointTs(),
           new StoredVerification(store, layout).readVerifiedTs(),
           damage);
+    }
+  }
+
+  /** Opens the checkpoint and the window of each ancestor that a restore would read. */
+  private static Optional<String> findAncestorDamage(ObjectStore store, BackupLayout layout) {
+    try {
+      Backup backup = Backup.open(store, layout, Encryption.NONE);
+      while (backup.dependsOnParent()) {
+        backup = backup.openParent();
+      }
+      return Optional.empty();
+    } catch (DamagedBackupException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
     }
   }
 

@@ -8,6 +8,7 @@ import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.option.RangeOptions;
 import io.tidemark.cli.option.TimestampConverter;
 import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.HistoryPeriod;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.scan.ScanTotals;
 import io.tidemark.restore.verify.BackupVerifier;
@@ -19,8 +20,12 @@ import io.tidemark.runtime.text.JsonTimestamp;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,7 +52,13 @@ final class BackupVerifyCommand extends BaseCommand {
       long objectCount,
       long recordCount,
       long logicalBytes,
-      @Nullable String checksum) {}
+      @Nullable String checksum,
+      List<VerifiedPeriod> periods) {}
+
+  private record VerifiedPeriod(
+      String incarnation, @JsonTimestamp long fromTs, @JsonTimestamp long toTs) {}
+
+  private record VerifiedHistory(List<VerifiedPeriod> periods, ScanTotals totals) {}
 
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
 
@@ -104,25 +115,27 @@ final class BackupVerifyCommand extends BaseCommand {
             shard);
     try (ObjectStore store = backupOptions.openStore()) {
       Backup backup = backupOptions.openBackup(store, request.fromTs(), request.toTs());
-      VerificationProgress result = verifyBackup(backup, request);
+      VerifiedHistory result = verifyHistory(backup, request);
+      long toTs = result.periods().getLast().toTs();
       String incarnation = backup.layout().incarnation().value();
       ScanTotals totals = result.totals();
-      Optional<String> checksum = computeChecksum(backup, result.toTs());
+      Optional<String> checksum = computeChecksum(backup, toTs);
       String description =
-          describeResult(incarnation, result)
+          describeResult(result)
               + checksum.map(value -> " Checksum at the last time: " + value).orElse("");
       printResult(
           new Result(
               backup.layout().task().value(),
               incarnation,
-              result.fromTs(),
-              result.toTs(),
+              result.periods().getFirst().fromTs(),
+              toTs,
               request.depth(),
               shard.toString(),
               totals.objectCount(),
               totals.recordCount(),
               totals.logicalBytes(),
-              checksum.orElse(null)),
+              checksum.orElse(null),
+              result.periods()),
           description);
     }
   }
@@ -140,33 +153,82 @@ final class BackupVerifyCommand extends BaseCommand {
             .toString());
   }
 
-  private VerificationProgress verifyBackup(Backup backup, VerificationRequest request)
+  /**
+   * Verifies the periods of the ancestors that the request includes, and then that of {@code
+   * backup}.
+   */
+  private VerifiedHistory verifyHistory(Backup backup, VerificationRequest request)
       throws IOException {
+    List<HistoryPeriod> periods =
+        backupOptions.listPeriods(
+            backup, request.fromTs(), request.toTs().orElse(backup.getCheckpointTs()));
+    long fromTs = periods.getFirst().fromTs();
     Optional<VerificationProgressFile> file =
         progressPath.map(
             path ->
-                new VerificationProgressFile(path, backupOptions.getStorageUrl(), backup, request));
-    Optional<VerificationProgress> saved = file.flatMap(VerificationProgressFile::readProgress);
+                new VerificationProgressFile(
+                    path, backupOptions.getStorageUrl(), backup, request.withFromTs(fromTs)));
+    Optional<VerificationProgress> saved =
+        file.flatMap(VerificationProgressFile::readProgress)
+            // A position in an ancestor before the first period does not apply to any of them.
+            .filter(
+                progress ->
+                    progress.toTs() >= periods.getFirst().backup().checkpoint().task().startTs());
     saved.ifPresent(progress -> printProgress("Resuming. " + describeProgress(progress)));
-    Stopwatch sinceReport = Stopwatch.createUnstarted();
-    VerificationProgress result =
-        new BackupVerifier(request, temporaryDirectory.getResources())
-            .verifyBackup(
-                backup,
-                saved.map(VerificationProgress::position).orElse(VerificationPosition.START),
-                saved.map(VerificationProgress::totals).orElse(ScanTotals.EMPTY),
-                progress -> {
-                  if (!sinceReport.isRunning()
-                      || sinceReport.elapsed().compareTo(REPORT_INTERVAL) >= 0) {
-                    sinceReport.reset().start();
-                    file.ifPresent(target -> target.saveProgress(progress));
-                    printProgress(describeProgress(progress));
-                  }
-                });
+    int resumedIndex = saved.map(progress -> findPeriodIndex(periods, progress.toTs())).orElse(0);
+    VerificationPosition position =
+        saved.map(VerificationProgress::position).orElse(VerificationPosition.START);
+    ScanTotals totals = saved.map(VerificationProgress::totals).orElse(ScanTotals.EMPTY);
+
+    List<VerifiedPeriod> verified = new ArrayList<>();
+    for (int index = 0; index < periods.size(); index++) {
+      HistoryPeriod period = periods.get(index);
+      String incarnation = period.backup().layout().incarnation().value();
+      if (index < resumedIndex) {
+        verified.add(new VerifiedPeriod(incarnation, period.fromTs(), period.toTs()));
+        continue;
+      }
+      // The bounds between periods are explicit, so that retention cannot open a gap unnoticed.
+      VerificationRequest bounded =
+          index == 0 && request.fromTs().isEmpty() ? request : request.withFromTs(period.fromTs());
+      VerificationProgress result =
+          new BackupVerifier(
+                  index == periods.size() - 1 ? bounded : bounded.withToTs(period.toTs()),
+                  temporaryDirectory.getResources())
+              .verifyBackup(period.backup(), position, totals, createListener(file, verified));
+      verified.add(new VerifiedPeriod(incarnation, result.fromTs(), result.toTs()));
+      position = VerificationPosition.START;
+      totals = result.totals();
+    }
     if (file.isPresent()) {
       file.get().deleteFile();
     }
-    return result;
+    return new VerifiedHistory(verified, totals);
+  }
+
+  /** Returns the index of the last period that starts by {@code timestamp}, or 0 if none does. */
+  private static int findPeriodIndex(List<HistoryPeriod> periods, long timestamp) {
+    return (int) periods.stream().skip(1).filter(period -> period.fromTs() <= timestamp).count();
+  }
+
+  /**
+   * The saved progress spans from the start of {@code verified} to the end of the current period.
+   */
+  private Consumer<VerificationProgress> createListener(
+      Optional<VerificationProgressFile> file, List<VerifiedPeriod> verified) {
+    Stopwatch sinceReport = Stopwatch.createUnstarted();
+    return progress -> {
+      if (!sinceReport.isRunning() || sinceReport.elapsed().compareTo(REPORT_INTERVAL) >= 0) {
+        sinceReport.reset().start();
+        long fromTs = verified.isEmpty() ? progress.fromTs() : verified.getFirst().fromTs();
+        file.ifPresent(
+            target ->
+                target.saveProgress(
+                    new VerificationProgress(
+                        fromTs, progress.toTs(), progress.position(), progress.totals())));
+        printProgress(describeProgress(progress));
+      }
+    };
   }
 
   private static String describeProgress(VerificationProgress progress) {
@@ -185,23 +247,30 @@ final class BackupVerifyCommand extends BaseCommand {
                     .formatted(position.fileCount(), position.currentStep()));
   }
 
-  private String describeResult(String incarnation, VerificationProgress result) {
-    String period =
-        "from %s to %s"
-            .formatted(Timestamps.format(result.fromTs()), Timestamps.format(result.toTs()));
+  private String describeResult(VerifiedHistory result) {
+    String periods =
+        result.periods().stream().map(this::describePeriod).collect(Collectors.joining(".\n"));
     String condition = shard.equals(Shard.ALL) ? "" : ", if the other shards also succeed";
-    if (isStructural) {
-      return "Incarnation %s has every object that the times %s need%s. Their data was not read."
-          .formatted(incarnation, period, condition);
-    }
-    return "Every time %s is restorable from incarnation %s%s%s: verified %,d records in %,d objects."
-        .formatted(
-            period,
-            incarnation,
-            rangeOptions.isSpecified() ? " in " + rangeOptions.getRanges() : "",
-            condition,
-            result.totals().recordCount(),
-            result.totals().objectCount());
+    return periods
+        + condition
+        + (isStructural
+            ? ". Their data was not read."
+            : ": verified %,d records in %,d objects."
+                .formatted(result.totals().recordCount(), result.totals().objectCount()));
+  }
+
+  private String describePeriod(VerifiedPeriod period) {
+    String times =
+        "from %s to %s"
+            .formatted(Timestamps.format(period.fromTs()), Timestamps.format(period.toTs()));
+    return isStructural
+        ? "Incarnation %s has every object that the times %s need"
+            .formatted(period.incarnation(), times)
+        : "Every time %s is restorable from incarnation %s%s"
+            .formatted(
+                times,
+                period.incarnation(),
+                rangeOptions.isSpecified() ? " in " + rangeOptions.getRanges() : "");
   }
 
   private static OptionalLong toOptionalLong(Optional<Long> timestamp) {

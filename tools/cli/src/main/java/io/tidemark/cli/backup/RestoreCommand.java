@@ -123,6 +123,10 @@ public final class RestoreCommand extends BaseCommand {
       if (targetConfig != null || abort) {
         throw createUsageError("--target excludes --cluster and --abort");
       }
+      if (continuesBackup) {
+        throw createUsageError(
+            "--continue-backup needs --cluster; after a restore with --target, start a new task");
+      }
       restoreThroughAdapter(targetUrl, requireNonNull(target), ranges);
       return;
     }
