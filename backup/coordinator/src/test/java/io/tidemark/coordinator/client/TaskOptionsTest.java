@@ -2,6 +2,7 @@ package io.tidemark.coordinator.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.metadata.task.TaskSpec;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -9,6 +10,6 @@ final class TaskOptionsTest {
   @ParameterizedTest
   @CsvSource({"1, 250", "16, 250", "17, 160", "300, 160"})
   void defaultFlushIntervalIsShorterInALargeCluster(int nodeCount, long expectedMillis) {
-    assertThat(TaskOptions.chooseFlushInterval(nodeCount)).hasMillis(expectedMillis);
+    assertThat(TaskSpec.chooseFlushInterval(nodeCount)).hasMillis(expectedMillis);
   }
 }

@@ -230,12 +230,11 @@ public final class RestoreDriver implements AutoCloseable {
   private RestoreResult commitRestore(UnfinishedRestore loaded, RestoreListener listener) {
     RestoreReservation restore = loaded.reservation();
     listener.onProgress(Stage.COMMITTING, 0);
-    Failsafe.with(RETRY_POLICY)
-        .run(
-            () -> {
-              cluster.commitRestore(restore, startTs -> registerChild(loaded, startTs));
-              registry.finishRestore(restore.id(), cluster.target().fetchTimestamp());
-            });
+    RETRY_POLICY.runWithRetries(
+        () -> {
+          cluster.commitRestore(restore, startTs -> registerChild(loaded, startTs));
+          registry.finishRestore(restore.id(), cluster.target().fetchTimestamp());
+        });
     return new RestoreResult(
         restore.source(),
         restore.restoredTs(),

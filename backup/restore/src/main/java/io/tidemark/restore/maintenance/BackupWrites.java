@@ -103,7 +103,7 @@ final class BackupWrites {
 
   /** As {@link #updateWindow}, but does not open the result. */
   static void applyTransition(Backup backup, UnaryOperator<Window> transition) {
-    Failsafe.with(RETRY_POLICY).run(() -> compareAndSetWindow(backup, transition));
+    RETRY_POLICY.runWithRetries(() -> compareAndSetWindow(backup, transition));
   }
 
   /** Names {@code log} in the window, after finding its objects through the same store. */
