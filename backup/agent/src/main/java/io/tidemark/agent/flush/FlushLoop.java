@@ -18,6 +18,7 @@ import io.tidemark.api.feed.ChangeFeed;
 import io.tidemark.api.feed.WatermarkWithLocks;
 import io.tidemark.api.proto.StreamStatusMessage;
 import io.tidemark.api.proto.UploadFeedback;
+import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.coverage.RunUploads;
 import io.tidemark.metadata.task.TaskIntent;
 import io.tidemark.metadata.task.TaskRecord;
@@ -165,6 +166,8 @@ public final class FlushLoop implements AutoCloseable {
     collector.invalidateCursors();
     // Opening storage takes up to a second in a new process; no watermark should age meanwhile.
     uploader.awaitDestination();
+    // Loading the compression library takes as long, and would delay the node's first leadership.
+    var _ = uploader.createWriter().sealSegment(SegmentFooter.getDefaultInstance());
     try (var uploads = new PendingUploads(run, executor, this::recordProgress)) {
       while (!Thread.currentThread().isInterrupted() && ledger.acceptsFlush()) {
         flushAndAwaitNextFlush(run, uploads);
