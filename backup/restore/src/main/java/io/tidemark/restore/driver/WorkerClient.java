@@ -32,7 +32,7 @@ final class WorkerClient implements AutoCloseable {
   /** Opens the session. */
   WorkerClient(NodeAddress node, ChannelPool channels, OpenSessionRequest request) {
     this.node = node;
-    this.channel = channels.getChannel(node);
+    this.channel = channels.getSessionChannel(node);
     var response =
         new CompletableFuture<OpenSessionResponse>()
             .orTimeout(OPEN_TIMEOUT.toSeconds(), TimeUnit.SECONDS);

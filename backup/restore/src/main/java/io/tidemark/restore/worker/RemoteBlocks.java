@@ -6,6 +6,7 @@ import io.grpc.Channel;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.format.BlockCompression;
 import io.tidemark.restore.proto.ReadPageRequest;
 import io.tidemark.restore.proto.ReadPageResponse;
@@ -26,21 +27,31 @@ final class RemoteBlocks extends AbstractIterator<byte[]> {
   private final ReadPageRequest firstRequest;
   private final KeyRanges ranges;
   private Iterator<ByteString> blocks = Collections.emptyIterator();
+  private Key nextStartKey = Key.MINIMUM;
   private @Nullable Future<ReadPageResponse> nextPage;
 
   RemoteBlocks(Channel channel, ReadPageRequest firstRequest) {
     this.channel = channel;
     this.firstRequest = firstRequest;
     this.ranges = KeyRanges.fromMessages(firstRequest.getRangesList());
-    this.nextPage = requestPage(Key.MINIMUM);
+    this.nextPage = requestPage();
   }
 
-  private Future<ReadPageResponse> requestPage(Key startKey) {
-    KeyRanges remainingRanges = ranges.intersect(new KeyRange(startKey, Key.MAXIMUM));
+  private Future<ReadPageResponse> requestPage() {
+    KeyRanges remainingRanges = ranges.intersect(new KeyRange(nextStartKey, Key.MAXIMUM));
     var request = firstRequest.toBuilder().clearRanges().addAllRanges(remainingRanges.toMessages());
     return RestoreWorkerGrpc.newFutureStub(channel)
         .withDeadlineAfter(PAGE_TIMEOUT)
         .readPage(request.build());
+  }
+
+  /** Repeats the request once, because the channel fails its calls when it changes its path. */
+  private ReadPageResponse awaitPage(Future<ReadPageResponse> pendingPage) {
+    try {
+      return RpcErrors.call(() -> Futures.awaitResult(pendingPage));
+    } catch (UnavailableException _) {
+      return RpcErrors.call(() -> Futures.awaitResult(requestPage()));
+    }
   }
 
   @Override
@@ -50,8 +61,9 @@ final class RemoteBlocks extends AbstractIterator<byte[]> {
       if (pendingPage == null) {
         return endOfData();
       }
-      ReadPageResponse page = RpcErrors.call(() -> Futures.awaitResult(pendingPage));
-      nextPage = page.hasNextStartKey() ? requestPage(Key.of(page.getNextStartKey())) : null;
+      ReadPageResponse page = awaitPage(pendingPage);
+      nextStartKey = Key.of(page.getNextStartKey());
+      nextPage = page.hasNextStartKey() ? requestPage() : null;
       blocks = page.getBlocksList().iterator();
     }
     return BlockCompression.decompressBlock(blocks.next().toByteArray());

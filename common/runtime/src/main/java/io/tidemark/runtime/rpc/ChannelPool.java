@@ -57,6 +57,9 @@ public final class ChannelPool implements AutoCloseable {
 
   private final Map<String, Link> links = new ConcurrentHashMap<>();
 
+  /** The links whose paths are never tested or replaced. */
+  private final Map<String, Link> sessionLinks = new ConcurrentHashMap<>();
+
   /** The links whose paths are being tested. */
   private final Set<Link> checkedLinks = ConcurrentHashMap.newKeySet();
 
@@ -102,6 +105,14 @@ public final class ChannelPool implements AutoCloseable {
   }
 
   /**
+   * Returns a direct channel for calls that are expensive to repeat. Only a failed keepalive closes
+   * its connection, so it outlasts a stall of a few seconds on a saturated machine.
+   */
+  public Channel getSessionChannel(NodeAddress node) {
+    return addIdentity(getLink(sessionLinks, node.getAddress()), node.getName());
+  }
+
+  /**
    * Returns a channel to whichever server of the cluster is at {@code address}. This is for the
    * configured addresses of a role, all of whose servers are equivalent.
    */
@@ -136,7 +147,12 @@ public final class ChannelPool implements AutoCloseable {
   }
 
   private Link getLink(String address) {
-    Link link = links.computeIfAbsent(address, _ -> new Link(address, createChannel(address)));
+    return getLink(links, address);
+  }
+
+  private Link getLink(Map<String, Link> linksByAddress, String address) {
+    Link link =
+        linksByAddress.computeIfAbsent(address, _ -> new Link(address, createChannel(address)));
     closeIfPoolClosed(link);
     return link;
   }
@@ -158,7 +174,11 @@ public final class ChannelPool implements AutoCloseable {
     closed = true;
     reconnectTask.close();
     pathTask.close();
-    links.values().forEach(this::closeIfPoolClosed);
+    streamAllLinks().forEach(this::closeIfPoolClosed);
+  }
+
+  private Stream<Link> streamAllLinks() {
+    return Stream.concat(links.values().stream(), sessionLinks.values().stream());
   }
 
   private void startPathChecks() {
@@ -264,7 +284,7 @@ public final class ChannelPool implements AutoCloseable {
   }
 
   private Stream<ManagedChannel> streamFailedChannels() {
-    return links.values().stream()
+    return streamAllLinks()
         .map(Link::getConnection)
         .filter(
             channel ->

@@ -17,6 +17,7 @@ import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.ServerCalls;
+import io.tidemark.api.proto.NodeAddress;
 import io.tidemark.runtime.config.ClusterConfig;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -120,6 +121,20 @@ class PathSelectorTest {
     var request = StringValue.of("paused");
     assertThat(ClientCalls.blockingUnaryCall(getTargetChannel(), ECHO, options, request))
         .isEqualTo(request);
+  }
+
+  @Test
+  void keepsTheCallsOfASessionWhoseConnectionAloneStalls() {
+    Channel session =
+        channels.getSessionChannel(
+            NodeAddress.newBuilder().setName("target").setAddress(targetAddress).build());
+    waitForEcho(session, "connect");
+    long stallEndNanos = System.nanoTime() + Duration.ofSeconds(6).toNanos();
+    dropRule =
+        (connectionIndex, _) -> connectionIndex <= 2 && System.nanoTime() - stallEndNanos < 0;
+    var options = CallOptions.DEFAULT.withDeadlineAfter(TIMEOUT);
+    var request = StringValue.of("stalled");
+    assertThat(ClientCalls.blockingUnaryCall(session, ECHO, options, request)).isEqualTo(request);
   }
 
   @Test
