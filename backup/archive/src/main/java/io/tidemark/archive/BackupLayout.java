@@ -4,6 +4,7 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.api.TaskName;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.FileReference;
+import io.tidemark.archive.storage.ObjectStores;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -19,7 +20,6 @@ import java.util.regex.Pattern;
 
 /** The names of one incarnation's objects, relative to the storage URL. */
 public record BackupLayout(TaskName task, IncarnationId incarnation) {
-  private static final String CHECKPOINT_NAME = "checkpoint.json";
 
   /**
    * The most seal time between a delta report in a footer and the full report that it derives from.
@@ -73,11 +73,7 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
   }
 
   public String getCheckpointName() {
-    return getRootDirectory() + CHECKPOINT_NAME;
-  }
-
-  public static boolean isCheckpointName(String name) {
-    return name.endsWith("/" + CHECKPOINT_NAME);
+    return getRootDirectory() + ObjectStores.CHECKPOINT_NAME;
   }
 
   public String getWindowName() {

@@ -11,8 +11,17 @@ import com.tngtech.archunit.core.importer.ImportOption.DoNotIncludeTests;
 import com.tngtech.archunit.junit.AnalyzeClasses;
 import com.tngtech.archunit.junit.ArchTest;
 import com.tngtech.archunit.lang.ArchRule;
+import io.tidemark.runtime.config.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Clock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.NullMarked;
+import org.junit.jupiter.api.Test;
 
 /** The dependency rules that Maven cannot enforce, because its dependencies are transitive. */
 @AnalyzeClasses(packages = "io.tidemark", importOptions = DoNotIncludeTests.class)
@@ -21,10 +30,45 @@ class ArchitectureTest {
   static final ArchRule BACKUP_IS_INDEPENDENT_OF_STORE =
       noClasses()
           .that()
-          .resideInAnyPackage("io.tidemark.(coverage|archive|agent|coordinator|restore)..")
+          .resideInAnyPackage("io.tidemark.(coverage|archive|agent|sidecar|coordinator|restore)..")
           .should()
           .dependOnClassesThat()
           .resideInAnyPackage("io.tidemark.(store|node|replication|placement)..");
+
+  @ArchTest
+  static final ArchRule BACKUP_READS_NO_STORE_CONFIGURATION =
+      noClasses()
+          .that()
+          .resideInAnyPackage(
+              "io.tidemark.(coverage|archive|agent|sidecar|coordinator|restore)..",
+              "io.tidemark.metadata.(task|timeline)..")
+          .should()
+          .callMethod(ClusterConfig.class, "store")
+          .orShould()
+          .callMethod(ClusterConfig.class, "placementAddresses");
+
+  @Test
+  void backupAndStoreShareNoZnode() throws IOException {
+    List<String> storeZnodes = listZnodes("kvstore");
+    assertThat(storeZnodes).contains("timestamp-bound", "lock-scan");
+    assertThat(listZnodes("backup"))
+        .contains("registry", "timeline")
+        .doesNotContainAnyElementsOf(storeZnodes);
+  }
+
+  /** Returns the top-level paths and the document names in the main source of {@code product}. */
+  private static List<String> listZnodes(String product) throws IOException {
+    Pattern name =
+        Pattern.compile("(?:\"/(?:documents/)?|open(?:Document|Directory)\\(\\s*\")([a-z-]+)");
+    List<String> names = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(Path.of("../..", product))) {
+      for (Path file :
+          files.filter(path -> path.toString().matches(".*/src/main/.*\\.java")).toList()) {
+        name.matcher(Files.readString(file)).results().forEach(match -> names.add(match.group(1)));
+      }
+    }
+    return names;
+  }
 
   @ArchTest
   static final ArchRule COVERAGE_HAS_NO_THREADS_CLOCK_OR_IO =

@@ -2,7 +2,6 @@ package io.tidemark.archive.storage;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import io.tidemark.archive.BackupLayout;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Function;
@@ -31,17 +30,19 @@ final class CheckpointVersionLocks {
 
   /** S3 reports the lock of an object only to a caller with {@code s3:GetObjectRetention}. */
   void observeRead(String key, GetObjectResponse response) {
-    if (BackupLayout.isCheckpointName(key)) {
+    if (isCheckpointName(key)) {
       mode = response.objectLockMode();
     }
+  }
+
+  private static boolean isCheckpointName(String key) {
+    return key.endsWith("/" + ObjectStores.CHECKPOINT_NAME);
   }
 
   /** Passes {@code request} to {@code send}, with the lock that is due. */
   WriteResult sendWrite(PutObjectRequest request, Function<PutObjectRequest, WriteResult> send) {
     ObjectLockMode currentMode = mode;
-    if (currentMode == null
-        || isShortLockRefused
-        || !BackupLayout.isCheckpointName(request.key())) {
+    if (currentMode == null || isShortLockRefused || !isCheckpointName(request.key())) {
       return send.apply(request);
     }
     if (recentlyLockedKeys.getIfPresent(request.key()) == null) {

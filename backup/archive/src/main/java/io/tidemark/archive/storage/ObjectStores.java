@@ -11,6 +11,9 @@ import software.amazon.awssdk.services.s3.S3Client;
 
 /** Opens the {@link ObjectStore} for a storage URL. Opening sends no request. */
 public final class ObjectStores {
+  /** The last segment of a checkpoint's name. S3 locks most of its versions only briefly. */
+  public static final String CHECKPOINT_NAME = "checkpoint.json";
+
   private static final String AS_OF_QUERY = "?as-of=";
   private static final Pattern AS_OF_URL =
       Pattern.compile("(?<url>s3://.*)" + Pattern.quote(AS_OF_QUERY) + "(?<millis>\\d{1,18})");
