@@ -1,5 +1,10 @@
 package io.tidemark.etcd;
 
+import java.util.List;
+import java.util.ArrayList;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.tidemark.etcd.proto.KeyValue;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
 import io.tidemark.api.UnavailableException;
@@ -18,6 +23,7 @@ import java.util.function.LongConsumer;
 final class RevisionAssembler {
   private final LongConsumer compactionCheck;
   private final Deque<Event> events = new ArrayDeque<>();
+  private final List<Event> returnedEvents = new ArrayList<>();
   private long returnedRevision;
   private boolean isWithinResponse;
 
@@ -36,6 +42,19 @@ final class RevisionAssembler {
 
   long getReturnedRevision() {
     return returnedRevision;
+  }
+
+  /** Returns the SHA-256 hash of the events of the revision that was returned last. */
+  ByteString hashReturnedEvents() {
+    Hasher hasher = Hashing.sha256().newHasher();
+    for (Event event : returnedEvents) {
+      KeyValue pair = event.getKv();
+      hasher.putLong(pair.getCreateRevision()).putLong(pair.getVersion()).putLong(pair.getLease());
+      for (ByteString bytes : List.of(pair.getKey(), pair.getValue())) {
+        hasher.putLong(bytes.size()).putBytes(bytes.asReadOnlyByteBuffer());
+      }
+    }
+    return ByteString.copyFrom(hasher.hash().asBytes());
   }
 
   void addResponse(WatchResponse response) {
@@ -77,8 +96,10 @@ final class RevisionAssembler {
       return Optional.empty();
     }
     Map<Key, Optional<ByteString>> writes = new HashMap<>();
+returnedEvents.clear();
     while (!events.isEmpty() && getRevision(events.getFirst()) == revision) {
       Event event = events.remove();
+returnedEvents.add(event);
       writes.put(
           Key.of(event.getKv().getKey()),
           event.getType() == Event.Type.DELETE

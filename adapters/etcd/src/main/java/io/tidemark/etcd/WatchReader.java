@@ -1,5 +1,6 @@
 package io.tidemark.etcd;
 
+import com.google.protobuf.ByteString;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
 import io.tidemark.api.UnavailableException;
@@ -44,6 +45,12 @@ final class WatchReader implements CommitReader {
       commit = assembler.pollCommit();
     }
     return commit;
+  }
+
+  /** Reads the next revision, which must exist, and returns the hash of its events. */
+  ByteString hashNextRevision() {
+    var _ = readCommit(assembler.getReturnedRevision() + 1);
+    return assembler.hashReturnedEvents();
   }
 
   private WatchResponse receiveResponse() {

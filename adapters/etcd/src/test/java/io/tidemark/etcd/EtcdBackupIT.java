@@ -84,6 +84,7 @@ class EtcdBackupIT {
     checkResumedRestore(samples.get(2));
     checkCompactions();
     checkErasedSource();
+    checkRestoredSource();
   }
 
   private void writeInitialKeys() {
@@ -224,6 +225,29 @@ class EtcdBackupIT {
                 .checkSuccess()
                 .output())
         .isEqualTo("{\"key\":\"new\",\"value\":\"\"}\n");
+  }
+
+  /** The restored etcd passes its old revision while no process of the backup can read it. */
+  private void checkRestoredSource() throws IOException {
+    Path snapshot = source.saveSnapshot();
+    long revision = source.commitWrites(Map.of(Key.ofUtf8("undone"), Optional.of(ByteString.EMPTY)));
+    waitUntilRestorable();
+    List<String> readers = List.of("agent-1", "agent-2", "coordinator-1", "coordinator-2");
+    readers.forEach(name -> sendSignal(name, "STOP"));
+    Instant restoreTime = Instant.now();
+    try {
+      source.restoreSnapshot(snapshot);
+      while (source.readRevision() <= revision) {
+        source.commitWrites(Map.of(Key.ofUtf8("diverged"), Optional.of(ByteString.EMPTY)));
+      }
+    } finally {
+      readers.forEach(name -> sendSignal(name, "CONT"));
+    }
+
+    assertThat(waitForFailure()).contains("lost history", "replaced or restored");
+    assertThat(Timestamps.toInstant(readStatus().getNumber("checkpoint_ts"))).isBefore(restoreTime.plusSeconds(2));
+    String incarnation = readStatus().getField("incarnation");
+    assertThat(runProgram("backup resolve %s --incarnation=%s --to=latest --json", getBackupOptions(), incarnation).checkSuccess().getNumber("source_version")).isEqualTo(revision);
   }
 
   private String waitForFailure() {

@@ -74,21 +74,19 @@ final class EtcdCluster implements AutoCloseable {
     return "etcd://" + String.join(",", clientAddresses);
   }
 
-  void startMember(int index) {
+  private Stream<String> listMemberOptions(int index) {
     String members =
         IntStream.range(0, peerUrls.size())
             .mapToObj(member -> "member-" + member + "=" + peerUrls.get(member))
             .collect(joining(","));
+return Stream.of("--name=member-" + index, "--data-dir=" + directory.resolve("member-" + index), "--initial-advertise-peer-urls=" + peerUrls.get(index), "--initial-cluster=" + members);
+}
+
+  void startMember(int index) {
     Stream<String> command =
-        Stream.of(
-            "etcd",
-            "--name=member-" + index,
-            "--data-dir=" + directory.resolve("member-" + index),
-            "--listen-client-urls=http://" + clientAddresses.get(index),
+Stream.concat(Stream.of("etcd",            "--listen-client-urls=http://" + clientAddresses.get(index),
             "--advertise-client-urls=http://" + clientAddresses.get(index),
-            "--listen-peer-urls=" + peerUrls.get(index),
-            "--initial-advertise-peer-urls=" + peerUrls.get(index),
-            "--initial-cluster=" + members);
+            "--listen-peer-urls=" + peerUrls.get(index)), listMemberOptions(index));
     try {
       processes.put(
           index,
@@ -124,6 +122,23 @@ final class EtcdCluster implements AutoCloseable {
     killMembers();
     for (int index = 0; index < peerUrls.size(); index++) {
       Files.move(directory.resolve("member-" + index), directory.resolve("erased-" + index));
+      startMember(index);
+    }
+  }
+
+  Path saveSnapshot() {
+    Path file = directory.resolve("snapshot.db");
+    runEtcdctl(clientAddresses.getFirst(), "snapshot", "save", file.toString());
+    return file;
+  }
+
+  /** Starts all members again from the snapshot {@code file}. The cluster ID stays the same. */
+  void restoreSnapshot(Path file) throws IOException {
+    killMembers();
+    for (int index = 0; index < peerUrls.size(); index++) {
+      Files.move(directory.resolve("member-" + index), directory.resolve("replaced-" + index));
+      Stream<String> command = Stream.of("etcdctl", "snapshot", "restore", file.toString());
+      Programs.runCommand(Stream.concat(command, listMemberOptions(index)).toList()).checkSuccess();
       startMember(index);
     }
   }

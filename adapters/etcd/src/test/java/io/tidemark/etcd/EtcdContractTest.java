@@ -1,5 +1,8 @@
 package io.tidemark.etcd;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import io.tidemark.api.source.SourceWatermark;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
 import io.tidemark.api.source.BatchTarget;
@@ -40,6 +43,48 @@ class EtcdContractTest extends ChangeSourceContract {
   @Override
   protected void discardHistory(long version) {
     etcd.compactHistory(version);
+  }
+
+  @Test
+  void distinguishesRestoredClusterFromRestartedOne(@TempDir Path directory) throws IOException {
+    try (var cluster = new EtcdCluster(directory, 1);
+        ChangeSource reader = new EtcdAdapter().openSource(cluster.getUrl())) {
+      Path snapshot = cluster.saveSnapshot();
+      writeKeys(cluster, "undone", "heartbeat");
+      SourceWatermark earlier = reader.readWatermark();
+      cluster.restartMembers();
+      writeKeys(cluster, "later");
+      assertThat(reader.isContinuation(earlier, reader.readWatermark())).isTrue();
+
+      cluster.restoreSnapshot(snapshot);
+      writeKeys(cluster, "heartbeat", "heartbeat");
+      SourceWatermark diverged = reader.readWatermark();
+      assertThat(diverged.historyId()).isEqualTo(earlier.historyId());
+      assertThat(diverged.version()).isEqualTo(earlier.version());
+      assertThat(reader.isContinuation(earlier, diverged)).isFalse();
+      writeKeys(cluster, "later");
+      assertThat(reader.isContinuation(earlier, reader.readWatermark())).isFalse();
+    }
+  }
+
+  @Test
+  void continuesAfterCompactionDropsDeleteOfLastRevision() {
+    writeKeys(etcd, "deleted");
+    long revision = commitWrites(Map.of(Key.ofUtf8("deleted"), Optional.empty()));
+    SourceWatermark earlier = source.readWatermark();
+    etcd.compactHistory(revision);
+
+    assertThat(source.isContinuation(earlier, source.readWatermark())).isTrue();
+    writeKeys(etcd, "deleted");
+    assertThat(source.isContinuation(earlier, source.readWatermark())).isTrue();
+  }
+
+  /** Waits until {@code cluster} answers, and commits one revision for each key. */
+  private static void writeKeys(EtcdCluster cluster, String... keys) {
+    cluster.readRevision();
+    for (String key : keys) {
+      cluster.commitWrites(Map.of(Key.ofUtf8(key), Optional.of(ByteString.EMPTY)));
+    }
   }
 
   @Nested

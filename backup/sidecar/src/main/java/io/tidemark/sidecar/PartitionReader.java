@@ -58,6 +58,7 @@ final class PartitionReader implements AutoCloseable {
   ChangeBatch readBatch(OffsetRange offsets, int maxBytes) {
     List<Change> changes = new ArrayList<>();
     long byteCount = 0;
+    boolean wasConnected = hasReturnedCommit;
     while (nextOffset < offsets.last() && byteCount < maxBytes) {
       Interval interval = timeline.readInterval(nextOffset);
       checkState(
@@ -73,6 +74,10 @@ final class PartitionReader implements AutoCloseable {
         }
         nextOffset = version == untilVersion ? untilTs : interval.getTimestamp(version);
       }
+    }
+    if (hasReturnedCommit && !wasConnected) {
+      // The reader may have connected to a store that was replaced after these offsets were mapped.
+      Timeline.checkOrigin(timeline.advanceTimeline(), offsets.first());
     }
     return new ChangeBatch(offsets.first(), nextOffset, changes, /* decisions= */ null);
   }

@@ -1,5 +1,7 @@
 package io.tidemark.metadata.timeline;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -12,6 +14,7 @@ import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.timeline.TimelinePage.Interval;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.metadata.zookeeper.DocumentDirectory;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
 
@@ -25,8 +28,14 @@ import java.util.Optional;
 public final class Timeline {
   private static final int MAX_CACHED_PAGE_COUNT = 64;
 
+  /** A closed time lacks the commits since its watermark, so an older watermark is read again. */
+  private static final Duration MAX_WATERMARK_AGE = Duration.ofSeconds(2);
+
+  private static final int MAX_SLOW_READ_COUNT = 3;
+
   private final ChangeSource source;
   private final InstantSource clock;
+  private final Ticker ticker;
   private final Document<TimelinePage> newestPage;
   private final DocumentDirectory<TimelinePage> fullPages;
 
@@ -38,12 +47,13 @@ public final class Timeline {
 
   /** Takes its times from the metadata servers, so that the clock of no other process matters. */
   public Timeline(MetadataClient metadata, ChangeSource source) {
-    this(metadata, source, metadata::readServerTime);
+    this(metadata, source, metadata::readServerTime, Ticker.systemTicker());
   }
 
-  Timeline(MetadataClient metadata, ChangeSource source, InstantSource clock) {
+  Timeline(MetadataClient metadata, ChangeSource source, InstantSource clock, Ticker ticker) {
     this.source = source;
     this.clock = clock;
+    this.ticker = ticker;
     newestPage = metadata.openDocument("timeline", TimelinePage.class, TimelinePage.EMPTY);
     fullPages = metadata.openDirectory("timeline-pages", TimelinePage.class);
     firstIndex = metadata.openDocument("timeline-first-page", Long.class, 0L);
@@ -77,31 +87,57 @@ public final class Timeline {
   /** Maps every version that the source has committed, and returns the newest page. */
   @CanIgnoreReturnValue
   public TimelinePage advanceTimeline() {
-    // In this order, a lower version proves that the source went back, and no commit gets a time
-    // before it happened.
-    TimelinePage before = newestPage.readValue();
-    SourceWatermark watermark = source.readWatermark();
-    long nowTs = Timestamps.fromInstant(clock.instant());
+    long requiredVersion = Long.MAX_VALUE;
+    int slowReadCount = 0;
+    while (true) {
+      // In this order, a lower version proves that the source went back, and no commit gets a time
+      // before it happened.
+      TimelinePage before = newestPage.readValue();
+      var stopwatch = Stopwatch.createStarted(ticker);
+      SourceWatermark watermark = source.readWatermark();
+      long nowTs = Timestamps.fromInstant(clock.instant());
+      Duration age = stopwatch.elapsed();
+      if (age.compareTo(MAX_WATERMARK_AGE) > 0) {
+        if (++slowReadCount == MAX_SLOW_READ_COUNT) {
+          throw new UnavailableException(
+              "reading the source's version and the time took %d ms; the limit is %d ms"
+                  .formatted(age.toMillis(), MAX_WATERMARK_AGE.toMillis()));
+        }
+        continue;
+      }
+      TimelinePage after = appendWatermark(before, watermark, nowTs);
+      // Another process's entry suffices if it has the first version read here, so no caller
+      // starves.
+      boolean isSameHistory = after.originTs() == before.originTs();
+      requiredVersion =
+          isSameHistory ? Math.min(requiredVersion, watermark.version()) : Long.MAX_VALUE;
+      if (after.getLastEntry().version() >= requiredVersion) {
+        return after;
+      }
+    }
+  }
+
+  /**
+   * Appends only to the last entry of {@code before}, which is the one compared with the source.
+   */
+  private TimelinePage appendWatermark(TimelinePage before, SourceWatermark watermark, long nowTs) {
+    boolean isContinuation =
+        before.isContinuedBy(watermark)
+            && source.isContinuation(before.toWatermark(before.getLastEntry()), watermark);
     if (before.isFull()) {
       fullPages.putValue(Long.toString(before.index()), before);
     }
-    TimelinePage after =
-        newestPage.updateValue(
-            page -> {
-              if (page.originTs() != before.originTs()) {
-                return page;
-              } else if (!before.isContinuedBy(watermark)) {
-                return page.startHistory(watermark, nowTs);
-              } else if (!page.isFull()) {
-                return page.addWatermark(watermark, nowTs);
-              }
-              boolean isStored = before.isFull() && page.index() == before.index();
-              return isStored ? page.startNextPage().addWatermark(watermark, nowTs) : page;
-            });
-    boolean isMapped =
-        after.historyId().equals(watermark.historyId())
-            && after.getLastEntry().version() >= watermark.version();
-    return isMapped ? after : advanceTimeline();
+    return newestPage.updateValue(
+        page -> {
+          if (page.originTs() != before.originTs()) {
+            return page;
+          } else if (!isContinuation) {
+            return page.startHistory(watermark, nowTs);
+          } else if (!page.getLastEntry().equals(before.getLastEntry())) {
+            return page;
+          }
+          return (page.isFull() ? page.startNextPage() : page).addWatermark(watermark, nowTs);
+        });
   }
 
   /** Returns a possibly stale page without I/O. */

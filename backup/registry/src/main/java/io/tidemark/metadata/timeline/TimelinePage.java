@@ -95,18 +95,22 @@ public record TimelinePage(
     for (int entryIndex = entries.size() - 1; entryIndex >= 0; entryIndex--) {
       Entry start = entries.get(entryIndex);
       if (start.timestamp() <= timestamp) {
-        List<ByteString> positions =
-            start.positions().stream()
-                .map(position -> ByteString.copyFrom(BaseEncoding.base64().decode(position)))
-                .toList();
         return Optional.of(
             new Interval(
-                new SourceWatermark(historyId, start.version(), positions),
+                toWatermark(start),
                 start.timestamp(),
                 entries.get(Math.min(entryIndex + 1, entries.size() - 1))));
       }
     }
     return Optional.empty();
+  }
+
+  SourceWatermark toWatermark(Entry entry) {
+    List<ByteString> positions =
+        entry.positions().stream()
+            .map(position -> ByteString.copyFrom(BaseEncoding.base64().decode(position)))
+            .toList();
+    return new SourceWatermark(historyId, entry.version(), positions);
   }
 
   private static Entry createEntry(long timestamp, SourceWatermark watermark) {

@@ -9,20 +9,16 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
 import io.tidemark.metadata.MetadataClient;
-import io.tidemark.runtime.config.ClusterConfig;
-import java.io.IOException;
+import io.tidemark.metadata.TestMetadataServer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.curator.test.InstanceSpec;
-import org.apache.curator.test.TestingServer;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,30 +26,15 @@ import org.junit.jupiter.api.io.TempDir;
 class TaskRegistryTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-  private TestingServer server;
+  @AutoClose private TestMetadataServer server;
   private MetadataClient first;
   private MetadataClient second;
 
   @BeforeEach
   void startServer(@TempDir Path directory) throws Exception {
-    Map<String, Object> properties =
-        Map.of("clientPortAddress", "127.0.0.1", "admin.enableServer", "false");
-    server =
-        new TestingServer(
-            new InstanceSpec(
-                directory.toFile(), -1, -1, -1, false, -1, -1, -1, properties, "127.0.0.1"),
-            /* start= */ true);
-    var config =
-        ClusterConfig.create("test", List.of(server.getConnectString()), List.of(), List.of());
-    first = MetadataClient.connect(config, TIMEOUT, TIMEOUT);
-    second = MetadataClient.connect(config, TIMEOUT, TIMEOUT);
-  }
-
-  @AfterEach
-  void stopServer() throws IOException {
-    first.close();
-    second.close();
-    server.close();
+    server = new TestMetadataServer(directory);
+    first = server.connectClient();
+    second = server.connectClient();
   }
 
   @Test

@@ -31,6 +31,16 @@ public interface ChangeSource extends AutoCloseable {
   SourceWatermark readWatermark();
 
   /**
+   * Returns false if the store's history at {@code later} does not include {@code earlier},
+   * although it has the same ID and no lower version. A store that keeps its ID when it is restored
+   * must override this, for example by comparing a hash in the position with the commit at that
+   * version. The result may be true if {@link #openReader} refuses {@code earlier} as discarded.
+   */
+  default boolean isContinuation(SourceWatermark earlier, SourceWatermark later) {
+    return true;
+  }
+
+  /**
    * Opens a reader of the commits of {@code partition} above the version of {@code after}. The
    * reader may also return earlier commits, which the caller skips.
    *

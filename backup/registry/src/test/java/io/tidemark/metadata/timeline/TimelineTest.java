@@ -1,0 +1,244 @@
+package io.tidemark.metadata.timeline;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Ticker;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.feed.HistoryUnavailableException;
+import io.tidemark.api.source.ChangeSource;
+import io.tidemark.api.source.CommitReader;
+import io.tidemark.api.source.Row;
+import io.tidemark.api.source.SourceWatermark;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.TestMetadataServer;
+import io.tidemark.metadata.zookeeper.DocumentCodec;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TimelineTest {
+  /** Each runs once, after the source has answered and before the timeline reads the clock. */
+  private final Queue<Runnable> concurrentActions = new ArrayDeque<>();
+
+  @AutoClose private TestMetadataServer server;
+  private Timeline timeline;
+  private Timeline otherTimeline;
+  private Instant now = Instant.parse("2027-01-01T00:00:00Z");
+  private long tickerNanos;
+  private String historyId = "first";
+  private long version = 10;
+  private ByteString position = ByteString.EMPTY;
+
+  /** The source shares only the versions up to this one with a watermark of another position. */
+  private long restoredVersion;
+
+  @BeforeEach
+  void startServer(@TempDir Path directory) throws Exception {
+    server = new TestMetadataServer(directory);
+    timeline = openTimeline(server.connectClient());
+    otherTimeline = openTimeline(server.connectClient());
+  }
+
+  @Test
+  void neverChangesVersionOfClosedTimestampUnderClockSteps() {
+    var random = new Random(1);
+    var expected = new TreeMap<Long, Long>();
+    for (int step = 0; step < 150; step++) {
+      now = now.plusSeconds(random.nextInt(-100, 100));
+      version += random.nextInt(4);
+      long closedTs =
+          (random.nextBoolean() ? timeline : otherTimeline).advanceTimeline().closedTs();
+      assertThat(expected.higherKey(closedTs)).isNull();
+      assertThat(expected.computeIfAbsent(closedTs, _ -> version)).isEqualTo(version);
+    }
+
+    assertThat(timeline.advanceTimeline().index()).isGreaterThan(3);
+    expected.forEach((timestamp, value) -> assertThat(readVersion(timestamp)).isEqualTo(value));
+  }
+
+  @Test
+  void deletesOnlyPagesBeforeTimestamp() {
+    long firstTs = appendEntries(1);
+    long keptTs = appendEntries(40);
+    long keptVersion = version;
+    assertThat(appendEntries(40)).isGreaterThan(keptTs);
+
+    otherTimeline.deletePagesBefore(keptTs);
+
+    assertThat(readVersion(keptTs)).isEqualTo(keptVersion);
+    assertThatThrownBy(() -> readVersion(firstTs)).isInstanceOf(HistoryUnavailableException.class);
+  }
+
+  @Test
+  void includesCommitsMadeWhileProcessWasPaused() {
+    timeline.advanceTimeline();
+    concurrentActions.add(this::commitDuringPause);
+
+    long closedTs = timeline.advanceTimeline().closedTs();
+
+    assertThat(closedTs).isEqualTo(Timestamps.fromInstant(now));
+    assertThat(readVersion(closedTs)).isEqualTo(version);
+  }
+
+  @Test
+  void closesNothingWhileEveryReadIsSlow() {
+    long closedTs = appendEntries(1);
+    concurrentActions.addAll(Collections.nCopies(10, this::commitDuringPause));
+
+    assertThatThrownBy(timeline::advanceTimeline).isInstanceOf(UnavailableException.class);
+    assertThat(timeline.readClosedTs()).isEqualTo(closedTs);
+  }
+
+  @Test
+  void continuesHistoryWhenOtherProcessAppendsHigherVersionFirst() {
+    long originTs = appendEntries(1);
+    concurrentActions.add(
+        () -> {
+          version++;
+          otherTimeline.advanceTimeline();
+        });
+
+    TimelinePage page = timeline.advanceTimeline();
+
+    assertThat(page.originTs()).isEqualTo(originTs);
+    assertThat(readVersion(page.closedTs())).isEqualTo(version);
+  }
+
+  @Test
+  void endsHistoryAtLowerVersion() {
+    assertEndsHistory(() -> version--);
+  }
+
+  @Test
+  void endsHistoryAtOtherHistoryId() {
+    assertEndsHistory(() -> historyId = "second");
+  }
+
+  @Test
+  void endsHistoryWhenRestoredSourceHasPassedItsVersion() {
+    assertEndsHistory(() -> restoreSource(version - 1));
+  }
+
+  /** The source continues the entry that this process read, but not the one appended meanwhile. */
+  @Test
+  void comparesSourceWithEntryOfConcurrentProcess() {
+    long closedTs = appendEntries(1);
+    long snapshotVersion = version;
+    restoreSource(snapshotVersion);
+    concurrentActions.add(
+        () -> {
+          version = snapshotVersion + 1;
+          position = ByteString.EMPTY;
+          otherTimeline.advanceTimeline();
+          restoreSource(snapshotVersion);
+        });
+
+    assertThat(timeline.advanceTimeline().originTs()).isGreaterThan(closedTs);
+  }
+
+  @Test
+  void readsPageOfFirstFormat() {
+    String json =
+        """
+        {"index":1,"history_id":"ab","origin_ts":100,"closed_ts":300,"entries":[
+        {"timestamp":100,"version":1,"positions":["AQ=="]},
+        {"timestamp":200,"version":5,"positions":[""]}]}
+        """;
+    TimelinePage.Interval interval =
+        DocumentCodec.decodeDocument("timeline", json.getBytes(UTF_8), TimelinePage.class)
+            .findInterval(199)
+            .orElseThrow();
+
+    assertThat(interval.start())
+        .isEqualTo(new SourceWatermark("ab", 1, List.of(ByteString.fromHex("01"))));
+    assertThat(interval.getVersion(199)).isEqualTo(4);
+  }
+
+  private void assertEndsHistory(Runnable replacement) {
+    long closedTs = appendEntries(1);
+    replacement.run();
+
+    assertThat(timeline.advanceTimeline().originTs()).isGreaterThan(closedTs);
+    assertThatThrownBy(() -> readVersion(closedTs)).isInstanceOf(HistoryUnavailableException.class);
+  }
+
+  private void restoreSource(long snapshotVersion) {
+    restoredVersion = snapshotVersion;
+    position = ByteString.copyFromUtf8("restored");
+    version = snapshotVersion + 5;
+  }
+
+  private void commitDuringPause() {
+    version++;
+    now = now.plusSeconds(60);
+    tickerNanos += Duration.ofMinutes(1).toNanos();
+  }
+
+  /** Returns the closed timestamp. */
+  private long appendEntries(int entryCount) {
+    for (int index = 0; index < entryCount; index++) {
+      version++;
+      timeline.advanceTimeline();
+    }
+    return timeline.readClosedTs();
+  }
+
+  private long readVersion(long timestamp) {
+    return timeline.readInterval(timestamp).getVersion(timestamp);
+  }
+
+  private Timeline openTimeline(MetadataClient metadata) {
+    var ticker =
+        new Ticker() {
+          @Override
+          public long read() {
+            return tickerNanos;
+          }
+        };
+    return new Timeline(metadata, new FakeSource(), () -> now, ticker);
+  }
+
+  private final class FakeSource implements ChangeSource {
+    @Override
+    public SourceWatermark readWatermark() {
+      var watermark = new SourceWatermark(historyId, version, List.of(position));
+      if (!concurrentActions.isEmpty()) {
+        concurrentActions.remove().run();
+      }
+      return watermark;
+    }
+
+    @Override
+    public boolean isContinuation(SourceWatermark earlier, SourceWatermark later) {
+      return earlier.version() <= restoredVersion || earlier.positions().equals(later.positions());
+    }
+
+    @Override
+    public CommitReader openReader(int partition, SourceWatermark after) {
+      throw new AssertionError("a timeline reads no commits");
+    }
+
+    @Override
+    public List<Row> scanSnapshot(long snapshotVersion, KeyRange range, int maxBytes) {
+      throw new AssertionError("a timeline reads no rows");
+    }
+
+    @Override
+    public void close() {}
+  }
+}
