@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.source.ChangeSource;
-import io.tidemark.api.source.CommitReader;
 import io.tidemark.api.source.Row;
 import io.tidemark.api.source.SourceWatermark;
 import io.tidemark.etcd.proto.ResponseHeader;
@@ -35,12 +34,15 @@ record EtcdSource(EtcdClient client) implements ChangeSource {
     return fingerprint.isEmpty() || fingerprint.equals(earlier.positions().getFirst());
   }
 
-  /** Returns the hash of the events of {@code revision}, or no bytes if a compaction has reached it. */
+  /**
+   * Returns the hash of the events of {@code revision}, or no bytes if a compaction has reached it.
+   */
   private ByteString readFingerprint(String clusterId, long revision) {
     if (revision == INITIAL_REVISION) {
       return ByteString.EMPTY;
     }
-    try (WatchReader reader = openReader(0, new SourceWatermark(clusterId, revision - 1, List.of()))) {
+    try (WatchReader reader =
+        openReader(0, new SourceWatermark(clusterId, revision - 1, List.of()))) {
       return reader.hashNextRevision();
     } catch (HistoryUnavailableException _) {
       return ByteString.EMPTY;

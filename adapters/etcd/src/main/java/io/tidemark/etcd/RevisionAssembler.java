@@ -1,20 +1,20 @@
 package io.tidemark.etcd;
 
-import java.util.List;
-import java.util.ArrayList;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import io.tidemark.etcd.proto.KeyValue;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.source.SourceCommit;
 import io.tidemark.etcd.proto.Event;
+import io.tidemark.etcd.proto.KeyValue;
 import io.tidemark.etcd.proto.WatchResponse;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -96,10 +96,10 @@ final class RevisionAssembler {
       return Optional.empty();
     }
     Map<Key, Optional<ByteString>> writes = new HashMap<>();
-returnedEvents.clear();
+    returnedEvents.clear();
     while (!events.isEmpty() && getRevision(events.getFirst()) == revision) {
       Event event = events.remove();
-returnedEvents.add(event);
+      returnedEvents.add(event);
       writes.put(
           Key.of(event.getKv().getKey()),
           event.getType() == Event.Type.DELETE

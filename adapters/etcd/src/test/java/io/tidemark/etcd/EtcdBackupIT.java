@@ -230,7 +230,8 @@ class EtcdBackupIT {
   /** The restored etcd passes its old revision while no process of the backup can read it. */
   private void checkRestoredSource() throws IOException {
     Path snapshot = source.saveSnapshot();
-    long revision = source.commitWrites(Map.of(Key.ofUtf8("undone"), Optional.of(ByteString.EMPTY)));
+    long revision =
+        source.commitWrites(Map.of(Key.ofUtf8("undone"), Optional.of(ByteString.EMPTY)));
     waitUntilRestorable();
     List<String> readers = List.of("agent-1", "agent-2", "coordinator-1", "coordinator-2");
     readers.forEach(name -> sendSignal(name, "STOP"));
@@ -245,9 +246,16 @@ class EtcdBackupIT {
     }
 
     assertThat(waitForFailure()).contains("lost history", "replaced or restored");
-    assertThat(Timestamps.toInstant(readStatus().getNumber("checkpoint_ts"))).isBefore(restoreTime.plusSeconds(2));
+    assertThat(Timestamps.toInstant(readStatus().getNumber("checkpoint_ts")))
+        .isBefore(restoreTime.plusSeconds(2));
     String incarnation = readStatus().getField("incarnation");
-    assertThat(runProgram("backup resolve %s --incarnation=%s --to=latest --json", getBackupOptions(), incarnation).checkSuccess().getNumber("source_version")).isEqualTo(revision);
+    assertThat(
+            runProgram(
+                    "backup resolve %s --incarnation=%s --to=latest --json",
+                    getBackupOptions(), incarnation)
+                .checkSuccess()
+                .getNumber("source_version"))
+        .isEqualTo(revision);
   }
 
   private String waitForFailure() {

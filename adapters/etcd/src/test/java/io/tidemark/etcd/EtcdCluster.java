@@ -79,14 +79,22 @@ final class EtcdCluster implements AutoCloseable {
         IntStream.range(0, peerUrls.size())
             .mapToObj(member -> "member-" + member + "=" + peerUrls.get(member))
             .collect(joining(","));
-return Stream.of("--name=member-" + index, "--data-dir=" + directory.resolve("member-" + index), "--initial-advertise-peer-urls=" + peerUrls.get(index), "--initial-cluster=" + members);
-}
+    return Stream.of(
+        "--name=member-" + index,
+        "--data-dir=" + directory.resolve("member-" + index),
+        "--initial-advertise-peer-urls=" + peerUrls.get(index),
+        "--initial-cluster=" + members);
+  }
 
   void startMember(int index) {
     Stream<String> command =
-Stream.concat(Stream.of("etcd",            "--listen-client-urls=http://" + clientAddresses.get(index),
-            "--advertise-client-urls=http://" + clientAddresses.get(index),
-            "--listen-peer-urls=" + peerUrls.get(index)), listMemberOptions(index));
+        Stream.concat(
+            Stream.of(
+                "etcd",
+                "--listen-client-urls=http://" + clientAddresses.get(index),
+                "--advertise-client-urls=http://" + clientAddresses.get(index),
+                "--listen-peer-urls=" + peerUrls.get(index)),
+            listMemberOptions(index));
     try {
       processes.put(
           index,

@@ -1,12 +1,12 @@
 package io.tidemark.etcd;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import io.tidemark.api.source.SourceWatermark;
+
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
 import io.tidemark.api.source.BatchTarget;
 import io.tidemark.api.source.ChangeSource;
+import io.tidemark.api.source.SourceWatermark;
 import io.tidemark.feedcontract.BatchTargetContract;
 import io.tidemark.feedcontract.ChangeSourceContract;
 import java.io.IOException;
@@ -16,6 +16,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class EtcdContractTest extends ChangeSourceContract {

@@ -10,6 +10,7 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.feed.SnapshotSource;
 import io.tidemark.api.restore.RestoreSink;
 import io.tidemark.api.restore.RestoreTarget;
@@ -32,6 +33,32 @@ public abstract class EmbeddedStoreContract {
   protected abstract RestoreTarget getTarget();
 
   protected abstract RestoreSink getSink();
+
+  /**
+   * Raises every group's retention timestamp to {@code timestamp}, as if every task had published
+   * that checkpoint.
+   */
+  protected abstract void raiseRetention(long timestamp);
+
+  @Test
+  public void keepsOpenStreamAndRefusesNewOneBelowRetention() {
+    var observer = new FeedObserver(store);
+    var lateObserver = new FeedObserver(store);
+    store.listGroups().forEach(observer::openStream);
+    Key key = Key.ofUtf8("held");
+    long commitTs = store.prepareTransaction(Map.of(key, Optional.of(VALUE))).commitTransaction();
+    observer.awaitCoverage(commitTs);
+
+    raiseRetention(commitTs);
+
+    assertThat(observer.readChangelogs())
+        .extracting(LoggedChange::change)
+        .containsExactly(new Change(key, commitTs, VALUE));
+    for (GroupId group : store.listGroups()) {
+      assertThatThrownBy(() -> lateObserver.openStream(group))
+          .isInstanceOf(HistoryUnavailableException.class);
+    }
+  }
 
   @Test
   public void keepsSnapshotUnderLaterWrites() {

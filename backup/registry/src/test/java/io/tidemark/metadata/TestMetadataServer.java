@@ -3,6 +3,7 @@ package io.tidemark.metadata;
 import com.google.common.io.Closer;
 import io.tidemark.runtime.config.ClusterConfig;
 import java.io.Closeable;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
