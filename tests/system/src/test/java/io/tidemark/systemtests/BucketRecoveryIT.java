@@ -11,9 +11,11 @@ import io.tidemark.archive.storage.S3Clients;
 import io.tidemark.archive.storage.S3Settings;
 import io.tidemark.cli.command.ExitCode;
 import io.tidemark.launcher.LocalCluster;
+import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.CliResult;
 import io.tidemark.systemtests.fixture.ClusterExtension;
+import io.tidemark.systemtests.fixture.StoragePolicies;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +38,9 @@ class BucketRecoveryIT {
   private static final String STORAGE_URL = "s3://" + BUCKET;
 
   @RegisterExtension
-  static final ClusterExtension fixture = new ClusterExtension(options -> options.setNodeCount(1));
+  static final ClusterExtension fixture =
+      new ClusterExtension(
+          options -> options.setNodeCount(1).setProcessCount(ProcessRole.COORDINATOR, 1));
 
   private static S3Settings settings;
   private static S3Client client;
@@ -44,7 +48,7 @@ class BucketRecoveryIT {
   private static LocalCluster target;
 
   @BeforeAll
-  static void startWorkload() {
+  static void startWorkload() throws IOException {
     settings = S3Settings.fromEnvironment(fixture.getCluster().getEnvironment());
     client = S3Clients.createClient(settings);
     client.createBucket(create -> create.bucket(BUCKET).objectLockEnabledForBucket(true));
@@ -58,6 +62,11 @@ class BucketRecoveryIT {
                                 rule ->
                                     rule.defaultRetention(
                                         retention -> retention.mode("COMPLIANCE").days(30)))));
+    Map<String, String> credentials = assumeRole("coordinator");
+    LocalCluster cluster = fixture.getCluster();
+    cluster.stopProcess("coordinator-1");
+    cluster.updateProcess("coordinator-1", process -> process.withEnvironment(credentials));
+    cluster.startCluster();
     workload = fixture.getCli().start("workload", "ledger", "--rate=100", "--duration=10m");
     target = fixture.startTargetCluster(options -> options.setNodeCount(1));
   }
@@ -159,6 +168,7 @@ class BucketRecoveryIT {
                     settings.secretAccessKey()));
     fixture
         .getCli()
+        .withEnvironment(assumeRole("reader"))
         .withEnvironment(Map.of("AWS_CONFIG_FILE", profiles.toString()))
         .run(
             "backup",
@@ -191,7 +201,11 @@ class BucketRecoveryIT {
                 .assertSuccess()
                 .stdout())
         .contains(expected);
-    runOnBackup(task, "backup", "verify", asOfOption).assertSuccess();
+    fixture
+        .getCli()
+        .withEnvironment(assumeRole("reader"))
+        .run("backup", "verify", "--storage=" + STORAGE_URL, "--task=" + task, asOfOption)
+        .assertSuccess();
     runOnBackup(task, "backup", "copy", asOfOption, "--destination=file://" + directory)
         .assertSuccess();
     runOnBackup(
@@ -204,6 +218,11 @@ class BucketRecoveryIT {
         .assertSuccess();
     assertThat(Cli.forCluster(target).run("kv", "checksum", "--prefix=a/").stdout())
         .contains(expected);
+  }
+
+  private static Map<String, String> assumeRole(String role) throws IOException {
+    return StoragePolicies.assumeRole(
+        fixture.getCluster(), StoragePolicies.readPolicy(role, STORAGE_URL));
   }
 
   private static void assertMostLocksAreShort(String key) {

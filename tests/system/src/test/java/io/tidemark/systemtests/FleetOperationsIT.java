@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.StateChecksum;
 import io.tidemark.api.proto.FleetStatus;
 import io.tidemark.api.proto.NodeStatus;
 import io.tidemark.cli.command.ExitCode;
@@ -125,6 +126,12 @@ class FleetOperationsIT {
         "rolling restart of " + role,
         () -> {
           for (ProcessSpec process : cluster.listProcesses(role)) {
+            if (role == ProcessRole.NODE) {
+              await()
+                  .atMost(TIMEOUT)
+                  .untilAsserted(
+                      () -> cli.run("node", "check-stop", process.name()).assertSuccess());
+            }
             cluster.stopProcess(process.name());
             cluster.startProcess(process.name());
             cluster.waitUntilHealthy(process.name());
@@ -134,8 +141,37 @@ class FleetOperationsIT {
         });
   }
 
+  /** Runs the steps of the runbook's upgrade that follow the rolling restart. */
   @Test
   @Order(3)
+  void upgradeEndsWithNoOutdatedProcessAndAnExactDrill() throws IOException, InterruptedException {
+    assertThat(cli.run("cluster", "version", "--json").readJson().get("outdated_processes"))
+        .isEmpty();
+    cli.run("task", "wait", "ledger", "--until=now").assertSuccess();
+    long drillTs = harness.waitForCheckpoint();
+    checkedTimestamps.add(drillTs);
+
+    String expected =
+        cli.run(
+                "backup",
+                "verify",
+                "--storage=" + cluster.getStorageUrl(),
+                "--task=ledger",
+                "--from=" + drillTs,
+                "--to=" + drillTs,
+                "--json")
+            .readJson()
+            .get("checksum")
+            .stringValue();
+
+    assertThat(
+            harness.restoreIntoNewCluster(
+                new ClusterOptions().minimizeFootprint().setNodeCount(1), drillTs))
+        .isEqualTo(StateChecksum.parse(expected));
+  }
+
+  @Test
+  @Order(4)
   void newNodeGetsAGroupWithRegions() throws InterruptedException {
     measureLag(
         "add",
@@ -152,7 +188,7 @@ class FleetOperationsIT {
   }
 
   @Test
-  @Order(4)
+  @Order(5)
   void drainsAndRemovesANode() throws InterruptedException {
     measureLag(
         "drain and remove",
@@ -169,7 +205,7 @@ class FleetOperationsIT {
   }
 
   @Test
-  @Order(5)
+  @Order(6)
   void rebuildsTheReplicasOfAKilledNode() throws InterruptedException {
     measureLag(
         "replace",
@@ -191,7 +227,7 @@ class FleetOperationsIT {
   }
 
   @Test
-  @Order(6)
+  @Order(7)
   void movesToNewStorageByOverlappingTwoTasks() throws IOException, InterruptedException {
     // The task writes until the cluster stops, so its directory must outlive this test.
     Path newDirectory = Files.createDirectory(directory.resolve("new-storage"));
@@ -213,7 +249,7 @@ class FleetOperationsIT {
   }
 
   @Test
-  @Order(7)
+  @Order(8)
   void replacesTheDiskOfEveryNodeInTurn() throws InterruptedException {
     measureLag(
         "new disks",

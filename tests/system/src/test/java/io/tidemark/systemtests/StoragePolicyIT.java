@@ -17,13 +17,11 @@ import io.tidemark.cli.command.ExitCode;
 import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.restore.catalog.Backup;
-import io.tidemark.runtime.text.Json;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.CliResult;
 import io.tidemark.systemtests.fixture.ClusterExtension;
+import io.tidemark.systemtests.fixture.StoragePolicies;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -34,15 +32,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
-import software.amazon.awssdk.services.sts.StsClient;
-import software.amazon.awssdk.services.sts.model.Credentials;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -302,31 +297,11 @@ class StoragePolicyIT {
         .run(ObjectArrays.concat(arguments, options, String.class));
   }
 
-  /** Returns a shipped policy as compact JSON, for the bucket and prefix of the local cluster. */
   private static String readPolicy(String role) throws IOException {
-    String policy =
-        Files.readString(Path.of("../..", "deploy", "storage-policies", role + ".json"));
-    return Json.MAPPER
-        .readTree(policy.replace(":::backups", ":::tidemark").replace("/prod/", "/backup/"))
-        .toString();
+    return StoragePolicies.readPolicy(role, fixture.getCluster().getStorageUrl());
   }
 
-  /** Returns the AWS variables of a MinIO session that is limited to {@code policy}. */
   private static Map<String, String> assumeRole(String policy) {
-    S3Settings settings = S3Settings.fromEnvironment(fixture.getCluster().getEnvironment());
-    try (StsClient client =
-        StsClient.builder()
-            .endpointOverride(settings.endpoint())
-            .region(Region.of(settings.region()))
-            .credentialsProvider(
-                StaticCredentialsProvider.create(
-                    AwsBasicCredentials.create(settings.accessKeyId(), settings.secretAccessKey())))
-            .build()) {
-      Credentials session = client.assumeRole(request -> request.policy(policy)).credentials();
-      return Map.of(
-          "AWS_ACCESS_KEY_ID", session.accessKeyId(),
-          "AWS_SECRET_ACCESS_KEY", session.secretAccessKey(),
-          "AWS_SESSION_TOKEN", session.sessionToken());
-    }
+    return StoragePolicies.assumeRole(fixture.getCluster(), policy);
   }
 }
