@@ -241,4 +241,9 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
   public String getManifestName(long snapshotTs) {
     return getSnapshotDirectory(snapshotTs) + "manifest";
   }
+
+  /** Returns a new, unique name for a manifest of the snapshot. */
+  public String generateManifestName(long snapshotTs) {
+    return getManifestName(snapshotTs) + "-" + UUID.randomUUID();
+  }
 }

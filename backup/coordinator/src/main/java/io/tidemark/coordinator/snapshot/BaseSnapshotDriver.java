@@ -101,19 +101,23 @@ public final class BaseSnapshotDriver implements AutoCloseable {
   private void advanceSnapshot() throws InterruptedException {
     if (files == null) {
       if (storage.readCheckpoint().task().parent().isPresent()) {
-        writeInheritedManifest();
-        finishSnapshot();
+        finishSnapshot(writeInheritedManifest());
         return;
       }
       files = new SnapshotFileSet(storage, FileCatalog.Limits.DEFAULT);
     }
     files.loadFiles();
     if (files.isComplete()) {
-      files.writeManifest(
-          context.metadata().getClusterVersion().getActiveVersion().isAtLeast(ProtocolVersion.V2));
+      String manifestName =
+          files.writeManifest(
+              context
+                  .metadata()
+                  .getClusterVersion()
+                  .getActiveVersion()
+                  .isAtLeast(ProtocolVersion.V2));
       logger.info(
           "Base snapshot of task {} is complete: {} bytes", spec.name(), files.getStoredBytes());
-      finishSnapshot();
+      finishSnapshot(manifestName);
     } else {
       var stopwatch = Stopwatch.createStarted();
       dispatchScans(storage.getLayout(), files);
@@ -124,20 +128,20 @@ public final class BaseSnapshotDriver implements AutoCloseable {
   }
 
   /** The base of a continued incarnation is in its parent, so its manifest has only the ranges. */
-  private void writeInheritedManifest() {
+  private String writeInheritedManifest() {
     BlockFileWriter writer =
         new WriteKeySelector(storage::store, storage.getLayout(), storage.loadEncryption())
             .createWriter();
-    SnapshotFileSet.storeManifest(
+    return SnapshotFileSet.storeManifest(
         storage.store(),
-        storage.getLayout().getManifestName(spec.startTs()),
+        storage.getLayout(),
+        spec.startTs(),
         writer.sealManifest(spec.startTs(), spec.ranges(), List.of()));
   }
 
-  private void finishSnapshot() {
+  private void finishSnapshot(String manifestName) {
     complete = true;
-    BackupLayout layout = storage.getLayout();
-    manifestListener.accept(layout.toRelativeName(layout.getManifestName(spec.startTs())));
+    manifestListener.accept(storage.getLayout().toRelativeName(manifestName));
   }
 
   private void dispatchScans(BackupLayout layout, SnapshotFileSet fileSet) {

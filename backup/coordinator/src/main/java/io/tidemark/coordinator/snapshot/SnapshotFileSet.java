@@ -2,6 +2,7 @@ package io.tidemark.coordinator.snapshot;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
@@ -189,22 +190,34 @@ final class SnapshotFileSet {
   }
 
   /**
-   * Stores the manifest. If another owner's landed first, that one is complete too, and stays.
+   * Stores a manifest of the files that this owner has found, and returns its name.
    *
    * @param isPaged false if release 0.4.0 must be able to read it
    * @throws DamagedBackupException if a part has been damaged; a new instance does without it
    */
-  void writeManifest(boolean isPaged) {
+  @CanIgnoreReturnValue
+  String writeManifest(boolean isPaged) {
     checkState(isComplete(), "the snapshot of incarnation %s is incomplete", spec.incarnation());
-    storeManifest(store, layout.getManifestName(spec.startTs()), catalog.sealManifest(isPaged));
+    return storeManifest(store, layout, spec.startTs(), catalog.sealManifest(isPaged));
   }
 
-  /** Stores {@code manifest} unless the object exists. */
-  static void storeManifest(ObjectStore store, String name, SealedFile manifest) {
-    if (store.createObject(name, manifest.content())
-        instanceof WriteResult.Unknown(Exception cause)) {
-      throw new UnavailableException(
-          "cannot write %s: %s".formatted(name, cause.getMessage()), cause);
-    }
+  /**
+   * Stores {@code manifest} and returns its name. An existing manifest is never used in its place,
+   * because that one can be damaged or list files that this storage location lacks.
+   */
+  static String storeManifest(
+      ObjectStore store, BackupLayout layout, long snapshotTs, SealedFile manifest) {
+    String name = layout.getManifestName(snapshotTs);
+    return switch (store.createObject(name, manifest.content())) {
+      case WriteResult.Accepted _ -> name;
+      case WriteResult.Rejected _ -> {
+        String uniqueName = layout.generateManifestName(snapshotTs);
+        store.putImmutable(uniqueName, manifest.content());
+        yield uniqueName;
+      }
+      case WriteResult.Unknown(Exception cause) ->
+          throw new UnavailableException(
+              "cannot write %s: %s".formatted(name, cause.getMessage()), cause);
+    };
   }
 }

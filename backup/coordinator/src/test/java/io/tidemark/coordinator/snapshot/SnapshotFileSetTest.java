@@ -81,6 +81,19 @@ class SnapshotFileSetTest {
   }
 
   @Test
+  void manifestListsNoFileThatOnlyAnEarlierOwnerFound() {
+    String missingName = storeFile(sealFile(START_TS, "", ""));
+    loadFiles().writeManifest(true);
+    storage.store().deleteObjects(List.of(missingName));
+    String rescannedName = storeFile(sealFile(START_TS, "", ""));
+
+    String manifestName = loadFiles().writeManifest(true);
+
+    assertThat(readManifest(manifestName).streamFiles().map(file -> file.getName()))
+        .containsExactly(rescannedName);
+  }
+
+  @Test
   void newOwnerReadsOnlyTheFootersThatNoPartLists() {
     addShuffledFiles(loadFiles());
     footerReadCount.set(0);
@@ -163,10 +176,12 @@ class SnapshotFileSetTest {
   }
 
   private StoredManifest readManifest() {
+    return readManifest(storage.getLayout().getManifestName(START_TS));
+  }
+
+  private StoredManifest readManifest(String name) {
     BackupLayout layout = storage.getLayout();
-    var root =
-        BlockFileReader.download(
-            storage.store(), layout.getManifestName(START_TS), Encryption.NONE);
+    var root = BlockFileReader.download(storage.store(), name, Encryption.NONE);
     return new StoredManifest(
         storage.store(), layout, Encryption.NONE, root.getFooter().getManifest());
   }

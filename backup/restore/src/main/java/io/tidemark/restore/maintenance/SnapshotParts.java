@@ -105,7 +105,7 @@ final class SnapshotParts {
                   backup.layout().getSnapshotPartDirectory(snapshotTs),
                   missingRanges.ranges().getFirst()));
     }
-    String name = backup.layout().getManifestName(snapshotTs) + "-" + UUID.randomUUID();
+    String name = backup.layout().generateManifestName(snapshotTs);
     var writer =
         new ManifestWriter(
             backup.layout(),
