@@ -187,13 +187,14 @@ It did not read `backup copy` or continued backups, which landed meanwhile. The 
 1. **An owner published an earlier owner's base manifest without a check.** If a data file is missing or damaged between that manifest
    and the first publish, as in a partial copy of the bucket, the new owner notices and scans the range again. Its create-only write of the
    manifest was then rejected, and it named the old one, so no time was restorable. Release 0.4.0 has the same code. A unit test reproduces it; no cluster run did.
-   It is not fixed yet.
+   After a rejection, the owner now stores its manifest under a unique name and publishes that. Checking the old manifest instead would
+   read all of its pages, and would still need this path.
 2. **`chaos` could not check its own recording, for the third time.** It decoded the new `verification.json` as a block file, and
    exited with status 3 before it had checked a publish. The cause was a list of names to skip. It now lists the names that a restore reads.
 
 ### Runs
 
-Every `chaos` run had TLS, encryption, compaction, five nodes, 600 writes a second and 6 minutes of faults.
+Every `chaos` run had TLS, encryption, compaction, five nodes, 600 writes a second and 6 minutes of faults. All runs preceded the fix of finding 1.
 
 | Run | Faults | Result |
 |---|---|---|
