@@ -19,6 +19,8 @@ import io.tidemark.archive.storage.WriteResult;
 import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coverage.CoverageMap;
 import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.runtime.concurrent.RetryPolicy;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +40,8 @@ import org.slf4j.LoggerFactory;
  */
 final class SnapshotFileSet {
   private static final int MAX_CONCURRENT_READS = 64;
+  private static final RetryPolicy READ_RETRY_POLICY =
+      RetryPolicy.ofBackoff(Duration.ofMillis(100), Duration.ofSeconds(5)).withJitter(0.5, 1);
   private static final Logger logger = LoggerFactory.getLogger(SnapshotFileSet.class);
 
   private final ObjectStore store;
@@ -133,9 +137,12 @@ final class SnapshotFileSet {
     return fileName.substring(dataDirectory.length());
   }
 
-  /** Adds a stored file. A damaged one is ignored, so its ranges are scanned again. */
+  /**
+   * Adds a stored file. A damaged one is ignored, so its ranges are scanned again. It waits for
+   * unavailable storage, because a scan that fails loses all files that it has not added yet.
+   */
   void addFile(String name, long sizeBytes) {
-    readFile(name, sizeBytes).ifPresent(this::addEntry);
+    READ_RETRY_POLICY.callWithRetries(() -> readFile(name, sizeBytes)).ifPresent(this::addEntry);
   }
 
   private Optional<FileReference> readFile(String name, long sizeBytes) {

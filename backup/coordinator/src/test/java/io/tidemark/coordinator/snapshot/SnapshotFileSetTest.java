@@ -58,6 +58,18 @@ class SnapshotFileSetTest {
   }
 
   @Test
+  void addsAFileThroughAFailedRead() {
+    SnapshotFileSet files = loadFiles();
+    byte[] content = sealFile(START_TS, "", "");
+    footerReadsPerFailure = 100;
+    footerReadCount.set(99);
+
+    files.addFile(storeFile(content), content.length);
+
+    assertThat(files.isComplete()).isTrue();
+  }
+
+  @Test
   void resumesFromIntactFilesOfThisSnapshotOnly() {
     storeFile(sealFile(START_TS, "", "g"));
     storeFile(sealFile(START_TS, "e", "m"));
