@@ -84,11 +84,11 @@ class CheckpointCodecTest {
 
   @Test
   void distinguishesNewerFormatFromDamage() {
-    byte[] content = encodeModified(fields -> fields.put("format_version", 2));
+    byte[] content = encodeModified(fields -> fields.put("format_version", 3));
 
     assertThatThrownBy(() -> CheckpointCodec.decodeCheckpoint("name", content))
         .isExactlyInstanceOf(TidemarkException.class)
-        .hasMessageContaining("format_version 2");
+        .hasMessageContaining("format_version 3");
   }
 
   private byte[] encodeModified(Consumer<ObjectNode> modification) {

@@ -101,6 +101,9 @@ public final class ExternalSorter implements AutoCloseable {
     }
     if (consolidation == null) {
       buffers.finishWrites();
+      if (openRuns.isEmpty()) {
+        return true;
+      }
       consolidation = planConsolidation();
     }
     List<SortedRun> inputs = consolidation.inputs();
