@@ -65,6 +65,8 @@ final class RevisionAssembler {
     } else if (response.getCanceled()) {
       throw new UnavailableException("etcd has canceled the watch: " + response.getCancelReason());
     } else if (response.getEventsCount() == 0) {
+      // A new watch begins with such a response, and then replays history.
+      isCaughtUp = false;
       return;
     }
     long memberRevision = response.getHeader().getRevision();

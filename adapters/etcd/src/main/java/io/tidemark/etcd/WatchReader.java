@@ -1,6 +1,7 @@
 package io.tidemark.etcd;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
 import io.tidemark.api.UnavailableException;
@@ -25,6 +26,11 @@ final class WatchReader implements CommitReader {
   private final SourceWatermark after;
   private final RevisionAssembler assembler;
   private @Nullable BlockingClientCall<WatchRequest, WatchResponse> watch;
+
+  /**
+   * Set only once a response is too large: etcd builds a fragment in time quadratic in its events.
+   */
+  private boolean isFragmented;
 
   WatchReader(EtcdClient client, SourceWatermark after) {
     this.client = client;
@@ -63,8 +69,8 @@ final class WatchReader implements CommitReader {
             WatchCreateRequest.newBuilder()
                 .setKey(EtcdClient.ZERO_BYTE)
                 .setRangeEnd(EtcdClient.ZERO_BYTE)
-                .setStartRevision(after.version())
-                .setFragment(true);
+                .setStartRevision(assembler.getReturnedRevision())
+                .setFragment(isFragmented);
         watch.write(
             WatchRequest.newBuilder().setCreateRequest(request).build(),
             timeoutMillis,
@@ -78,6 +84,12 @@ final class WatchReader implements CommitReader {
       }
       return response;
     } catch (StatusException | TimeoutException e) {
+      if (!isFragmented && Status.fromThrowable(e).getCode() == Status.Code.RESOURCE_EXHAUSTED) {
+        isFragmented = true;
+        close();
+        watch = null;
+        return receiveResponse();
+      }
       throw new UnavailableException(
           "cannot watch etcd after revision %d: %s".formatted(assembler.getReturnedRevision(), e),
           e);

@@ -80,6 +80,21 @@ class EtcdContractTest extends ChangeSourceContract {
     assertThat(source.isContinuation(earlier, source.readWatermark())).isTrue();
   }
 
+  @Test
+  void readsBacklogAboveResponseLimit() {
+    SourceWatermark start = source.readWatermark();
+    var writes = Map.of(Key.ofUtf8("large"), Optional.of(ByteString.copyFrom(new byte[1 << 20])));
+    for (int count = 0; count < 40; count++) {
+      commitWrites(writes);
+    }
+
+    try (var reader = source.openReader(0, start)) {
+      for (long revision = start.version() + 1; revision <= start.version() + 40; revision++) {
+        assertThat(reader.readCommit(revision).orElseThrow().writes()).isEqualTo(writes);
+      }
+    }
+  }
+
   /** Waits until {@code cluster} answers, and commits one revision for each key. */
   private static void writeKeys(EtcdCluster cluster, String... keys) {
     cluster.readRevision();
