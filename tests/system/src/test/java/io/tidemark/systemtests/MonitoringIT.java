@@ -19,7 +19,6 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -34,13 +33,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Checks the status page in a browser, and the shipped alert rules and dashboard against live
+ * Checks the status page's HTTP responses, and the shipped alert rules and dashboard against live
  * metrics.
  */
 class MonitoringIT {
   private static final Path MONITORING_DIRECTORY = Path.of("../..", "deploy", "monitoring");
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
-  private static final String MARKUP_KEY = "<img src=x onerror=alert(1)>";
 
   /** These exist only with TLS, during a stall under load, or after an error or a move. */
   private static final Set<String> CONDITIONAL_METRICS =
@@ -62,53 +60,10 @@ class MonitoringIT {
   static void startAndPauseTask() {
     Cli cli = fixture.getCli();
     cli.run("kv", "put", "key", "value").assertSuccess();
-    cli.run(
-            "task",
-            "start",
-            "payments",
-            "--storage=" + fixture.getCluster().getStorageUrl(),
-            "--range=" + MARKUP_KEY + "..")
+    cli.run("task", "start", "payments", "--storage=" + fixture.getCluster().getStorageUrl())
         .assertSuccess();
     cli.run("task", "wait", "payments", "--until=now").assertSuccess();
     cli.run("task", "pause", "payments").assertSuccess();
-  }
-
-  @Test
-  void browserRendersStatusAndShowsKeysAsText() {
-    assumeInstalled("chromium");
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                "chromium",
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--user-data-dir=" + directory.resolve("profile"),
-                "--virtual-time-budget=1000",
-                "--dump-dom",
-                getPageUri("/").toString()));
-    if (System.getProperty("user.name").equals("root")) {
-      command.add("--no-sandbox"); // Chromium does not start as root otherwise.
-    }
-
-    await()
-        .atMost(TIMEOUT)
-        .untilAsserted(
-            () ->
-                assertThat(runProgram(command))
-                    .contains(
-                        "<h2>payments</h2>",
-                        ">paused</span>",
-                        "<polyline",
-                        "class=\"strip\"",
-                        "<td>node-",
-                        ">&lt;img src=x onerror=alert(1)&gt;..</span>")
-                    .containsPattern("coordinator-\\d, epoch \\d+")
-                    .doesNotContain("<img src=\"x\""));
   }
 
   @Test
@@ -133,6 +88,16 @@ class MonitoringIT {
         .contains("SUCCESS");
     assertThat(runProgram(List.of("promtool", "test", "rules", "alerts_test.yml")))
         .contains("SUCCESS");
+  }
+
+  @Test
+  void exportsTheVerifiedTime() {
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(scrapeMetricNames())
+                    .contains("tidemark_task_verified_timestamp_seconds"));
   }
 
   @ParameterizedTest

@@ -7,17 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.TaskName;
-import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.GroupRoute;
-import io.tidemark.api.proto.KvOperation;
-import io.tidemark.api.proto.Mutation;
-import io.tidemark.api.proto.PrewriteRequest;
 import io.tidemark.api.proto.TaskBlocker;
 import io.tidemark.api.proto.TaskBlocker.Reason;
 import io.tidemark.api.proto.TaskStatus;
@@ -186,14 +181,7 @@ class StallDiagnosisIT {
 
   @Test
   void reportsLockUntilItHasAFloor() throws Exception {
-    long startTs = fixture.client.fetchTimestamp();
-    var prewrite =
-        PrewriteRequest.newBuilder()
-            .setStartTs(startTs)
-            .setPrimaryKey(ByteString.copyFromUtf8("never-written"))
-            .setExpiryTs(Timestamps.plus(startTs, Duration.ofSeconds(10)))
-            .addMutations(Mutation.newBuilder().setKey(KEY.toByteString()));
-    fixture.executeOperation(region, KvOperation.newBuilder().setPrewrite(prewrite));
+    fixture.abandonLock(KEY, Duration.ofSeconds(10));
 
     waitForBlocker(Reason.LOCK, blocker -> namesLeader(blocker) && namesKey(blocker));
     assertRecovery();

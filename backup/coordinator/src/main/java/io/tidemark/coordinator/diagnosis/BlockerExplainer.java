@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.diagnosis;
 
+import com.google.common.collect.Iterables;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.proto.AgentStatusMessage;
@@ -22,11 +23,20 @@ final class BlockerExplainer {
   /** An upload that is pending for longer counts as failing, even if no attempt has ended yet. */
   private static final Duration SLOW_UPLOAD = Duration.ofSeconds(2);
 
+  private static final int MAX_LISTED_NODES = 5;
+
   private final Map<String, NodeCondition> conditions;
+  private final List<String> unreachableNodes;
   private final Map<GroupId, String> leaders = new HashMap<>();
 
   BlockerExplainer(Map<String, NodeCondition> conditions) {
     this.conditions = conditions;
+    this.unreachableNodes =
+        conditions.entrySet().stream()
+            .filter(entry -> entry.getValue().subscriptionError() != null)
+            .map(Map.Entry::getKey)
+            .sorted()
+            .toList();
     conditions.forEach(
         (node, condition) -> {
           for (StreamStatusMessage stream : condition.status().getStreamsList()) {
@@ -35,9 +45,17 @@ final class BlockerExplainer {
         });
   }
 
-  /** Returns the node that now says it leads {@code group}, which may not have reported it yet. */
-  Optional<String> findLeader(GroupId group) {
-    return Optional.ofNullable(leaders.get(group));
+  /**
+   * Returns the node that now says it leads {@code group}, or else {@code lastReporter}. Returns
+   * empty if that one is healthy while others are unreachable, because a leader steps down when it
+   * loses its followers.
+   */
+  Optional<String> findResponsibleNode(GroupId group, @Nullable String lastReporter) {
+    return Optional.ofNullable(leaders.get(group))
+        .or(
+            () ->
+                Optional.ofNullable(lastReporter)
+                    .filter(node -> unreachableNodes.isEmpty() || !isHealthy(node)));
   }
 
   /** Returns up to {@code limit} nodes whose upload has been failing or pending for a while. */
@@ -58,9 +76,13 @@ final class BlockerExplainer {
 
   TaskBlocker explainBlocker(Blocker blocker) {
     GroupId group = blocker.group();
-    String node = findResponsibleNode(blocker).orElse(blocker.node());
+    String node =
+        (group != null ? findResponsibleNode(group, blocker.node()) : findNodeWithUploadProblem())
+            .orElse(null);
     Optional<String> uploadProblem = findUploadProblem(node);
-    String cause = uploadProblem.orElseGet(() -> explainMissingReport(node, group));
+    String cause =
+        uploadProblem.orElseGet(
+            () -> explainMissingReport(node != null ? node : blocker.node(), group));
     KeyRange range = blocker.range();
     return switch (blocker.reason()) {
       case NO_REPORT ->
@@ -93,17 +115,15 @@ final class BlockerExplainer {
     };
   }
 
-  /**
-   * Returns the node that now leads the blocker's group. For a range that no report has named,
-   * returns a node that cannot upload, since such a node cannot report either.
-   */
-  private Optional<String> findResponsibleNode(Blocker blocker) {
-    GroupId group = blocker.group();
-    return group != null
-        ? findLeader(group)
-        : conditions.keySet().stream()
-            .filter(node -> findUploadProblem(node).isPresent())
-            .min(Comparator.naturalOrder());
+  /** Explains a range that no report has named: a node that cannot upload cannot report either. */
+  private Optional<String> findNodeWithUploadProblem() {
+    return conditions.keySet().stream()
+        .filter(node -> findUploadProblem(node).isPresent())
+        .min(Comparator.naturalOrder());
+  }
+
+  private boolean isHealthy(String node) {
+    return getCondition(node).subscriptionError() == null && findUploadProblem(node).isEmpty();
   }
 
   private Optional<String> findUploadProblem(@Nullable String node) {
@@ -119,20 +139,20 @@ final class BlockerExplainer {
 
   private String explainMissingReport(@Nullable String node, @Nullable GroupId group) {
     if (node == null || group == null) {
-      List<String> unreachableNodes =
-          conditions.keySet().stream()
-              .filter(name -> getCondition(name).subscriptionError() != null)
-              .sorted()
-              .toList();
-      return unreachableNodes.isEmpty()
-          ? "no node reports this range"
-          : "no node reports this range; %d unreachable, including %s"
-              .formatted(unreachableNodes.size(), unreachableNodes.getFirst());
+      return "no node reports this range"
+          + (unreachableNodes.isEmpty() ? "" : "; " + describeUnreachableNodes());
     }
     String subscriptionError = getCondition(node).subscriptionError();
+    // The loss of the last leader alone leaves a quorum.
+    String quorumPrefix =
+        unreachableNodes.stream().allMatch(node::equals)
+            ? ""
+            : "group %s has probably lost its quorum, because %s; "
+                .formatted(group, describeUnreachableNodes());
     if (subscriptionError != null) {
-      return "the owner cannot reach %s, which last led group %s: %s"
-          .formatted(node, group, subscriptionError);
+      return quorumPrefix
+          + "the owner cannot reach %s, which last led group %s: %s"
+              .formatted(node, group, subscriptionError);
     }
     return findStream(node, group)
         .map(
@@ -140,7 +160,16 @@ final class BlockerExplainer {
                 stream.hasFeedError()
                     ? "group %s is unavailable: %s".formatted(group, stream.getFeedError())
                     : "group %s has no newer flush".formatted(group))
-        .orElse("no reachable node leads group " + group);
+        .orElse(quorumPrefix + "no reachable node leads group " + group);
+  }
+
+  private String describeUnreachableNodes() {
+    return "the owner has no connection to %d of %d nodes (%s%s)"
+        .formatted(
+            unreachableNodes.size(),
+            conditions.size(),
+            String.join(", ", Iterables.limit(unreachableNodes, MAX_LISTED_NODES)),
+            unreachableNodes.size() > MAX_LISTED_NODES ? ", ..." : "");
   }
 
   private Optional<StreamStatusMessage> findStream(String node, GroupId group) {

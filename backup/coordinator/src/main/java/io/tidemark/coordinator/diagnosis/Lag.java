@@ -17,8 +17,13 @@ public final class Lag {
     return Math.max(0, now.toEpochMilli() - Timestamps.toMillis(timestamp)) / 1000.0;
   }
 
+  /** Returns the lag above which a range or a checkpoint of the task counts as stalled. */
+  public static Duration computeStallLag(TaskSpec spec) {
+    return spec.getMaxFlushInterval().plus(STALL_MARGIN);
+  }
+
   /** Returns the timestamp below which a range or a checkpoint of the task counts as stalled. */
   public static long computeStallTs(TaskSpec spec, Instant now) {
-    return Timestamps.fromInstant(now.minus(spec.getMaxFlushInterval()).minus(STALL_MARGIN));
+    return Timestamps.fromInstant(now.minus(computeStallLag(spec)));
   }
 }

@@ -1,7 +1,6 @@
 package io.tidemark.coordinator.diagnosis;
 
 import static java.util.Comparator.comparing;
-import static java.util.stream.Collectors.toMap;
 
 import com.google.common.collect.Comparators;
 import io.tidemark.api.proto.KeySpaceSummary;
@@ -16,6 +15,7 @@ import io.tidemark.coverage.Advancer;
 import io.tidemark.coverage.Span;
 import io.tidemark.metadata.task.TaskSpec;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -71,6 +71,7 @@ public final class ProgressReporter {
       findPublishBlocker(observation, stallTs).ifPresent(progress::addBlockers);
       coverage.findBlockers(MAX_BLOCKER_COUNT, stallTs).stream()
           .map(explainer::explainBlocker)
+          .sorted(comparing(blocker -> !blocker.hasNode()))
           .forEach(progress::addBlockers);
     }
     observation.snapshot().ifPresent(snapshot -> addSnapshot(progress, snapshot));
@@ -142,14 +143,13 @@ public final class ProgressReporter {
   }
 
   private List<TaskProgress.NodeLag> listSlowestNodes(BlockerExplainer explainer, Instant now) {
-    Map<String, Long> closedTimestamps =
-        coverage.queryAdvancer(Advancer::listLatestReports).stream()
-            .collect(
-                toMap(
-                    report ->
-                        explainer.findLeader(report.stream().getGroup()).orElse(report.node()),
-                    report -> report.getWatermark().closedTs(),
-                    Math::min));
+    Map<String, Long> closedTimestamps = new HashMap<>();
+    for (var report : coverage.queryAdvancer(Advancer::listLatestReports)) {
+      explainer
+          .findResponsibleNode(report.stream().getGroup(), report.node())
+          .ifPresent(
+              node -> closedTimestamps.merge(node, report.getWatermark().closedTs(), Math::min));
+    }
     return closedTimestamps.entrySet().stream()
         .collect(Comparators.least(SLOWEST_NODE_COUNT, Map.Entry.<String, Long>comparingByValue()))
         .stream()

@@ -5,10 +5,10 @@ import com.google.common.collect.Lists;
 import io.tidemark.api.proto.TaskStatus;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.stream.Stream;
 
@@ -26,19 +26,23 @@ public final class StatusMonitor implements AutoCloseable {
   /** The lag of a task at one time. */
   record LagPoint(long unixMillis, double lagSeconds) {}
 
-  private final StatusReader reader;
   private final Map<String, Queue<LagPoint>> historiesByIncarnation = new HashMap<>();
   private final PeriodicTask samplingTask;
-  private volatile List<TaskStatus> statuses = List.of();
+  private volatile Optional<StatusSample> latestSample = Optional.empty();
 
   public StatusMonitor(StatusReader reader) {
-    this.reader = reader;
-    this.samplingTask = PeriodicTask.start("sample-status", SAMPLE_INTERVAL, this::sampleStatuses);
+    this.samplingTask =
+        PeriodicTask.start(
+            "sample-status", SAMPLE_INTERVAL, () -> recordSample(reader.readSample()));
   }
 
-  /** Returns the latest sample. */
+  /** Returns empty until the first sample is complete. */
+  Optional<StatusSample> findLatestSample() {
+    return latestSample;
+  }
+
   List<TaskStatus> getStatuses() {
-    return statuses;
+    return latestSample.map(StatusSample::listStatuses).orElse(List.of());
   }
 
   synchronized List<LagPoint> getLagHistory(String incarnation) {
@@ -52,19 +56,17 @@ public final class StatusMonitor implements AutoCloseable {
     samplingTask.close();
   }
 
-  private void sampleStatuses() throws InterruptedException {
-    long nowMillis = Instant.now().toEpochMilli();
-    recordSample(nowMillis, reader.listStatuses());
-  }
-
-  private synchronized void recordSample(long nowMillis, List<TaskStatus> sample) {
-    statuses = sample;
-    historiesByIncarnation.keySet().retainAll(Lists.transform(sample, TaskStatus::getIncarnation));
-    for (TaskStatus status : sample) {
+  private synchronized void recordSample(StatusSample sample) {
+    latestSample = Optional.of(sample);
+    List<TaskStatus> statuses = sample.listStatuses();
+    historiesByIncarnation
+        .keySet()
+        .retainAll(Lists.transform(statuses, TaskStatus::getIncarnation));
+    for (TaskStatus status : statuses) {
       if (status.hasCheckpointTs()) {
         historiesByIncarnation
             .computeIfAbsent(status.getIncarnation(), _ -> EvictingQueue.create(HISTORY_LENGTH))
-            .add(new LagPoint(nowMillis, status.getLagSeconds()));
+            .add(new LagPoint(sample.time().toEpochMilli(), status.getLagSeconds()));
       }
     }
   }

@@ -3,22 +3,19 @@ package io.tidemark.coordinator.status;
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
-import io.tidemark.api.IncarnationId;
-import io.tidemark.api.proto.KeySpaceSummary;
-import io.tidemark.api.proto.TaskStatus;
 import io.tidemark.runtime.HttpEndpoint;
 import io.tidemark.runtime.text.Json;
-import io.tidemark.runtime.text.JsonTimestamp;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the read-only status page. The page is static, and its script renders {@code status.json}
@@ -30,21 +27,8 @@ public record StatusPage(String coordinatorName, StatusReader reader, StatusMoni
       "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; frame-ancestors 'none'";
   private static final String PLAIN_TEXT = "text/plain; charset=utf-8";
 
-  private record PageDocument(String coordinator, List<TaskDocument> tasks) {}
-
-  private record TaskDocument(
-      StatusDocument status,
-      @JsonTimestamp @Nullable Long earliestTs,
-      List<StatusMonitor.LagPoint> lagHistory,
-      List<SliceDocument> keySpace) {}
-
-  private record SliceDocument(StatusDocument.RangeDocument range, @Nullable Double lagSeconds) {
-    static SliceDocument of(KeySpaceSummary.Slice slice) {
-      return new SliceDocument(
-          StatusDocument.RangeDocument.of(slice.getRange()),
-          slice.hasLagSeconds() ? slice.getLagSeconds() : null);
-    }
-  }
+  /** The longest that a request waits for storage and the owner, for all tasks together. */
+  private static final Duration DETAIL_TIMEOUT = Duration.ofSeconds(1);
 
   @Override
   public void handle(HttpExchange exchange) throws IOException {
@@ -56,16 +40,13 @@ public record StatusPage(String coordinatorName, StatusReader reader, StatusMoni
           exchange, HTTP_BAD_METHOD, PLAIN_TEXT, "the status page is read-only\n".getBytes(UTF_8));
       return;
     }
-    switch (exchange.getRequestURI().getPath()) {
+    String path = exchange.getRequestURI().getPath();
+    switch (path) {
       case "/" -> sendResource(exchange, "index.html", "text/html");
       case "/status.css" -> sendResource(exchange, "status.css", "text/css");
-      case "/status.js" -> sendResource(exchange, "status.js", "text/javascript");
-      case "/status.json" ->
-          HttpEndpoint.sendResponse(
-              exchange,
-              HTTP_OK,
-              "application/json",
-              Json.MAPPER.writeValueAsBytes(buildDocument()));
+      case "/status.js", "/dom.js", "/format.js", "/health.js", "/key-space.js", "/task.js" ->
+          sendResource(exchange, path.substring(1), "text/javascript");
+      case "/status.json" -> sendDocument(exchange);
       default ->
           HttpEndpoint.sendResponse(
               exchange, HTTP_NOT_FOUND, PLAIN_TEXT, "not found\n".getBytes(UTF_8));
@@ -81,23 +62,24 @@ public record StatusPage(String coordinatorName, StatusReader reader, StatusMoni
         Resources.toByteArray(Resources.getResource(StatusPage.class, name)));
   }
 
-  private PageDocument buildDocument() throws IOException {
-    List<TaskDocument> tasks = new ArrayList<>();
+  private void sendDocument(HttpExchange exchange) throws IOException {
+    Optional<StatusSample> sample = monitor.findLatestSample();
+    if (sample.isEmpty()) {
+      HttpEndpoint.sendResponse(
+          exchange,
+          HTTP_UNAVAILABLE,
+          PLAIN_TEXT,
+          "the first status sample is not complete\n".getBytes(UTF_8));
+      return;
+    }
     try {
-      for (TaskStatus status : monitor.getStatuses()) {
-        StatusReader.Details details =
-            reader.readDetails(new IncarnationId(status.getIncarnation()));
-        tasks.add(
-            new TaskDocument(
-                StatusDocument.of(status),
-                details.earliestTs().orElse(null),
-                monitor.getLagHistory(status.getIncarnation()),
-                details.slices().stream().map(SliceDocument::of).toList()));
-      }
+      List<StatusReader.Details> details = reader.readDetails(sample.get(), DETAIL_TIMEOUT);
+      var document = PageDocument.of(coordinatorName, sample.get(), details, monitor);
+      HttpEndpoint.sendResponse(
+          exchange, HTTP_OK, "application/json", Json.MAPPER.writeValueAsBytes(document));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IOException("interrupted while reading the status", e);
     }
-    return new PageDocument(coordinatorName, tasks);
   }
 }

@@ -1,7 +1,6 @@
 package io.tidemark.coordinator.status;
 
 import io.grpc.Deadline;
-import io.tidemark.api.IncarnationId;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.proto.KeySpaceSummary;
 import io.tidemark.api.proto.TaskProgress;
@@ -11,6 +10,7 @@ import io.tidemark.archive.window.DamageReports;
 import io.tidemark.archive.window.StoredVerification;
 import io.tidemark.coordinator.context.StorageCache;
 import io.tidemark.coordinator.context.TaskStorage;
+import io.tidemark.coordinator.status.StatusSample.TaskSample;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskRecord;
@@ -24,10 +24,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * Reads task status from the registry, backup storage and the owner. It answers within a bounded
@@ -36,6 +36,16 @@ import java.util.function.Supplier;
 public final class StatusReader {
   /** The start of the restorable window, and the lag of each part of the key space. */
   record Details(Optional<Long> earliestTs, List<KeySpaceSummary.Slice> slices) {}
+
+  /** The registry as just read or, with a {@code failure}, as last cached. */
+  private record RegistryView(RegistryState state, Optional<Throwable> failure) {
+    RegistryView requireKnownTasks() {
+      if (failure.isPresent() && state.tasks().isEmpty()) {
+        throw RpcErrors.fromThrowable(failure.get());
+      }
+      return this;
+    }
+  }
 
   private final TaskRegistry registry;
   private final StorageCache storages;
@@ -53,45 +63,80 @@ public final class StatusReader {
   }
 
   public TaskStatus readStatus(TaskName name) throws InterruptedException {
-    return readStatuses(List.of(TaskLookup.resolveName(readRegistry(), name))).getFirst();
+    RegistryView view = readRegistry().requireKnownTasks();
+    return readSample(List.of(TaskLookup.resolveName(view.state(), name)), view.failure())
+        .listStatuses()
+        .getFirst();
   }
 
   /** Returns the status of every task, in registration order. */
   public List<TaskStatus> listStatuses() throws InterruptedException {
-    return readStatuses(readRegistry().tasks());
+    RegistryView view = readRegistry().requireKnownTasks();
+    return readSample(view.state().tasks(), view.failure()).listStatuses();
   }
 
-  /** Reads what only the status page shows. What cannot be read in time is left empty. */
-  Details readDetails(IncarnationId incarnation) throws InterruptedException {
-    Supplier<TaskRecord> task = () -> registry.getCachedState().findTask(incarnation).orElseThrow();
-    Deadline deadline = Deadlines.createDeadline(timeout);
-    Future<Long> earliestTs =
-        startRead(() -> storages.getStorage(task.get().spec()).readEarliestTs());
-    Future<KeySpaceSummary> keySpace = startRead(() -> ownerClient.summarizeKeySpace(task.get()));
-    return new Details(
-        ReadResult.awaitResult(earliestTs, deadline, "backup storage").findValue(),
-        ReadResult.awaitResult(keySpace, deadline, "the owner")
-            .findValue()
-            .map(KeySpaceSummary::getSlicesList)
-            .orElse(List.of()));
+  /**
+   * Reads what only the status page shows, for each task of {@code sample} in order. It skips a
+   * source that failed in the sample, and leaves empty what takes longer than {@code
+   * detailTimeout}.
+   */
+  List<Details> readDetails(StatusSample sample, Duration detailTimeout)
+      throws InterruptedException {
+    record PendingReads(Future<Optional<Long>> earliestTs, Future<KeySpaceSummary> keySpace) {}
+    Deadline deadline = Deadlines.createDeadline(detailTimeout);
+    List<PendingReads> reads =
+        sample.tasks().stream()
+            .map(
+                task ->
+                    new PendingReads(
+                        startRead(() -> readEarliestTs(task)), startRead(() -> readKeySpace(task))))
+            .toList();
+    List<Details> details = new ArrayList<>();
+    for (PendingReads read : reads) {
+      details.add(
+          new Details(
+              ReadResult.awaitResult(read.earliestTs(), deadline, "backup storage")
+                  .findValue()
+                  .flatMap(Function.identity()),
+              ReadResult.awaitResult(read.keySpace(), deadline, "the owner")
+                  .findValue()
+                  .map(KeySpaceSummary::getSlicesList)
+                  .orElse(List.of())));
+    }
+    return details;
+  }
+
+  private Optional<Long> readEarliestTs(TaskSample sample) {
+    return sample.storageFailure().isPresent()
+        ? Optional.empty()
+        : Optional.of(storages.getStorage(sample.task().spec()).readEarliestTs());
+  }
+
+  private KeySpaceSummary readKeySpace(TaskSample sample) {
+    return sample.status().hasProgress()
+        ? ownerClient.summarizeKeySpace(sample.task())
+        : KeySpaceSummary.getDefaultInstance();
   }
 
   /** Without a ZooKeeper quorum there is no owner either, and the cached tasks serve to say so. */
-  private RegistryState readRegistry() throws InterruptedException {
+  private RegistryView readRegistry() throws InterruptedException {
     ReadResult<RegistryState> result =
         ReadResult.awaitResult(
             startRead(registry::readState),
             Deadlines.createDeadline(timeout),
             "the metadata servers");
-    RegistryState state = result.findValue().orElseGet(registry::getCachedState);
-    if (result instanceof ReadResult.Failure<RegistryState>(Throwable cause)
-        && state.tasks().isEmpty()) {
-      throw RpcErrors.fromThrowable(cause);
-    }
-    return state;
+    return new RegistryView(
+        result.findValue().orElseGet(registry::getCachedState), result.findFailure());
   }
 
-  private List<TaskStatus> readStatuses(List<TaskRecord> tasks) throws InterruptedException {
+  /** Samples every task, in registration order. No failure of a source makes it throw. */
+  StatusSample readSample() throws InterruptedException {
+    RegistryView view = readRegistry();
+    return readSample(view.state().tasks(), view.failure());
+  }
+
+  private StatusSample readSample(List<TaskRecord> tasks, Optional<Throwable> metadataFailure)
+      throws InterruptedException {
     record PendingReads(
         TaskRecord task,
         Future<Checkpoint> checkpoint,
@@ -107,16 +152,21 @@ public final class StatusReader {
                     new PendingReads(
                         task,
                         startRead(() -> storages.getStorage(task.spec()).readCheckpoint()),
-                        startRead(() -> ownerClient.getTaskProgress(task)),
+                        // Only the metadata servers can name the owner.
+                        metadataFailure
+                            .<Future<TaskProgress>>map(CompletableFuture::failedFuture)
+                            .orElseGet(() -> startRead(() -> ownerClient.getTaskProgress(task))),
                         startRead(() -> readDamage(task)),
                         startRead(() -> readVerifiedTs(task))))
             .toList();
-    List<TaskStatus> statuses = new ArrayList<>();
+    List<TaskSample> samples = new ArrayList<>();
     for (PendingReads read : reads) {
+      ReadResult<Checkpoint> checkpoint =
+          ReadResult.awaitResult(read.checkpoint(), deadline, "backup storage");
       TaskStatus.Builder status =
           new StatusSources(
                   read.task(),
-                  ReadResult.awaitResult(read.checkpoint(), deadline, "backup storage"),
+                  checkpoint,
                   ReadResult.awaitResult(
                       read.progress(), deadline, "the metadata servers or the owner"))
               .buildStatus(now).toBuilder();
@@ -128,9 +178,9 @@ public final class StatusReader {
           .findValue()
           .flatMap(Function.identity())
           .ifPresent(status::setVerifiedTs);
-      statuses.add(status.build());
+      samples.add(new TaskSample(read.task(), status.build(), checkpoint.findFailure()));
     }
-    return statuses;
+    return new StatusSample(now, metadataFailure, samples);
   }
 
   private Optional<String> readDamage(TaskRecord task) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.proto.KeyRangeMessage;
 import io.tidemark.api.proto.TaskBlocker;
@@ -95,19 +96,21 @@ final class StatusFormatter {
     }
     return task.getBlockersCount() == 0
         ? fields.toString()
-        : fields + "\n\n" + formatBlockers(task.getBlockersList());
+        : fields + "\n\n" + formatBlockers(task);
   }
 
   /** Lists the ranges that share a cause under one heading. */
-  private static String formatBlockers(List<TaskBlocker> blockers) {
+  private static String formatBlockers(TaskStatus task) {
     record Cause(TaskBlocker.Reason reason, String node, String detail) {}
     Map<Cause, List<KeyRangeMessage>> rangesByCause = new LinkedHashMap<>();
-    for (TaskBlocker blocker : blockers) {
+    // A blocker of the whole task also spans the gaps between its ranges.
+    KeyRanges taskRanges = KeyRanges.fromMessages(task.getRangesList());
+    for (TaskBlocker blocker : task.getBlockersList()) {
       rangesByCause
           .computeIfAbsent(
               new Cause(blocker.getReason(), blocker.getNode(), blocker.getDetail()),
               _ -> new ArrayList<>())
-          .add(blocker.getRange());
+          .addAll(taskRanges.intersect(KeyRange.fromMessage(blocker.getRange())).toMessages());
     }
     var text = new StringBuilder("Blocked by (docs/runbook.md has an entry for each reason):");
     rangesByCause.forEach(

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /** Finds and runs programs on {@code PATH}. */
 public final class Programs {
@@ -29,8 +30,14 @@ public final class Programs {
   private Programs() {}
 
   public static boolean isInstalled(String program) {
+    return findProgram(program).isPresent();
+  }
+
+  public static Optional<Path> findProgram(String program) {
     return Arrays.stream(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))
-        .anyMatch(directory -> Files.isExecutable(Path.of(directory, program)));
+        .map(directory -> Path.of(directory, program))
+        .filter(Files::isExecutable)
+        .findFirst();
   }
 
   /** Runs {@code command}, which must end by itself. */
