@@ -118,6 +118,7 @@ The other entries follow by topic.
 - [Balancing the load](load-balancing.md)
 - [Replacing a full node](snapshot-transfer.md)
 - [Mutual TLS and roles](mutual-tls.md)
+- [The status page in an outage](status-page.md)
 - [Following the manual as a new user](production-trial.md)
 - [Starting a cluster of real processes](launcher.md)
 - [300 nodes on one machine](dense-cluster.md)
