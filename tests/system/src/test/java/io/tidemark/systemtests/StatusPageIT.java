@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 import io.tidemark.api.Key;
 import io.tidemark.api.TaskName;
 import io.tidemark.launcher.plan.ClusterOptions;
-import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.systemtests.fixture.Browser;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.TaskFaultFixture;
@@ -50,9 +49,10 @@ class StatusPageIT {
             directory,
             new ClusterOptions()
                 .setRegionCount(6)
-                .setProcessCount(ProcessRole.COMPACTOR, 1)
+                .addConfigOverrides(Map.of("maintenance.compaction_interval", "20s"))
                 // No flush asks about a younger lock, as if its primary were unreachable.
-                .addConfigOverrides(Map.of("store.lock_push_age", "15s")));
+                .addConfigOverrides(Map.of("store.lock_push_age", "15s")),
+            /* compactorCount= */ 1);
     for (String name : List.of("payments", "a", "b", "c", "d", "e")) {
       var _ = fixture.startTask(new TaskName(name), Duration.ofSeconds(2));
     }
