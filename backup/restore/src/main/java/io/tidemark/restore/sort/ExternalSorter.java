@@ -102,6 +102,7 @@ public final class ExternalSorter implements AutoCloseable {
     if (consolidation == null) {
       buffers.finishWrites();
       if (openRuns.isEmpty()) {
+        isConsolidated = true;
         return true;
       }
       consolidation = planConsolidation();

@@ -93,6 +93,16 @@ class ExternalSorterTest {
   }
 
   @Test
+  void readsNoBlocksAfterConsolidatingEmptyInput() {
+    try (var sorter =
+        new ExternalSorter(new SortResources(directory, 1 << 20, 1), VersionPolicy.ALL)) {
+      sorter.consolidateRuns();
+
+      assertThat(sorter.readBlocks(KeyRange.ALL)).isExhausted();
+    }
+  }
+
+  @Test
   void closedSorterFailsInsteadOfAppearingEmpty() {
     var sorter = new ExternalSorter(new SortResources(directory, 1 << 20, 1), VersionPolicy.ALL);
     sorter.finishInput();
