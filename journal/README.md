@@ -129,6 +129,7 @@ The other entries follow by topic.
 
 - [Backing up a store without timestamps: etcd](other-stores.md)
 - [A second copy, and Object Lock](second-copy.md)
+- [Rolling back live ranges](rollback.md)
 - [Choosing the libraries](dependencies.md)
 - [Reading the code against its libraries](library-review.md)
 - [Code structure: what is shared, and what is not](code-structure.md)

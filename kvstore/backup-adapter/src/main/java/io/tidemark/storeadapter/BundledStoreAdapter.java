@@ -1,6 +1,7 @@
 package io.tidemark.storeadapter;
 
 import io.tidemark.api.restore.RestoreTarget;
+import io.tidemark.api.restore.RollbackTarget;
 import io.tidemark.api.store.EmbeddedAdapter;
 import io.tidemark.api.store.SourceStore;
 import io.tidemark.client.TidemarkClient;
@@ -19,6 +20,11 @@ public final class BundledStoreAdapter implements EmbeddedAdapter {
   @Override
   public SourceStore openSourceStore(ServerContext context, MetadataClient metadata) {
     return new BundledSourceStore(context, metadata);
+  }
+
+  @Override
+  public RollbackTarget openRollbackTarget(ClusterConfig config, MetadataClient metadata) {
+    return new ClusterRollbackTarget(config, metadata);
   }
 
   @Override

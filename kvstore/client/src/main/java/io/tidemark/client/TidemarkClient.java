@@ -9,6 +9,8 @@ import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.RollbackRequest;
 import io.tidemark.api.proto.TransactionStatus;
 import io.tidemark.client.admin.ClusterAdmin;
+import io.tidemark.client.admin.RollbackAdmin;
+import io.tidemark.client.routing.LeaderCaller;
 import io.tidemark.client.routing.RouteCache;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
@@ -32,11 +34,13 @@ import java.util.function.Consumer;
 public final class TidemarkClient implements AutoCloseable {
   private final ClientContext context;
   private final ClusterAdmin admin;
+  private final ChannelPool channels;
   private final Runnable releaseChannels;
 
   private TidemarkClient(ClusterConfig config, ChannelPool channels, Runnable releaseChannels) {
     this.context = ClientContext.open(config, channels);
     this.admin = new ClusterAdmin(context.routes(), channels, config.client().operationTimeout());
+    this.channels = channels;
     this.releaseChannels = releaseChannels;
   }
 
@@ -154,6 +158,14 @@ public final class TidemarkClient implements AutoCloseable {
 
   public ClusterAdmin getAdmin() {
     return admin;
+  }
+
+  public RollbackAdmin getRollbackAdmin(String rollbackId) {
+    return new RollbackAdmin(
+        rollbackId,
+        new LeaderCaller(context.routes(), channels),
+        this::fetchTimestamp,
+        context.config().operationTimeout());
   }
 
   public TimestampClient getTimestampClient() {

@@ -1,8 +1,12 @@
 package io.tidemark.store;
 
+import io.tidemark.api.Key;
+import io.tidemark.api.proto.Mutation;
 import io.tidemark.store.admin.RegionEditor;
 import io.tidemark.store.admin.RestoreIngester;
+import io.tidemark.store.admin.RollbackWriter;
 import io.tidemark.store.changelog.Changelog;
+import io.tidemark.store.changelog.StagedChunks;
 import io.tidemark.store.changelog.StreamTable;
 import io.tidemark.store.maintenance.GarbageCollector;
 import io.tidemark.store.maintenance.SplitKeyFinder;
@@ -48,6 +52,7 @@ final class GroupState {
   final IncomingMoves incomingMoves;
   final RegionEditor regionEditor;
   final RestoreIngester restoreIngester;
+  final RollbackWriter rollbackWriter;
   final GarbageCollector garbageCollector;
   final SplitKeyFinder splitKeyFinder;
   private final RestoreFences fences;
@@ -64,7 +69,9 @@ final class GroupState {
     changelog = new Changelog(storage, snapshot);
     streams = new StreamTable(changelog, timestamps, snapshot);
     lineage = new LineageTracker(timestamps, snapshot);
-    watermarks = new WatermarkTracker(timestamps, regions, locks, changelog, lineage, snapshot);
+    watermarks =
+        new WatermarkTracker(
+            timestamps, regions, locks, changelog, lineage, fences.getRollbacks(), snapshot);
     floorReader = new FloorReader(timestamps, regions, locks, outcomes, watermarks);
     splitKeyFinder = new SplitKeyFinder(storage, regions);
 
@@ -78,6 +85,15 @@ final class GroupState {
     incomingMoves = new IncomingMoves(regions, fences, watermarks, outgoingMoves, data, snapshot);
     regionEditor = new RegionEditor(regions, outgoingMoves);
     restoreIngester = new RestoreIngester(storage, regions, fences, versions, locks, outgoingMoves);
+    rollbackWriter =
+        new RollbackWriter(
+            timestamps,
+            regions,
+            fences,
+            locks,
+            outgoingMoves,
+            new StagedChunks(storage),
+            this::commitRollbackWrite);
     garbageCollector = new GarbageCollector(storage, timestamps, regions, versions, outgoingMoves);
   }
 
@@ -118,6 +134,15 @@ final class GroupState {
     watermarks.saveState(snapshot);
     outgoingMoves.saveState(snapshot);
     incomingMoves.saveState(snapshot);
+  }
+
+  /** The version's start timestamp is its commit timestamp, so it is no transaction's record. */
+  private void commitRollbackWrite(Mutation mutation, long commitTs) {
+    Key key = Key.of(mutation.getKey());
+    var value = mutation.hasValue() ? mutation.getValue() : null;
+    versions.putVersion(key, versions.readLatestRow(key), commitTs, commitTs, value);
+    changelog.appendRollbackRecord(mutation, commitTs);
+    splitKeyFinder.recordWrite(key, key.size() + mutation.getValue().size());
   }
 
   /** The only way in which a transaction's write takes effect, so the changelog misses none. */

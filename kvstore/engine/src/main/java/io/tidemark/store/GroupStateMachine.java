@@ -36,6 +36,7 @@ import io.tidemark.store.proto.GroupSnapshot;
 import io.tidemark.store.proto.IncomingMove;
 import io.tidemark.store.proto.MovePosition;
 import io.tidemark.store.proto.OutgoingMove;
+import io.tidemark.store.proto.RollbackState;
 import io.tidemark.store.proto.StreamState;
 import io.tidemark.store.region.Region;
 import io.tidemark.store.storage.PreparedRead;
@@ -231,6 +232,11 @@ public final class GroupStateMachine implements AutoCloseable {
   /** See {@link OutcomeStore#listStoredPins}. */
   public List<ForgetTransactionRequest> listStoredPins(long maxCommitTs, int limit) {
     return readInBulk(_ -> snapshot -> OutcomeStore.listStoredPins(snapshot, maxCommitTs, limit));
+  }
+
+  /** Returns the unfinished rollbacks of key ranges. The leader must drive the prepared ones. */
+  public List<RollbackState> listRollbacks() {
+    return readState(state -> state.rollbackWriter.listRollbacks());
   }
 
   public List<StreamState> listStreams() {

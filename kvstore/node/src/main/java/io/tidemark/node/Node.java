@@ -7,6 +7,7 @@ import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.node.admin.GroupAdministrator;
+import io.tidemark.node.admin.GroupRollbackService;
 import io.tidemark.node.admin.NodeAdminService;
 import io.tidemark.node.admin.RegionAdministrator;
 import io.tidemark.node.bootstrap.ClusterInitializer;
@@ -118,6 +119,11 @@ public final class Node implements Closeable {
     closer = startCloser();
     var maintenance = new NodeMaintenance(context, metadata, groups, closer, client);
     parts.register(maintenance::close);
+    var rollbackService =
+        new GroupRollbackService(
+            groups, client, context.getDiskReserve(), metadata.getClusterVersion());
+    parts.register(rollbackService::close);
+    context.getRpcServer().addService(rollbackService, Role.ADMIN);
     startKvService();
     startAdminServices(
         startHeartbeats(),

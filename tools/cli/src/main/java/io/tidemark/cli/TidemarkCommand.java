@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableList;
 import io.tidemark.cli.backup.BackupCommand;
 import io.tidemark.cli.backup.ExportCommand;
 import io.tidemark.cli.backup.RestoreCommand;
+import io.tidemark.cli.backup.RollbackCommand;
 import io.tidemark.cli.bench.BenchCommand;
 import io.tidemark.cli.bench.DemoCommand;
 import io.tidemark.cli.chaos.ChaosCommand;
@@ -53,6 +54,7 @@ final class TidemarkCommand {
           ClusterCommand.class,
           TaskCommand.class,
           RestoreCommand.class,
+          RollbackCommand.class,
           ExportCommand.class,
           BackupCommand.class,
           KvCommand.class,

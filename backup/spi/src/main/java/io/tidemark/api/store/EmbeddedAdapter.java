@@ -3,6 +3,7 @@ package io.tidemark.api.store;
 import io.tidemark.api.feed.ChangeFeed;
 import io.tidemark.api.restore.RestoreSink;
 import io.tidemark.api.restore.RestoreTarget;
+import io.tidemark.api.restore.RollbackTarget;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.config.ClusterConfig;
@@ -18,4 +19,7 @@ public non-sealed interface EmbeddedAdapter extends StoreAdapter {
 
   RestoreTarget openRestoreTarget(
       ClusterConfig config, MetadataClient metadata, ChannelPool channels);
+
+  /** Opens the store for a rollback, or for a restore under a prefix. */
+  RollbackTarget openRollbackTarget(ClusterConfig config, MetadataClient metadata);
 }

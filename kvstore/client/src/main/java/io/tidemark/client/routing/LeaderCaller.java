@@ -55,7 +55,8 @@ public record LeaderCaller(RouteCache routes, ChannelPool channels) {
         DescribeGroupResponse::getRedirect);
   }
 
-  private <S extends AbstractStub<S>, T> Reply<T> callLeader(
+  /** Returns the first response whose redirect does not name another leader. */
+  public <S extends AbstractStub<S>, T> Reply<T> callLeader(
       GroupId group,
       Deadline deadline,
       Function<Channel, S> createStub,

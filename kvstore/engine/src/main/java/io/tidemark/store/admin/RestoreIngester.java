@@ -1,6 +1,5 @@
 package io.tidemark.store.admin;
 
-import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.store.error.CommandRejectedException;
@@ -99,12 +98,9 @@ public final class RestoreIngester {
   }
 
   private void checkAvailable(KeyRange range) {
-    Key heldUpTo = range.startKey();
-    while (heldUpTo.compareTo(range.endKey()) < 0) {
-      heldUpTo = regions.getRegion(heldUpTo).range().endKey();
-    }
+    regions.checkHeld(range);
     moves.checkNotMoving(range);
-    if (fences.isFenced(range)) {
+    if (fences.isFenced(range) || fences.getRollbacks().isFenced(range)) {
       throw new CommandRejectedException(
           Rejection.Reason.CONFLICT, "another restore has fenced range %s", range);
     }

@@ -11,6 +11,7 @@ import io.tidemark.api.feed.ChangeBatch;
 import io.tidemark.api.feed.Decision;
 import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.api.proto.Mutation;
 import io.tidemark.store.proto.ChangelogChunk;
 import io.tidemark.store.proto.ChangelogRecord;
 import io.tidemark.store.proto.ChangelogState;
@@ -69,15 +70,32 @@ public final class Changelog {
     if (value != null) {
       builder.setValue(value);
     }
-    ChangelogRecord record = builder.build();
-    openChunk.addRecords(record);
-    openChunkBytes += record.getSerializedSize();
-    endOffset++;
-    maxCommitTs = Math.max(maxCommitTs, commitTs);
     if (lock.isStorable()) {
       // A watermark may have passed the lock. No checkpoint up to it makes this record needless.
       maxCommitTs = Math.max(maxCommitTs, closedTs + 1);
     }
+    addRecord(builder.build());
+  }
+
+  /** Appends a write of a rollback. No lock depends on it, so it is not a decision. */
+  public void appendRollbackRecord(Mutation mutation, long commitTs) {
+    var builder =
+        ChangelogRecord.newBuilder()
+            .setKey(mutation.getKey())
+            .setStartTs(commitTs)
+            .setIsSecondary(true)
+            .setCommitTs(commitTs);
+    if (mutation.hasValue()) {
+      builder.setValue(mutation.getValue());
+    }
+    addRecord(builder.build());
+  }
+
+  private void addRecord(ChangelogRecord record) {
+    openChunk.addRecords(record);
+    openChunkBytes += record.getSerializedSize();
+    endOffset++;
+    maxCommitTs = Math.max(maxCommitTs, record.getCommitTs());
     if (openChunkBytes >= MAX_CHUNK_BYTES) {
       sealChunk();
     }

@@ -21,7 +21,7 @@ record ChunkKey(long endOffset, long maxCommitTs, long precedingBytes) {
 
   /** Returns the row keys of the chunk that contains {@code offset} and of all later chunks. */
   static KeyRange encodeRangeFrom(long offset) {
-    return new KeyRange(Key.wrap(Longs.toByteArray(offset + 1)), Key.MAXIMUM);
+    return new KeyRange(Key.wrap(Longs.toByteArray(offset + 1)), StagedChunks.FIRST_ROW);
   }
 
   Key encodeKey() {

@@ -72,7 +72,7 @@ public final class OutgoingMoves {
     }
     Region region = regions.getRegion(key);
     checkNotMoving(region.range());
-    if (fences.isFenced(region.range())) {
+    if (fences.isFenced(region.range()) || fences.getRollbacks().isFenced(region.range())) {
       throw new CommandRejectedException(
           Rejection.Reason.CONFLICT, "region %s is being restored", region.range());
     }

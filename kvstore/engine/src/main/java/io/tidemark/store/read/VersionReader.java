@@ -67,6 +67,7 @@ public final class VersionReader {
     Key key = access.parseHeldKey(request.getKey());
     long readTs = request.getReadTs();
     access.checkReadable(key, readTs);
+    access.checkRollbacksApplied(key, readTs);
     Lock lock = locks.findLock(key);
     if (lock != null && lock.blocksTimestamp(readTs)) {
       throw OperationFailedException.ofLocks(List.of(lock.toInfo()));
@@ -128,6 +129,7 @@ public final class VersionReader {
     RangeScan scan =
         RangeScan.planScan(regions, KeyRanges.fromMessages(request.getRangesList()), _ -> true);
     scan.ranges().forEach(range -> access.checkReadable(range, readTs));
+    scan.ranges().forEach(range -> access.checkRollbacksApplied(range, readTs));
     List<LockInfo> blockingLocks = locks.listBlockingLocks(scan.ranges(), readTs);
     if (!blockingLocks.isEmpty()) {
       throw OperationFailedException.ofLocks(

@@ -52,6 +52,40 @@ public final class AccessChecker {
     checkNotRestored(range, timestamp);
   }
 
+  /**
+   * Checks that no rollback keeps the transaction with {@code startTs} from locking {@code key}.
+   */
+  public void checkLockable(Key key, long startTs) {
+    RollbackFences rollbacks = fences.getRollbacks();
+    if (rollbacks.isEmpty()) {
+      return;
+    }
+    if (rollbacks.isFenced(new KeyRange(key, key.getSuccessor()))) {
+      throw new OperationFailedException(
+          KvError.Code.RESTORING, key, "is in a range that is being rolled back");
+    }
+    if (rollbacks.isRewrittenAfter(key, startTs)) {
+      throw new OperationFailedException(
+          KvError.Code.WRITE_CONFLICT,
+          key,
+          "is in a range that was rolled back after start_ts=" + startTs);
+    }
+  }
+
+  /** Checks that no rollback has yet to write {@code key} at or below {@code readTs}. */
+  public void checkRollbacksApplied(Key key, long readTs) {
+    if (!fences.getRollbacks().isEmpty()) {
+      checkRollbacksApplied(new KeyRange(key, key.getSuccessor()), readTs);
+    }
+  }
+
+  public void checkRollbacksApplied(KeyRange range, long readTs) {
+    if (readTs > fences.getRollbacks().computeResolvedTs(range)) {
+      throw new OperationFailedException(
+          KvError.Code.LOCKED, range.startKey(), "is in a range whose rollback is committing");
+    }
+  }
+
   private void checkNotCollected(Key key, long timestamp) {
     if (timestamp < timestamps.getGcTs()) {
       throw new OperationFailedException(

@@ -111,6 +111,14 @@ public final class RegionTable {
     return raised;
   }
 
+  /** Rejects the command unless the group holds all of {@code range}. */
+  public void checkHeld(KeyRange range) {
+    Key heldUpTo = range.startKey();
+    while (heldUpTo.compareTo(range.endKey()) < 0) {
+      heldUpTo = getRegion(heldUpTo).range().endKey();
+    }
+  }
+
   public void saveState(GroupSnapshot.Builder snapshot) {
     snapshot.setInitialized(isInitialized);
     regionsByStartKey.values().forEach(region -> snapshot.addRegions(region.toMessage()));

@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The ranges that restores are filling, and those whose history a restore has replaced. */
 public final class RestoreFences {
@@ -28,8 +29,10 @@ public final class RestoreFences {
   private final Map<String, Fence> fencesByRestoreId = new TreeMap<>();
   private final Queue<String> endedRestoreIds = EvictingQueue.create(MAX_ENDED_RESTORES);
   private final NavigableMap<Long, KeyRanges> rangesByMinReadTs = new TreeMap<>();
+  private final RollbackFences rollbacks;
 
   public RestoreFences(GroupSnapshot snapshot) {
+    rollbacks = new RollbackFences(snapshot);
     for (RestoreFenceState fence : snapshot.getRestoreFencesList()) {
       addFence(
           fence.getRestoreId(),
@@ -38,6 +41,10 @@ public final class RestoreFences {
     }
     endedRestoreIds.addAll(snapshot.getEndedRestoreIdsList());
     importRestoredRanges(snapshot.getRestoredRangesList());
+  }
+
+  public RollbackFences getRollbacks() {
+    return rollbacks;
   }
 
   public Optional<KeyRanges> findFence(String restoreId) {
@@ -52,7 +59,9 @@ public final class RestoreFences {
     fencesByRestoreId.merge(restoreId, new Fence(fenced, reserved), Fence::uniteWith);
   }
 
+  /** Ends a restore or a rollback. */
   public void removeFence(String restoreId) {
+    rollbacks.removeRollback(restoreId);
     fencesByRestoreId.remove(restoreId);
     if (!hasEnded(restoreId)) {
       endedRestoreIds.add(restoreId);
@@ -87,23 +96,37 @@ public final class RestoreFences {
   /** Forgets the read limits that {@code gcTs} implies. */
   public void dropReadLimits(long gcTs) {
     rangesByMinReadTs.headMap(gcTs, true).clear();
+    rollbacks.getRangesByMinStartTs().headMap(gcTs, true).clear();
   }
 
   public List<RestoredRanges> exportRestoredRanges(KeyRange range) {
-    return rangesByMinReadTs.entrySet().stream()
+    return Stream.concat(
+            exportLimits(rangesByMinReadTs, range, /* keepsHistory= */ false),
+            exportLimits(rollbacks.getRangesByMinStartTs(), range, /* keepsHistory= */ true))
+        .toList();
+  }
+
+  private static Stream<RestoredRanges> exportLimits(
+      Map<Long, KeyRanges> rangesByTs, KeyRange range, boolean keepsHistory) {
+    return rangesByTs.entrySet().stream()
         .filter(entry -> entry.getValue().overlaps(range))
         .map(
             entry ->
                 RestoredRanges.newBuilder()
                     .setMinReadTs(entry.getKey())
                     .addAllRanges(entry.getValue().intersect(range).toMessages())
-                    .build())
-        .toList();
+                    .setKeepsHistory(keepsHistory)
+                    .build());
   }
 
   public void importRestoredRanges(List<RestoredRanges> messages) {
     for (RestoredRanges message : messages) {
-      raiseMinReadTs(KeyRanges.fromMessages(message.getRangesList()), message.getMinReadTs());
+      KeyRanges ranges = KeyRanges.fromMessages(message.getRangesList());
+      if (message.getKeepsHistory()) {
+        rollbacks.raiseMinStartTs(ranges, message.getMinReadTs());
+      } else {
+        raiseMinReadTs(ranges, message.getMinReadTs());
+      }
     }
   }
 
@@ -115,6 +138,7 @@ public final class RestoreFences {
                 .setRestoreId(restoreId)
                 .addAllRanges(fence.fenced().toMessages())
                 .addAllReservedRanges(fence.reserved().toMessages()));
+    snapshot.addAllRollbacks(rollbacks.listRollbacks());
     snapshot.addAllEndedRestoreIds(endedRestoreIds);
     snapshot.addAllRestoredRanges(exportRestoredRanges(KeyRange.ALL));
   }

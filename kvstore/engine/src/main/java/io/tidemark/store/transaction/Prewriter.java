@@ -96,6 +96,7 @@ public final class Prewriter {
       boolean allowsLaterCommit) {
     long startTs = request.getStartTs();
     access.checkReadable(key, startTs);
+    access.checkLockable(key, startTs);
     VersionStore.LatestRow row = versions.readLatestRow(key);
     Version latest = row.decodeVersion();
     if (latest != null && latest.commitTs() > startTs) {

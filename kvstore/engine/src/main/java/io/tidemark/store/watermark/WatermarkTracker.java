@@ -19,6 +19,7 @@ import io.tidemark.store.proto.Handoff;
 import io.tidemark.store.proto.ReleasedRegionState;
 import io.tidemark.store.region.Region;
 import io.tidemark.store.region.RegionTable;
+import io.tidemark.store.region.RollbackFences;
 import io.tidemark.store.transaction.Lock;
 import io.tidemark.store.transaction.LockTable;
 import io.tidemark.store.transaction.LockedTransaction;
@@ -49,6 +50,7 @@ public final class WatermarkTracker {
   private final LockTable locks;
   private final Changelog changelog;
   private final LineageTracker lineage;
+  private final RollbackFences rollbacks;
   private final List<Predecessor> predecessors = new ArrayList<>();
   private final List<ReleasedRegion> releasedRegions = new ArrayList<>();
 
@@ -58,6 +60,7 @@ public final class WatermarkTracker {
       LockTable locks,
       Changelog changelog,
       LineageTracker lineage,
+      RollbackFences rollbacks,
       GroupSnapshot snapshot) {
     this.group = new GroupId(snapshot.getGroup());
     this.timestamps = timestamps;
@@ -65,6 +68,7 @@ public final class WatermarkTracker {
     this.locks = locks;
     this.changelog = changelog;
     this.lineage = lineage;
+    this.rollbacks = rollbacks;
     predecessors.addAll(Lists.transform(snapshot.getPredecessorsList(), Predecessor::fromMessage));
     for (ReleasedRegionState state : snapshot.getReleasedRegionsList()) {
       releasedRegions.add(
@@ -93,7 +97,7 @@ public final class WatermarkTracker {
 
   /** Returns the timestamp at or below which no further write to a held range can commit. */
   public long computeResolvedTs(KeyRange range, Floors floors) {
-    long resolvedTs = timestamps.getClosedTs();
+    long resolvedTs = Math.min(timestamps.getClosedTs(), rollbacks.computeResolvedTs(range));
     for (Lock lock : locks.findLocks(range)) {
       if (!locks.commitsAboveClosedTs(lock)) {
         resolvedTs = Math.min(resolvedTs, floors.computeBound(lock.startTs(), lock.minCommitTs()));
@@ -126,7 +130,7 @@ public final class WatermarkTracker {
   }
 
   private Watermark readWatermark(Floors floors, long maxTs, Set<Long> storedStartTimestamps) {
-    long closedTs = maxTs;
+    long closedTs = Math.min(maxTs, rollbacks.computeResolvedTs(KeyRange.ALL));
     Map<KeyRange, Long> resolvedTsByRange = new HashMap<>();
     for (LockedTransaction transaction : locks.listUnboundedTransactions(closedTs)) {
       long startTs = transaction.startTs();

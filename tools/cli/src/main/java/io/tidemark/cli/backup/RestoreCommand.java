@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
 import io.tidemark.api.IncarnationId;
+import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.source.BatchTarget;
@@ -18,6 +19,7 @@ import io.tidemark.restore.driver.RestoreRequest;
 import io.tidemark.restore.driver.RestoreResult;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
+import io.tidemark.restore.rollback.RollbackScope;
 import io.tidemark.restore.scan.ScanTotals;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.text.JsonTimestamp;
@@ -82,8 +84,6 @@ public final class RestoreCommand extends BaseCommand {
           "Instead of --cluster, a store that an adapter connects, such as etcd://HOST:PORT. This process reads the backup.")
   private @Nullable String targetUrl;
 
-  @Mixin private TemporaryDirectoryOption temporaryDirectory;
-
   @Option(
       names = "--to",
       paramLabel = "TS",
@@ -92,6 +92,15 @@ public final class RestoreCommand extends BaseCommand {
   private @Nullable RecoveryTarget target;
 
   @Mixin private RangeOptions rangeOptions;
+
+  @Option(
+      names = "--add-prefix",
+      paramLabel = "KEY",
+      description =
+          "Restore every key under this prefix, as one commit that the target's tasks back up. The target may be the live source.")
+  private @Nullable String addedPrefix;
+
+  @Mixin private TemporaryDirectoryOption temporaryDirectory;
 
   @Option(
       names = "--dry-run",
@@ -115,13 +124,16 @@ public final class RestoreCommand extends BaseCommand {
     if (abort && dryRun) {
       throw createUsageError("--abort and --dry-run are mutually exclusive");
     }
+    if (continuesBackup && addedPrefix != null) {
+      throw createUsageError("--add-prefix and --continue-backup are mutually exclusive");
+    }
     if (!abort && target == null) {
       throw createUsageError("Missing required option: '--to=TS'");
     }
     KeyRanges ranges = rangeOptions.getRanges();
     if (targetUrl != null) {
-      if (targetConfig != null || abort) {
-        throw createUsageError("--target excludes --cluster and --abort");
+      if (targetConfig != null || abort || addedPrefix != null) {
+        throw createUsageError("--target excludes --add-prefix, --cluster and --abort");
       }
       if (continuesBackup) {
         throw createUsageError(
@@ -134,15 +146,15 @@ public final class RestoreCommand extends BaseCommand {
       throw createUsageError("Missing required option: '--cluster=FILE' or '--target=URL'");
     }
     ClusterConfig config = ClusterConfig.load(targetConfig);
+    if (addedPrefix != null) {
+      restoreUnderPrefix(config, ranges, rangeOptions.getEncoding().parseKey(addedPrefix));
+      return;
+    }
     try (var driver = new RestoreDriver(config)) {
       if (abort) {
         int count =
             driver.abortRestores(backupOptions.getTask(), backupOptions.getIncarnation(), ranges);
-        printResult(
-            new AbortResult(count),
-            count == 0
-                ? "There is no unfinished restore to abort."
-                : "Aborted the restore and erased its data.");
+        printAbortResult(count);
       } else {
         restoreBackup(driver, requireNonNull(target), ranges);
       }
@@ -191,6 +203,35 @@ public final class RestoreCommand extends BaseCommand {
                   result.sourceVersion() == null
                       ? ""
                       : "\nSource version: " + result.sourceVersion()));
+    }
+  }
+
+  private void printAbortResult(int count) {
+    printResult(
+        new AbortResult(count),
+        count == 0
+            ? "There is no unfinished restore to abort."
+            : "Aborted the restore and erased its data.");
+  }
+
+  private void restoreUnderPrefix(ClusterConfig config, KeyRanges ranges, Key prefix) {
+    if (prefix.size() == 0) {
+      throw createUsageError("--add-prefix must not be empty");
+    }
+    try (var runner =
+        new RollbackRunner(
+            "restore --add-prefix",
+            backupOptions,
+            RollbackScope.of(backupOptions.getTask(), ranges, prefix),
+            config,
+            temporaryDirectory.getResources(),
+            this::printProgress)) {
+      if (abort) {
+        printAbortResult(runner.abortRollbacks());
+      } else {
+        var result = PrefixedRestore.runRestore(runner, requireNonNull(target), dryRun);
+        printResult(result, result.formatText());
+      }
     }
   }
 

@@ -1,0 +1,305 @@
+package io.tidemark.restore.rollback;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Limits;
+import io.tidemark.api.ProtocolVersion;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.restore.RollbackTarget;
+import io.tidemark.api.store.EmbeddedAdapter;
+import io.tidemark.api.store.StoreAdapter;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.restore.read.BackupReader;
+import io.tidemark.restore.read.RecoveryPoint;
+import io.tidemark.restore.read.RecoveryTarget;
+import io.tidemark.restore.sort.SortResources;
+import io.tidemark.runtime.concurrent.RetryPolicy;
+import io.tidemark.runtime.config.ClusterConfig;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes a backup's state into ranges of a live cluster, as one commit that its tasks capture.
+ *
+ * <p>A rollback reads and proves the backup, fences its ranges, stages the difference in the store,
+ * commits it and lifts the fence. Its progress is in the cluster's metadata, so any later call with
+ * the same scope resumes it.
+ */
+public final class RollbackDriver implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(RollbackDriver.class);
+
+  private static final RetryPolicy RETRY_POLICY =
+      RetryPolicy.ofBackoff(Duration.ofMillis(500), Duration.ofSeconds(5)).withMaxAttempts(5);
+
+  public enum Event {
+    /** The ranges have become read-only. */
+    FENCED,
+    /** All writes are staged, and the rollback can no longer be aborted. */
+    COMMITTING,
+    /** The writes are visible, and the fence is lifted. */
+    FINISHED,
+    ABORTED
+  }
+
+  /** Learns of each event at least once, before the rollback leaves the cluster's metadata. */
+  @FunctionalInterface
+  public interface Listener {
+    void onEvent(Event event, PendingRollback rollback);
+  }
+
+  private final String clusterId;
+  private final SortResources resources;
+  private final Listener listener;
+  private final MetadataClient metadata;
+  private final RollbackTarget target;
+  private final RollbackRegistry registry;
+
+  public RollbackDriver(ClusterConfig config, SortResources resources, Listener listener) {
+    if (!(StoreAdapter.loadAdapter(config.source()) instanceof EmbeddedAdapter adapter)) {
+      throw new InvalidInputException(
+          "the store of cluster '%s' supports neither rollback nor --add-prefix"
+              .formatted(config.clusterId()));
+    }
+    this.clusterId = config.clusterId();
+    this.resources = resources;
+    this.listener = listener;
+    metadata = MetadataClient.connect(config);
+    target = adapter.openRollbackTarget(config, metadata);
+    registry = new RollbackRegistry(metadata);
+  }
+
+  /** Returns what a rollback to {@code point} would write now. It changes nothing. */
+  public RollbackSummary previewRollback(RollbackScope scope, RecoveryPoint point) {
+    checkTarget(scope, point);
+    KeyRanges ranges = scope.mapRanges(point.ranges());
+    return compareState(
+        scope, point, () -> new StateDifference(target.scanRanges(ranges), (_, _) -> {}));
+  }
+
+  /**
+   * Counts the commits from {@code point} to the checkpoint that a rollback undoes only in part.
+   */
+  public long countCrossingCommits(RecoveryPoint point) {
+    var commits = new CrossingCommits(point.ranges());
+    new BackupReader(point.backup(), resources)
+        .exportChanges(
+            point.timestamp(), point.backup().getCheckpointTs(), KeyRanges.ALL, commits::addChange);
+    return commits.getCount();
+  }
+
+  /**
+   * Runs or resumes a rollback, and returns its final state.
+   *
+   * @param backup is not read if the rollback is already committing
+   * @throws UnavailableException if failures persisted; the rollback can then be resumed
+   */
+  public PendingRollback runRollback(
+      RollbackScope scope, RecoveryTarget recoveryTarget, BackupSource backup) {
+    Optional<PendingRollback> resumed = findResumable(scope, recoveryTarget.findTimestamp());
+    resumed.ifPresent(
+        rollback ->
+            logger.warn("Resuming the rollback to {}", Timestamps.format(rollback.restoredTs())));
+    RecoveryTarget pinnedTarget =
+        resumed
+            .map(rollback -> pinTarget(recoveryTarget, rollback.restoredTs()))
+            .orElse(recoveryTarget);
+    try {
+      PendingRollback decided =
+          resumed
+              .filter(PendingRollback::isDecided)
+              .orElseGet(() -> backup.readTarget(pinnedTarget, point -> stagePoint(scope, point)));
+      listener.onEvent(Event.COMMITTING, decided);
+      return RETRY_POLICY.callWithRetries(() -> commitRollback(decided.id()));
+    } catch (UnavailableException e) {
+      throw new UnavailableException(
+          e.getMessage() + "; the ranges may be read-only until the command is run again", e);
+    }
+  }
+
+  /** Opens the backup, and reads it as {@link RecoveryPoint#readTarget} does. */
+  @FunctionalInterface
+  public interface BackupSource {
+    PendingRollback readTarget(
+        RecoveryTarget target, Function<RecoveryPoint, PendingRollback> read);
+  }
+
+  /** Aborts the unfinished rollbacks of the scope's task and prefix that overlap its ranges. */
+  public int abortRollbacks(RollbackScope scope) {
+    List<PendingRollback> rollbacks =
+        registry.listRollbacks().stream()
+            .filter(rollback -> rollback.scope().task().equals(scope.task()))
+            .filter(rollback -> rollback.scope().addedPrefixHex().equals(scope.addedPrefixHex()))
+            .filter(rollback -> rollback.scope().ranges().overlaps(scope.ranges()))
+            .toList();
+    rollbacks.forEach(rollback -> abortRollback(rollback.id()));
+    return rollbacks.size();
+  }
+
+  @Override
+  public void close() {
+    target.close();
+    metadata.close();
+  }
+
+  private static RecoveryTarget pinTarget(RecoveryTarget requested, long restoredTs) {
+    return requested instanceof RecoveryTarget.LatestProvable
+        ? new RecoveryTarget.LatestProvable(restoredTs)
+        : new RecoveryTarget.At(restoredTs);
+  }
+
+  /** A rollback to another time is not resumed, so it refuses the new one as an overlap. */
+  private Optional<PendingRollback> findResumable(RollbackScope scope, OptionalLong restoredTs) {
+    return registry.listRollbacks().stream()
+        .filter(rollback -> rollback.scope().equals(scope))
+        .filter(rollback -> restoredTs.orElse(rollback.restoredTs()) == rollback.restoredTs())
+        .findFirst();
+  }
+
+  private PendingRollback stagePoint(RollbackScope scope, RecoveryPoint point) {
+    PendingRollback rollback =
+        findResumable(scope, OptionalLong.of(point.timestamp()))
+            .filter(pending -> pending.source().equals(point.backup().layout().incarnation()))
+            .orElseGet(() -> registerRollback(scope, point));
+    rollback.checkNotAborting();
+    PendingRollback.Staged staged;
+    try {
+      staged = RETRY_POLICY.callWithRetries(() -> stageDifference(rollback, point));
+    } catch (UnavailableException e) {
+      throw e;
+    } catch (TidemarkException | UncheckedIOException e) {
+      try {
+        if (registry.containsRollback(rollback.id())) {
+          abortRollback(rollback.id());
+        } else {
+          // A concurrent command has ended it. This one may have fenced a range that moved since.
+          target.abortRollback(rollback.id());
+        }
+      } catch (TidemarkException abortFailure) {
+        e.addSuppressed(abortFailure);
+      }
+      throw e;
+    }
+    return registry.updateRollback(rollback.id(), stored -> stored.beginCommit(staged));
+  }
+
+  private PendingRollback registerRollback(RollbackScope scope, RecoveryPoint point) {
+    checkTarget(scope, point);
+    var rollback =
+        new PendingRollback(
+            UUID.randomUUID().toString(),
+            scope,
+            point.backup().layout().incarnation(),
+            point.timestamp(),
+            scope.mapRanges(point.ranges()),
+            PendingRollback.Phase.STAGING,
+            /* staged= */ null,
+            /* commitTs= */ 0);
+    registry.addRollback(rollback);
+    return rollback;
+  }
+
+  /** Refuses to replace data that cannot be brought back, or with another cluster's. */
+  private void checkTarget(RollbackScope scope, RecoveryPoint point) {
+    metadata.getClusterVersion().requireVersion(ProtocolVersion.V2, "a rollback or --add-prefix");
+    if (scope.addsPrefix()) {
+      checkEmpty(scope.mapRanges(point.ranges()));
+      return;
+    }
+    String sourceId = point.backup().checkpoint().task().clusterId();
+    if (!sourceId.equals(clusterId)) {
+      throw new InvalidInputException(
+          "the backup is of cluster '%s', but --cluster names '%s'".formatted(sourceId, clusterId));
+    }
+    KeyRanges unprotected =
+        TaskRegistry.of(metadata).readState().listLiveTasks().stream()
+            .map(task -> task.spec().ranges())
+            .reduce(point.ranges(), KeyRanges::subtract);
+    if (!unprotected.isEmpty()) {
+      throw new InvalidInputException(
+          "no task backs up ranges %s, so the rollback could not be undone; start a task first"
+              .formatted(unprotected));
+    }
+  }
+
+  private void checkEmpty(KeyRanges ranges) {
+    Iterator<Map.Entry<Key, ByteString>> pairs = target.scanRanges(ranges);
+    if (pairs.hasNext()) {
+      throw new InvalidInputException(
+          "the target is not empty: ranges %s contain key '%s'"
+              .formatted(ranges, pairs.next().getKey()));
+    }
+  }
+
+  /** Fences only once the backup has been read and proven, which shortens the read-only period. */
+  private PendingRollback.Staged stageDifference(PendingRollback rollback, RecoveryPoint point) {
+    Supplier<RollbackTarget.Staging> staging =
+        Suppliers.memoize(() -> target.fenceRanges(rollback.id(), rollback.ranges()));
+    RollbackSummary summary =
+        compareState(
+            rollback.scope(),
+            point,
+            () -> {
+              StateDifference.WriteSink sink = staging.get()::addWrite;
+              listener.onEvent(Event.FENCED, rollback);
+              if (rollback.scope().addsPrefix()) {
+                checkEmpty(rollback.ranges());
+              }
+              return new StateDifference(target.scanRanges(rollback.ranges()), sink);
+            });
+    return new PendingRollback.Staged(
+        summary, target.fetchTimestamp(), staging.get().finishStaging());
+  }
+
+  private RollbackSummary compareState(
+      RollbackScope scope, RecoveryPoint point, Supplier<StateDifference> factory) {
+    Supplier<StateDifference> difference = Suppliers.memoize(factory::get);
+    new BackupReader(point.backup(), resources)
+        .exportState(
+            point.timestamp(),
+            point.ranges(),
+            change -> {
+              Key key = scope.mapKey(change.key());
+              Limits.checkKeySize(key.size());
+              difference.get().addPair(key, requireNonNull(change.value()));
+            });
+    return difference.get().finishDifference();
+  }
+
+  private PendingRollback commitRollback(String id) {
+    PendingRollback rollback = registry.getRollback(id);
+    RollbackTarget.CommitPlan plan = rollback.requireStaged().plan();
+    if (rollback.phase() == PendingRollback.Phase.COMMITTING) {
+      long commitTs = target.commitRollback(id, plan);
+      rollback = registry.updateRollback(id, stored -> stored.beginFinish(commitTs));
+    }
+    target.finishRollback(id, plan);
+    listener.onEvent(Event.FINISHED, rollback);
+    registry.removeRollback(id);
+    return rollback;
+  }
+
+  private void abortRollback(String id) {
+    PendingRollback rollback = registry.updateRollback(id, PendingRollback::beginAbort);
+    target.abortRollback(id);
+    listener.onEvent(Event.ABORTED, rollback);
+    registry.removeRollback(id);
+  }
+}

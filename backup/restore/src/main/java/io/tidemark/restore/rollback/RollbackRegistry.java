@@ -1,0 +1,73 @@
+package io.tidemark.restore.rollback;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.zookeeper.Document;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** The unfinished rollbacks of a cluster, in a document that no server watches. Thread-safe. */
+final class RollbackRegistry {
+  record Rollbacks(List<PendingRollback> rollbacks) {
+    PendingRollback getRollback(String id) {
+      return rollbacks.stream()
+          .filter(rollback -> rollback.id().equals(id))
+          .findFirst()
+          .orElseThrow(
+              () ->
+                  new TidemarkException("another command has finished or aborted rollback " + id));
+    }
+
+    Rollbacks withoutRollback(String id) {
+      return new Rollbacks(rollbacks.stream().filter(other -> !other.id().equals(id)).toList());
+    }
+
+    Rollbacks withRollback(PendingRollback rollback) {
+      List<PendingRollback> others = withoutRollback(rollback.id()).rollbacks();
+      for (PendingRollback other : others) {
+        if (other.ranges().overlaps(rollback.ranges())) {
+          throw new InvalidInputException(
+              "an unfinished rollback or restore of task '%s' holds ranges %s; resume it with the same ranges and %s, or run it with --abort"
+                  .formatted(other.scope().task(), other.ranges(), other.formatResumeOptions()));
+        }
+      }
+      return new Rollbacks(Stream.concat(others.stream(), Stream.of(rollback)).toList());
+    }
+  }
+
+  private final Document<Rollbacks> document;
+
+  RollbackRegistry(MetadataClient metadata) {
+    document = metadata.openDocument("rollbacks", Rollbacks.class, new Rollbacks(List.of()));
+  }
+
+  List<PendingRollback> listRollbacks() {
+    return document.readValue().rollbacks();
+  }
+
+  PendingRollback getRollback(String id) {
+    return document.readValue().getRollback(id);
+  }
+
+  boolean containsRollback(String id) {
+    return listRollbacks().stream().anyMatch(rollback -> rollback.id().equals(id));
+  }
+
+  void addRollback(PendingRollback rollback) {
+    document.updateValue(value -> value.withRollback(rollback));
+  }
+
+  @CanIgnoreReturnValue
+  PendingRollback updateRollback(String id, UnaryOperator<PendingRollback> transition) {
+    return document
+        .updateValue(value -> value.withRollback(transition.apply(value.getRollback(id))))
+        .getRollback(id);
+  }
+
+  void removeRollback(String id) {
+    document.updateValue(value -> value.withoutRollback(id));
+  }
+}

@@ -1,0 +1,58 @@
+package io.tidemark.api.restore;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRanges;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A live store that can commit any number of writes to fenced ranges at one timestamp. They pass
+ * through its change feed like other writes.
+ *
+ * <p>Every method is idempotent, and throws {@link UnavailableException} after a bounded time
+ * without success.
+ */
+public interface RollbackTarget extends AutoCloseable {
+  /** What the store needs to commit the staged writes, and how long it expects that to take. */
+  record CommitPlan(List<GroupId> groups, Duration expectedDuration) {}
+
+  /** Receives writes in key order. Every attempt of a rollback must add the same ones. */
+  interface Staging {
+    /** A null {@code value} is a delete. */
+    void addWrite(Key key, @Nullable ByteString value);
+
+    /** Returns once all writes are durable. They are not visible yet. */
+    CommitPlan finishStaging();
+  }
+
+  /** Returns a timestamp that is greater than every one that the store has issued. */
+  long fetchTimestamp();
+
+  /**
+   * Returns the current pairs in key order. They are one snapshot only if the ranges are fenced.
+   */
+  Iterator<Map.Entry<Key, ByteString>> scanRanges(KeyRanges ranges);
+
+  /** Makes {@code ranges} read-only, and ends every transaction that has locks in them. */
+  Staging fenceRanges(String rollbackId, KeyRanges ranges);
+
+  /**
+   * Commits the staged writes, and returns their timestamp once it has passed and all are readable.
+   * After this call has begun, the rollback cannot be aborted.
+   */
+  long commitRollback(String rollbackId, CommitPlan plan);
+
+  /** Lifts the fence of a committed rollback, for the transactions that begin from now on. */
+  void finishRollback(String rollbackId, CommitPlan plan);
+
+  /** Drops the staged writes and lifts the fence. */
+  void abortRollback(String rollbackId);
+
+  @Override
+  void close();
+}

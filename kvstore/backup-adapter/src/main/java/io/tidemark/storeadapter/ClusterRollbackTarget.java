@@ -1,0 +1,190 @@
+package io.tidemark.storeadapter;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.AbstractIterator;
+import com.google.protobuf.ByteString;
+import io.grpc.Deadline;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Route;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.LockInfo;
+import io.tidemark.api.proto.RollbackFence;
+import io.tidemark.api.proto.RollbackPlan;
+import io.tidemark.api.proto.RollbackProgress;
+import io.tidemark.api.proto.RollbackStep;
+import io.tidemark.api.restore.RollbackTarget;
+import io.tidemark.client.KeyValue;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TransactionId;
+import io.tidemark.client.admin.RollbackAdmin;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.placement.metadata.GroupAssignment;
+import io.tidemark.placement.metadata.GroupTable;
+import io.tidemark.placement.metadata.StoreMetadata;
+import io.tidemark.runtime.concurrent.ConcurrentCalls;
+import io.tidemark.runtime.concurrent.Deadlines;
+import io.tidemark.runtime.concurrent.RetryPolicy;
+import io.tidemark.runtime.config.ClusterConfig;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A live Tidemark cluster as the target of a rollback. */
+final class ClusterRollbackTarget implements RollbackTarget {
+  private static final int CONCURRENT_CALLS = 64;
+
+  /** Far below {@code store.history_window}, after which a snapshot cannot be read. */
+  private static final Duration MAX_SNAPSHOT_AGE = Duration.ofSeconds(5);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  private final TidemarkClient client;
+  private final Duration timeout;
+  private final Document<GroupTable> groupTable;
+
+  ClusterRollbackTarget(ClusterConfig config, MetadataClient metadata) {
+    client = TidemarkClient.connect(config);
+    timeout = config.client().operationTimeout();
+    groupTable = StoreMetadata.of(metadata).getGroupTable();
+  }
+
+  @Override
+  public long fetchTimestamp() {
+    return client.fetchTimestamp();
+  }
+
+  @Override
+  public Iterator<Map.Entry<Key, ByteString>> scanRanges(KeyRanges ranges) {
+    return new AbstractIterator<>() {
+      private final Stopwatch snapshotAge = Stopwatch.createStarted();
+      private Iterator<KeyValue> pairs = client.openSnapshot().scan(ranges).iterator();
+      private Key lastKey = Key.MINIMUM;
+
+      @Override
+      protected Map.@Nullable Entry<Key, ByteString> computeNext() {
+        if (snapshotAge.elapsed().compareTo(MAX_SNAPSHOT_AGE) > 0) {
+          var unread = new KeyRange(lastKey.getSuccessor(), Key.MAXIMUM);
+          pairs = client.openSnapshot().scan(ranges.intersect(unread)).iterator();
+          snapshotAge.reset().start();
+        }
+        if (!pairs.hasNext()) {
+          return endOfData();
+        }
+        KeyValue pair = pairs.next();
+        lastKey = pair.key();
+        return Map.entry(pair.key(), pair.value());
+      }
+    };
+  }
+
+  @Override
+  public Staging fenceRanges(String rollbackId, KeyRanges ranges) {
+    RollbackAdmin admin = client.getRollbackAdmin(rollbackId);
+    Deadline deadline = Deadlines.createDeadline(timeout);
+    var backoff = RetryPolicy.ROUTING.startLoop(deadline);
+    while (true) {
+      List<Route> routes = client.getRouteCache().locateRanges(ranges, deadline);
+      Map<GroupId, List<KeyRange>> rangesByGroup =
+          routes.stream()
+              .collect(
+                  Collectors.groupingBy(
+                      Route::group, Collectors.mapping(Route::range, Collectors.toList())));
+      List<Boolean> results =
+          ConcurrentCalls.mapAll(
+              rangesByGroup.entrySet(),
+              CONCURRENT_CALLS,
+              entry -> tryFenceGroup(admin, entry.getKey(), new KeyRanges(entry.getValue())));
+      if (!results.contains(false)) {
+        return new RollbackStaging(admin, routes);
+      }
+      backoff.awaitRetry("the ranges of the rollback keep moving or still have locks");
+    }
+  }
+
+  /** Returns whether {@code group} has fenced {@code ranges}, and had no lock in them. */
+  private boolean tryFenceGroup(RollbackAdmin admin, GroupId group, KeyRanges ranges) {
+    var fence = RollbackFence.newBuilder().addAllRanges(ranges.toMessages());
+    Optional<RollbackProgress> progress =
+        admin.tryRunStep(group, RollbackStep.newBuilder().setFence(fence));
+    if (progress.isEmpty() || progress.get().getLocksCount() == 0) {
+      return progress.isPresent();
+    }
+    List<LockInfo> locks = progress.get().getLocksList();
+    ConcurrentCalls.runAll(locks, CONCURRENT_CALLS, this::decideTransaction);
+    client.getLockResolver().pushLocks(group, locks, client.fetchTimestamp(), timeout);
+    return false;
+  }
+
+  /** Aborts the transaction of {@code lock} unless it has committed. */
+  private void decideTransaction(LockInfo lock) {
+    try {
+      var _ =
+          client.resolveOutcome(new TransactionId(lock.getStartTs(), Key.of(lock.getPrimaryKey())));
+    } catch (TidemarkException _) {
+      // The primary is unavailable, or so old that the push rolls it back. The fence is repeated.
+    }
+  }
+
+  @Override
+  public long commitRollback(String rollbackId, CommitPlan plan) {
+    RollbackAdmin admin = client.getRollbackAdmin(rollbackId);
+    long commitTs =
+        admin.commitRollback(
+            RollbackPlan.newBuilder()
+                .addAllGroups(plan.groups().stream().map(GroupId::value).toList())
+                .setLeadMillis(plan.expectedDuration().toMillis())
+                .build());
+    var poller = RetryPolicy.forPolling(timeout, POLL_INTERVAL);
+    for (long pendingCount = Long.MAX_VALUE; pendingCount > 0; ) {
+      long previousCount = pendingCount;
+      pendingCount =
+          poller.pollUntil(() -> countPendingChunks(admin, plan), count -> count < previousCount);
+      if (pendingCount >= previousCount) {
+        throw new UnavailableException(
+            "the groups have stopped with %d chunks to apply".formatted(pendingCount));
+      }
+    }
+    if (!RetryPolicy.forPolling(timeout.plus(plan.expectedDuration()), POLL_INTERVAL)
+        .waitUntil(() -> client.fetchTimestamp() > commitTs)) {
+      throw new UnavailableException(
+          "the cluster's time has not reached " + Timestamps.format(commitTs));
+    }
+    return commitTs;
+  }
+
+  private static long countPendingChunks(RollbackAdmin admin, CommitPlan plan) {
+    return admin.runStep(plan.groups(), RollbackStep.newBuilder()).stream()
+        .mapToLong(RollbackProgress::getPendingChunkCount)
+        .sum();
+  }
+
+  @Override
+  public void finishRollback(String rollbackId, CommitPlan plan) {
+    client
+        .getRollbackAdmin(rollbackId)
+        .runStep(plan.groups(), RollbackStep.newBuilder().setFinish(client.fetchTimestamp()));
+  }
+
+  /** Tells every group, so that none accepts a late fence. */
+  @Override
+  public void abortRollback(String rollbackId) {
+    List<GroupId> groups =
+        groupTable.readValue().groups().stream().map(GroupAssignment::group).toList();
+    client.getRollbackAdmin(rollbackId).runStep(groups, RollbackStep.newBuilder().setAbort(true));
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

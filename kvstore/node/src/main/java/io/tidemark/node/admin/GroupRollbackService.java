@@ -1,0 +1,146 @@
+package io.tidemark.node.admin;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.grpc.stub.StreamObserver;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.ProtocolVersion;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.GroupRollbackGrpc;
+import io.tidemark.api.proto.RollbackProgress;
+import io.tidemark.api.proto.RollbackStep;
+import io.tidemark.api.proto.RollbackStepRequest;
+import io.tidemark.api.proto.RollbackStepResponse;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.metadata.ClusterVersion;
+import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.group.HostedGroup;
+import io.tidemark.node.group.HostedGroups;
+import io.tidemark.node.peer.Redirects;
+import io.tidemark.runtime.concurrent.PeriodicTask;
+import io.tidemark.runtime.file.DiskReserve;
+import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.RollbackState;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replicates the steps of rollbacks in the groups that this node leads, and commits and applies the
+ * prepared ones. Those hold the checkpoint, so they must not depend on the command that began them.
+ */
+public final class GroupRollbackService extends GroupRollbackGrpc.GroupRollbackImplBase
+    implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(GroupRollbackService.class);
+
+  private static final Duration RESUME_INTERVAL = Duration.ofSeconds(1);
+
+  /** A staged write is later stored in the changelog and as a version, and keeps an old version. */
+  private static final int DISK_BYTES_PER_STAGED_BYTE = 4;
+
+  private final HostedGroups groups;
+  private final TidemarkClient client;
+  private final DiskReserve diskReserve;
+  private final ClusterVersion clusterVersion;
+  private final Set<GroupId> activeGroups = ConcurrentHashMap.newKeySet();
+  private final PeriodicTask resumeTask;
+
+  public GroupRollbackService(
+      HostedGroups groups,
+      TidemarkClient client,
+      DiskReserve diskReserve,
+      ClusterVersion clusterVersion) {
+    this.clusterVersion = clusterVersion;
+    this.groups = groups;
+    this.client = client;
+    this.diskReserve = diskReserve;
+    resumeTask =
+        PeriodicTask.start(
+            "resume-rollbacks", RESUME_INTERVAL, () -> groups.forEachLedGroup(this::startDriver));
+    groups.addLeadershipListener(resumeTask::requestRun);
+  }
+
+  @Override
+  public void runStep(RollbackStepRequest request, StreamObserver<RollbackStepResponse> observer) {
+    Redirects.respondOrRedirect(
+        observer,
+        () -> {
+          // A replica of an earlier release would stop at the unknown command.
+          clusterVersion.requireVersion(ProtocolVersion.V2, "a rollback");
+          HostedGroup group = groups.getLedGroup(new GroupId(request.getGroup()));
+          RollbackStep step = request.getStep();
+          if (step.hasStage()) {
+            checkDiskSpace(step);
+          }
+          RollbackProgress progress = replicateStep(group, step);
+          if (step.hasCommit()) {
+            startDriver(group);
+          }
+          return RollbackStepResponse.newBuilder().setProgress(progress).build();
+        },
+        redirect -> RollbackStepResponse.newBuilder().setRedirect(redirect).build());
+  }
+
+  @Override
+  public void close() {
+    resumeTask.close();
+  }
+
+  private void checkDiskSpace(RollbackStep step) {
+    long pendingBytes =
+        groups.listGroups().stream()
+                .flatMap(group -> group.getStore().listRollbacks().stream())
+                .mapToLong(RollbackState::getStagedBytes)
+                .sum()
+            + step.getSerializedSize();
+    diskReserve.checkAvailable(pendingBytes * DISK_BYTES_PER_STAGED_BYTE);
+  }
+
+  private void startDriver(HostedGroup group) {
+    if (findUnapplied(group).isPresent() && activeGroups.add(group.getId())) {
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              driveRollbacks(group);
+            } catch (TidemarkException e) {
+              logger.info("Suspended a rollback in group {}: {}", group.getId(), e.getMessage());
+            } finally {
+              activeGroups.remove(group.getId());
+            }
+          });
+    }
+  }
+
+  private void driveRollbacks(HostedGroup group) {
+    for (Optional<RollbackState> next = findUnapplied(group);
+        next.isPresent();
+        next = findUnapplied(group)) {
+      RollbackState rollback = next.get();
+      String id = rollback.getRollbackId();
+      if (rollback.getCommitTs() == 0) {
+        client.getRollbackAdmin(id).commitRollback(rollback.getPlan());
+      }
+      // A deposed leader fails here, so it never loops on a stale state.
+      replicateStep(
+          group,
+          RollbackStep.newBuilder().setRollbackId(id).setApply(rollback.getNextChunk()).build());
+    }
+  }
+
+  /** Returns the prepared rollback that holds the watermark lowest. */
+  private static Optional<RollbackState> findUnapplied(HostedGroup group) {
+    return group.getStore().listRollbacks().stream()
+        .filter(rollback -> rollback.hasPlan() && rollback.getNextChunk() < rollback.getEndChunk())
+        .min(Comparator.comparingLong(RollbackState::getMinCommitTs));
+  }
+
+  @CanIgnoreReturnValue
+  private static RollbackProgress replicateStep(HostedGroup group, RollbackStep step) {
+    return group
+        .executeCommand(Command.newBuilder().setRollbackStep(step), Urgency.IMMEDIATE)
+        .getRollback();
+  }
+}

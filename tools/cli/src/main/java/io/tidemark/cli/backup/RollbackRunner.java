@@ -1,0 +1,103 @@
+package io.tidemark.cli.backup;
+
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.Timestamps;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.audit.AuditLog;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.restore.read.RecoveryPoint;
+import io.tidemark.restore.read.RecoveryTarget;
+import io.tidemark.restore.rollback.PendingRollback;
+import io.tidemark.restore.rollback.RollbackDriver;
+import io.tidemark.restore.rollback.RollbackScope;
+import io.tidemark.restore.rollback.RollbackSummary;
+import io.tidemark.restore.sort.SortResources;
+import io.tidemark.runtime.config.ClusterConfig;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Connects a {@link RollbackDriver} to the options, the progress output and the audit log. */
+final class RollbackRunner implements AutoCloseable {
+  private final String command;
+  private final BackupOptions backupOptions;
+  private final RollbackScope scope;
+  private final Consumer<String> progress;
+  private final RollbackDriver driver;
+
+  /** {@code command} is the name in the audit log. */
+  RollbackRunner(
+      String command,
+      BackupOptions backupOptions,
+      RollbackScope scope,
+      ClusterConfig config,
+      SortResources resources,
+      Consumer<String> progress) {
+    this.command = command;
+    this.backupOptions = backupOptions;
+    this.scope = scope;
+    this.progress = progress;
+    driver = new RollbackDriver(config, resources, this::reportEvent);
+  }
+
+  RollbackSummary previewRollback(RecoveryPoint point) {
+    return driver.previewRollback(scope, point);
+  }
+
+  long countCrossingCommits(RecoveryPoint point) {
+    return driver.countCrossingCommits(point);
+  }
+
+  int abortRollbacks() {
+    return driver.abortRollbacks(scope);
+  }
+
+  PendingRollback runRollback(RecoveryTarget target) {
+    return driver.runRollback(scope, target, this::readTarget);
+  }
+
+  <T> T readTarget(RecoveryTarget target, Function<RecoveryPoint, T> read) {
+    try (ObjectStore store = backupOptions.openStore()) {
+      return RecoveryPoint.readTarget(
+          store,
+          backupOptions.selectLocation(store, target.findTimestamp()),
+          target,
+          scope.ranges(),
+          read);
+    }
+  }
+
+  @Override
+  public void close() {
+    driver.close();
+  }
+
+  private void reportEvent(RollbackDriver.Event event, PendingRollback rollback) {
+    String restoredTime = Timestamps.format(rollback.restoredTs());
+    String outcome =
+        switch (event) {
+          case FENCED -> "made the ranges read-only, to write the state at " + restoredTime;
+          case COMMITTING ->
+              "committing %d puts and %d deletes; undo_ts=%d"
+                  .formatted(
+                      rollback.requireStaged().summary().putCount(),
+                      rollback.requireStaged().summary().deleteCount(),
+                      rollback.requireStaged().undoTs());
+          case FINISHED ->
+              "committed the state at %s with checksum %s; commit_ts=%d"
+                  .formatted(
+                      restoredTime,
+                      rollback.requireStaged().summary().checksum(),
+                      rollback.commitTs());
+          case ABORTED -> "aborted, with nothing written";
+        };
+    // The ranges are omitted, because the audit log is not encrypted.
+    String entry = rollback.id() + ": " + outcome;
+    try (ObjectStore store = backupOptions.openStore()) {
+      new AuditLog(store, new BackupLayout(scope.task(), rollback.source()))
+          .recordCommand(System.getProperty("user.name"), command, entry);
+    } catch (TidemarkException e) {
+      progress.accept("Cannot write the audit log: " + e.getMessage());
+    }
+    progress.accept(entry);
+  }
+}
