@@ -86,6 +86,7 @@ The other entries follow by topic.
 - [What a node's fixed cost in a restore is made of](restore-warm-up.md)
 - [Timeouts of the bulk workload](bulk-timeouts.md)
 - [Heartbeats waited behind large entries](heartbeat-stream.md)
+- [Continuing a backup after a restore](continued-backup.md)
 - [Loading a snapshot without sorting it](snapshot-restore.md)
 - [Snapshots of any size, and reads in proportion to the question](bounded-reads.md)
 - [40,000 SST files in one group](restored-file-count.md)
