@@ -2,6 +2,7 @@ package io.tidemark.systemtests;
 
 import static io.tidemark.systemtests.fixture.TaskFaultFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidemark.api.InvalidInputException;
@@ -72,6 +73,11 @@ class TaskLimitIT {
         .allSatisfy(failure -> assertThat(failure).hasMessageContaining("coordinator heap"));
     List<TaskStatus> tasks = fixture.tasks.listTasks();
     assertThat(tasks).hasSize(3);
+    assertThatThrownBy(
+            () ->
+                fixture.tasks.checkAdmission(
+                    fixture.createOptions(new TaskName("child"), Duration.ofSeconds(2)), TIMEOUT))
+        .hasMessageContaining("coordinator heap");
     for (TaskStatus task : tasks) {
       fixture.tasks.waitForCheckpoint(new TaskName(task.getName()), OptionalLong.empty(), TIMEOUT);
     }

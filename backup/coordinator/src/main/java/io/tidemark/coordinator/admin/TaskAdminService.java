@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.admin;
 
+import com.google.protobuf.Empty;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
@@ -57,6 +58,16 @@ public final class TaskAdminService extends TaskAdminGrpc.TaskAdminImplBase {
   @Override
   public void changeTask(ChangeTaskRequest request, StreamObserver<ChangeTaskResponse> observer) {
     RpcErrors.respond(observer, () -> applyChange(request));
+  }
+
+  @Override
+  public void checkAdmission(StartTaskRequest request, StreamObserver<Empty> observer) {
+    RpcErrors.respond(
+        observer,
+        () -> {
+          new TaskStarter(context).checkAdmission(request);
+          return Empty.getDefaultInstance();
+        });
   }
 
   @Override

@@ -76,6 +76,15 @@ record TaskStarter(CoordinatorContext context) {
     }
   }
 
+  /**
+   * Throws {@link InvalidInputException} if the registry or the heap budget would refuse the task.
+   */
+  void checkAdmission(StartTaskRequest request) {
+    RegistryState registry = context.getRegistry().readState();
+    HeapBudget.create(context, context.sourceStore().sampleRegions())
+        .checkTasks(registry.registerTask(createSpec(request, chooseStartTs(request))));
+  }
+
   private long chooseStartTs(StartTaskRequest request) {
     if (!request.hasStartTs()) {
       return context.sourceStore().chooseStartTimestamp();

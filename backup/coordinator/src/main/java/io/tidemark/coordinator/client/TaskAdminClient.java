@@ -95,6 +95,19 @@ public final class TaskAdminClient implements AutoCloseable {
         deadline, () -> createAdminStub(deadline, START_ATTEMPT_TIMEOUT).startTask(request));
   }
 
+  /**
+   * Throws {@link InvalidInputException} if the registry or the heap budget would refuse the task.
+   * It changes nothing.
+   */
+  public void checkAdmission(TaskOptions options, Duration timeout) {
+    StartTaskRequest request = options.toRequest(IncarnationId.generate());
+    Deadline deadline = createDeadline(timeout);
+    var _ =
+        retryUntil(
+            deadline,
+            () -> createAdminStub(deadline, START_ATTEMPT_TIMEOUT).checkAdmission(request));
+  }
+
   /** Changes the settings that are present, in the same incarnation and without a new snapshot. */
   @CanIgnoreReturnValue
   public UpdateTaskResponse updateTask(

@@ -15,6 +15,7 @@ import io.tidemark.api.store.StoreAdapter;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.RestoreReservation;
+import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.driver.RestoreListener.Stage;
 import io.tidemark.restore.read.RecoveryPoint;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,9 +56,19 @@ public final class RestoreDriver implements AutoCloseable {
 
   private final TargetCluster cluster;
   private final RestoreRegistry registry;
+  private final Consumer<TaskSpec> admissionCheck;
 
   /** Connects to the cluster of {@code config}, and to its store through the store's adapter. */
   public RestoreDriver(ClusterConfig config) {
+    this(config, _ -> {});
+  }
+
+  /**
+   * Before a restore that continues its backup, {@code admissionCheck} throws if the coordinators
+   * cannot run the child.
+   */
+  public RestoreDriver(ClusterConfig config, Consumer<TaskSpec> admissionCheck) {
+    this.admissionCheck = admissionCheck;
     if (!(StoreAdapter.loadAdapter(config.source()) instanceof EmbeddedAdapter adapter)) {
       throw new InvalidInputException(
           "cluster '%s' only backs up %s; name the store to restore into with --target=URL"
@@ -302,10 +314,7 @@ public final class RestoreDriver implements AutoCloseable {
   }
 
   private RestoreReservation planRestore(RecoveryPoint point, RestoreRequest request) {
-    if (request.continuesBackup()) {
-      Continuation.checkBase(point);
-      registry.checkNameUnused(request.location().layout().task());
-    }
+
     var restore =
         new RestoreReservation(
             UUID.randomUUID().toString(),
@@ -314,6 +323,16 @@ public final class RestoreDriver implements AutoCloseable {
             point.timestamp());
     registry.checkReservable(restore);
     cluster.checkRestorable(restore);
+    if (request.continuesBackup()) {
+      Continuation.checkBase(point);
+      // The child is registered when an abort is no longer possible, so it is checked now.
+      TaskSpec child =
+          Continuation.planChild(point.backup(), request.location())
+              .createSpec(
+                  restore.ranges(), cluster.target().fetchTimestamp(), cluster.countNodes());
+      registry.checkContinuation(restore, child);
+      admissionCheck.accept(child);
+    }
     return restore;
   }
 

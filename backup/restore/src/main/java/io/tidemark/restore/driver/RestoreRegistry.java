@@ -2,7 +2,6 @@ package io.tidemark.restore.driver;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.InvalidInputException;
-import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.RestoreReservation;
@@ -58,12 +57,12 @@ final class RestoreRegistry {
     var _ = tasks.readState().reserveRestore(restore);
   }
 
-  /** Throws {@link InvalidInputException} if the target has a task with {@code name}. */
-  void checkNameUnused(TaskName name) {
-    if (tasks.readState().findTask(name).isPresent()) {
-      throw new InvalidInputException(
-          "cannot continue the backup: the target already has a task '%s'".formatted(name));
-    }
+  /**
+   * Throws {@link InvalidInputException} if the registry would refuse {@code child} at the end of
+   * {@code restore}.
+   */
+  void checkContinuation(RestoreReservation restore, TaskSpec child) {
+    var _ = tasks.readState().reserveRestore(restore).registerContinuation(restore.id(), child);
   }
 
   void registerContinuation(String restoreId, TaskSpec spec) {

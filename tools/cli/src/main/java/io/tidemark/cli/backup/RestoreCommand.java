@@ -13,6 +13,9 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.option.RangeOptions;
+import io.tidemark.coordinator.client.TaskAdminClient;
+import io.tidemark.coordinator.client.TaskOptions;
+import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.restore.batch.BatchRestore;
 import io.tidemark.restore.driver.RestoreDriver;
 import io.tidemark.restore.driver.RestoreRequest;
@@ -24,6 +27,7 @@ import io.tidemark.restore.scan.ScanTotals;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.text.JsonTimestamp;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -68,6 +72,8 @@ public final class RestoreCommand extends BaseCommand {
       boolean dryRun) {}
 
   private record AbortResult(int abortedCount) {}
+
+  private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(60);
 
   @Mixin private BackupOptions backupOptions;
 
@@ -130,6 +136,10 @@ public final class RestoreCommand extends BaseCommand {
     if (!abort && target == null) {
       throw createUsageError("Missing required option: '--to=TS'");
     }
+    if (continuesBackup && backupOptions.hasAsOfTime()) {
+      throw createUsageError(
+          "--continue-backup and --as-of are mutually exclusive; after the restore, start a new task");
+    }
     KeyRanges ranges = rangeOptions.getRanges();
     if (targetUrl != null) {
       if (targetConfig != null || abort || addedPrefix != null) {
@@ -150,7 +160,7 @@ public final class RestoreCommand extends BaseCommand {
       restoreUnderPrefix(config, ranges, rangeOptions.getEncoding().parseKey(addedPrefix));
       return;
     }
-    try (var driver = new RestoreDriver(config)) {
+    try (var driver = new RestoreDriver(config, child -> checkAdmission(config, child))) {
       if (abort) {
         int count =
             driver.abortRestores(backupOptions.getTask(), backupOptions.getIncarnation(), ranges);
@@ -158,6 +168,14 @@ public final class RestoreCommand extends BaseCommand {
       } else {
         restoreBackup(driver, requireNonNull(target), ranges);
       }
+    }
+  }
+
+  private static void checkAdmission(ClusterConfig config, TaskSpec child) {
+    try (var client = TaskAdminClient.connect(config)) {
+      client.checkAdmission(
+          TaskOptions.of(child.name(), child.storageUrl()).withRanges(child.ranges()),
+          ADMISSION_TIMEOUT);
     }
   }
 

@@ -38,6 +38,10 @@ public class StorageOption {
     return asOfTs.map(this::formatUrlAsOf).orElse(storageUrl);
   }
 
+  final boolean hasAsOfTime() {
+    return asOfTs.isPresent();
+  }
+
   private String formatUrlAsOf(long timestamp) {
     Instant time = Timestamps.toInstant(timestamp);
     if (time.isAfter(Instant.now())) {
