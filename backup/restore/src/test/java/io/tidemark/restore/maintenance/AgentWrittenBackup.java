@@ -27,8 +27,10 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointCodec;
 import io.tidemark.archive.checkpoint.CheckpointState;
+import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.Lifecycle;
 import io.tidemark.archive.checkpoint.Owner;
+import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.encryption.Encryption;
@@ -62,6 +64,8 @@ import java.util.TreeMap;
  */
 final class AgentWrittenBackup {
   static final long START_TS = Timestamps.fromInstant(Instant.parse("2027-01-01T00:00:00Z"));
+  static final Duration RESTORE_DURATION = Duration.ofSeconds(10);
+
   private static final int KEY_COUNT = 50;
 
   /** A sealed segment that is not in storage yet. */
@@ -84,7 +88,7 @@ final class AgentWrittenBackup {
               new FlushRun.Settings(
                   layout.incarnation(),
                   KeyRanges.ALL,
-                  START_TS,
+                  task.startTs(),
                   "node-" + number,
                   Integer.MAX_VALUE,
                   30),
@@ -150,7 +154,7 @@ final class AgentWrittenBackup {
                       id,
                       changelog.size(),
                       nowTs,
-                      START_TS,
+                      task.startTs(),
                       regions,
                       List.of(),
                       List.of(),
@@ -167,18 +171,28 @@ final class AgentWrittenBackup {
   final ObjectStore store;
   final BackupLayout layout = new BackupLayout(new TaskName("ledger"), IncarnationId.generate());
   final List<Change> history = new ArrayList<>();
-  final Group lowGroup = new Group(1, RegionSet.of(KeyRange.ofUtf8("", "m")));
-  final Group highGroup = new Group(2, RegionSet.of(KeyRange.ofUtf8("m", "")));
-  final Group emptyGroup = new Group(3, RegionSet.EMPTY);
+  final Group lowGroup;
+  final Group highGroup;
+  final Group emptyGroup;
 
   private final Encryption encryption;
   private final TaskDescriptor task;
   private final Random random = new Random(1);
   private final Map<GroupId, OffsetRange> publishedStreams = new HashMap<>();
-  private long nowTs = START_TS;
+  private long nowTs;
   private boolean logsDecisions;
 
   AgentWrittenBackup(ObjectStore store, Encryption encryption, Optional<Duration> retention) {
+    this(store, encryption, retention, Optional.empty());
+  }
+
+  private AgentWrittenBackup(
+      ObjectStore store,
+      Encryption encryption,
+      Optional<Duration> retention,
+      Optional<ParentLink> parent) {
+    nowTs =
+        parent.map(link -> Timestamps.plus(link.restoredTs(), RESTORE_DURATION)).orElse(START_TS);
     this.store = store;
     this.encryption = encryption;
     if (store instanceof InMemoryObjectStore memory) {
@@ -188,10 +202,38 @@ final class AgentWrittenBackup {
         new TaskDescriptor(
             layout.task(),
             layout.incarnation(),
-            "cluster",
-            START_TS,
+            parent.isEmpty() ? "cluster" : "cluster-" + layout.incarnation(),
+            nowTs,
             retention,
-            encryption.isEnabled());
+            encryption.isEnabled(),
+            parent);
+    lowGroup = new Group(1, RegionSet.of(KeyRange.ofUtf8("", "m")));
+    highGroup = new Group(2, RegionSet.of(KeyRange.ofUtf8("m", "")));
+    emptyGroup = new Group(3, RegionSet.EMPTY);
+    if (parent.isEmpty()) {
+      writeBaseSnapshot();
+    }
+  }
+
+  /** Starts an unpublished child whose base is the state at {@code restoredTs}. */
+  AgentWrittenBackup continueBackup(long restoredTs) {
+    var child =
+        new AgentWrittenBackup(
+            store,
+            encryption,
+            task.retention(),
+            Optional.of(
+                new ParentLink(layout.incarnation(), restoredTs, /* hasAllRanges= */ true)));
+    new CheckpointStore(store, child.layout).createCheckpoint(child.task);
+    Pins.addPin(openBackup(), child.layout.incarnation(), restoredTs);
+    store.putImmutable(
+        child.layout.getManifestName(child.nowTs),
+        child.createWriter().sealManifest(child.nowTs, KeyRanges.ALL, List.of()).content());
+    history.stream().filter(change -> change.commitTs() <= restoredTs).forEach(child.history::add);
+    return child;
+  }
+
+  private void writeBaseSnapshot() {
     history.add(new Change(Key.ofUtf8("before-the-task"), START_TS, ByteString.EMPTY));
     BlockFileWriter writer = createWriter();
     writer.addChange(history.getFirst());
@@ -232,7 +274,7 @@ final class AgentWrittenBackup {
     }
     var publication =
         new Publication(
-            nowTs, layout.toRelativeName(layout.getManifestName(START_TS)), publishedStreams);
+            nowTs, layout.toRelativeName(layout.getManifestName(task.startTs())), publishedStreams);
     byte[] content =
         CheckpointCodec.encodeCheckpoint(
             new Checkpoint(
