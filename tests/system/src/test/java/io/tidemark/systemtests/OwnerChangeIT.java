@@ -118,9 +118,10 @@ class OwnerChangeIT {
     waitUntil("the late publish", () -> findWrite(latePublish).isPresent());
     assertThat(findWrite(latePublish).orElseThrow().status()).isEqualTo(HTTP_PRECON_FAILED);
     waitForFlushes(hiddenNode);
-    assertThat(fixture.readCheckpoint(layout).publication())
-        .as("publication without coverage of %s", hiddenNode)
-        .isEqualTo(claimed.publication());
+    // The owner may record the offsets of segments that it has found, but not a later time.
+    assertThat(fixture.readCheckpoint(layout).publication().orElseThrow().checkpointTs())
+        .as("checkpoint without coverage of %s", hiddenNode)
+        .isEqualTo(claimed.publication().orElseThrow().checkpointTs());
 
     fixture.faults.network().removePartition(partition);
     fixture.cluster.resumeProcess(owner);
