@@ -42,7 +42,7 @@ record EtcdUrl(List<HostAndPort> endpoints, Map<String, String> tlsFiles) {
     throw new InvalidInputException(
         ("malformed URL '%s'; expected etcd://HOST:PORT[,HOST:PORT...], and for TLS"
                 + " ?cacert=/FILE or ?cacert=/FILE&cert=/FILE&key=/FILE")
-            .formatted(url));
+            .formatted(url.replaceFirst("//.*@", "//REDACTED@")));
   }
 
   ChannelCredentials loadCredentials() {

@@ -1,5 +1,6 @@
 package io.tidemark.cli.backup;
 
+import com.google.common.base.CharMatcher;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
@@ -82,7 +83,12 @@ final class BackupStartCommand extends BaseCommand {
     printProgress("Starting %d processes...".formatted(cluster.listProcesses().size()));
     cluster.startCluster();
     try (var client = TaskAdminClient.connect(cluster.loadConfig())) {
-      if (client.listTasks().stream().anyMatch(status -> status.getName().equals(task.value()))) {
+      var existing =
+          client.listTasks().stream()
+              .filter(status -> status.getName().equals(task.value()))
+              .findAny();
+      if (existing.isPresent()) {
+        checkSameStorage(existing.get().getStorageUrl());
         printProgress(
             "Task %s exists, and keeps the options that it started with.".formatted(task));
       } else {
@@ -100,6 +106,15 @@ final class BackupStartCommand extends BaseCommand {
           To see its status: tidemark task status %s --cluster %s\
           """
               .formatted(task, Timestamps.format(checkpointTs), task, cluster.getConfigFile()));
+    }
+  }
+
+  private void checkSameStorage(String taskUrl) {
+    CharMatcher slash = CharMatcher.is('/');
+    if (!slash.trimTrailingFrom(taskUrl).equals(slash.trimTrailingFrom(storageUrl))) {
+      throw new InvalidInputException(
+          "--storage is %s, but task %s writes to %s; use another task name"
+              .formatted(storageUrl, task, taskUrl));
     }
   }
 
