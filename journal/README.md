@@ -67,6 +67,8 @@ The other entries follow by topic.
 - [An idle task](idle-tasks.md)
 - [An overloaded group stalled the checkpoint](hot-group-overload.md)
 - [Running at full size](full-scale-runs.md)
+- [Measurements before stored locks](performance-before-stored-locks.md)
+- [One terabyte on separate machines](terabyte-run.md)
 - [Toward a lag of one second at full size](one-second-lag.md)
 - [Measurements up to release 0.4.0](performance-0.4.0.md)
 - [Moving leaderships off a slow node](slow-nodes.md)
