@@ -4,7 +4,6 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.cli.command.ShutdownGuard;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.ServerSettings;
-import java.nio.file.Files;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
@@ -24,7 +23,6 @@ public abstract class RoleCommand extends ProcessCommand {
   final void runServer(ServerSettings settings) throws Exception {
     try (var guard = new ShutdownGuard(ServerContext.SHUTDOWN_TIMEOUT);
         ServerContext context = ServerContext.open(settings)) {
-      Files.createDirectories(context.getDataDirectory());
       try (AutoCloseable _ = startRole(context)) {
         var stopRequested = new CountDownLatch(1);
         guard.setStopAction(stopRequested::countDown);
