@@ -1,5 +1,6 @@
 package io.tidemark.etcd;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
@@ -34,10 +35,7 @@ record EtcdTarget(EtcdClient client) implements BatchTarget {
 
   @Override
   public void writeRows(List<Row> rows) {
-    for (int index = 0; index < rows.size(); index += MAX_TRANSACTION_ROW_COUNT) {
-      writeTransaction(
-          rows.subList(index, Math.min(rows.size(), index + MAX_TRANSACTION_ROW_COUNT)));
-    }
+    Lists.partition(rows, MAX_TRANSACTION_ROW_COUNT).forEach(this::writeTransaction);
   }
 
   /** Halves a transaction that exceeds the target's {@code --max-request-bytes}. */

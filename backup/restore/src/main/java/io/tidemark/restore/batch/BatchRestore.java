@@ -18,13 +18,11 @@ import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 
 /**
  * One attempt to restore into a {@link BatchTarget}. The target's progress record exists from
@@ -204,9 +202,7 @@ public final class BatchRestore {
         .reduce(StateChecksum.EMPTY, StateChecksum::plus);
   }
 
-  private static <T> T retryCall(Supplier<T> call) {
-    List<T> result = new ArrayList<>();
-    RETRIES.retryStep("the target", () -> result.add(call.get()));
-    return result.getFirst();
+  private static <T> T retryCall(RetryPolicy.Call<T> call) {
+    return RETRIES.callStep("the target", call);
   }
 }

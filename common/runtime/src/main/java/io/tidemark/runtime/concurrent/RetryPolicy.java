@@ -121,17 +121,26 @@ public record RetryPolicy(
 
   /** Repeats {@code action} until it completes, or throws its last failure. */
   public void runWithRetries(Action action) {
-    callWithRetries(
-        () -> {
-          action.run();
-          return true;
-        });
+    callWithRetries(toCall(action));
+  }
+
+  private static Call<Boolean> toCall(Action action) {
+    return () -> {
+      action.run();
+      return true;
+    };
   }
 
   /** As {@link #runWithRetries}, but the exception at the timeout names {@code description}. */
   public void retryStep(String description, Action step) {
+    callStep(description, toCall(step));
+  }
+
+  /** As {@link #retryStep}, for a step with a result. */
+  @CanIgnoreReturnValue
+  public <T> T callStep(String description, Call<T> step) {
     try {
-      runWithRetries(step);
+      return callWithRetries(step);
     } catch (UnavailableException e) {
       String duration = Durations.formatDuration(timeout.truncatedTo(ChronoUnit.SECONDS));
       throw new UnavailableException(
