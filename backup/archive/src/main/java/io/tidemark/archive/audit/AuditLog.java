@@ -58,6 +58,11 @@ public record AuditLog(ObjectStore store, BackupLayout layout) {
     }
   }
 
+  /** As {@link #recordCommand}, with this process's operating system user as the actor. */
+  public void recordLocalCommand(String command, String outcome) {
+    recordCommand(System.getProperty("user.name"), command, outcome);
+  }
+
   /** Reads the stored entries, oldest first. */
   public List<AuditEntry> listEntries() {
     try (Stream<ObjectSummary> objects = store.listObjects(layout.getAuditDirectory())) {

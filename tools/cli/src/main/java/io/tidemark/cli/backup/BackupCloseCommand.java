@@ -59,8 +59,7 @@ final class BackupCloseCommand extends BaseCommand {
       Checkpoint result = observed;
       if (isConfirmed) {
         result = new IncarnationEnd(store, layout).closeIncarnation(observed);
-        new AuditLog(store, layout)
-            .recordCommand(System.getProperty("user.name"), "backup close", "removed");
+        new AuditLog(store, layout).recordLocalCommand("backup close", "removed");
       } else {
         var _ = CheckpointTransitions.closeCheckpoint(catalog.readCheckpoint(layout), observed);
       }

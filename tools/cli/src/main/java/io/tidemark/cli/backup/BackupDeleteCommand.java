@@ -38,10 +38,8 @@ final class BackupDeleteCommand extends BaseCommand {
       if (isConfirmed) {
         // Recorded first, because a command that is killed may already have taken effect.
         new AuditLog(store, layout)
-            .recordCommand(
-                System.getProperty("user.name"),
-                "backup delete",
-                "deleting %d objects".formatted(usage.objectCount()));
+            .recordLocalCommand(
+                "backup delete", "deleting %d objects".formatted(usage.objectCount()));
         usage = end.deleteIncarnation();
       }
       printResult(

@@ -67,10 +67,7 @@ final class BackupRepairCommand extends BaseCommand {
     if (isConfirmed) {
       WindowRepairer.applyRepair(plan);
       new AuditLog(backup.store(), backup.layout())
-          .recordCommand(
-              System.getProperty("user.name"),
-              "backup repair",
-              "rebuilt the %s window".formatted(plan.defect()));
+          .recordLocalCommand("backup repair", "rebuilt the %s window".formatted(plan.defect()));
     }
     Result result = createResult(backup, plan.defect(), plan.repair().problems());
     printResult(

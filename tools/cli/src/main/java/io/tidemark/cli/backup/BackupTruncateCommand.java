@@ -62,16 +62,13 @@ final class BackupTruncateCommand extends MaintenanceCommand {
 
   private Backup truncateBackup(BackupMaintainer maintainer, Backup backup, TruncationPlan plan) {
     var auditLog = new AuditLog(backup.store(), backup.layout());
-    String actor = System.getProperty("user.name");
     // Recorded first, because a command that is killed may already have taken effect.
-    auditLog.recordCommand(
-        actor,
-        "backup truncate",
-        "raising the earliest time to " + Timestamps.format(plan.earliestTs()));
+    auditLog.recordLocalCommand(
+        "backup truncate", "raising the earliest time to " + Timestamps.format(plan.earliestTs()));
     try {
       return maintainer.truncateWindow(backup, beforeTs);
     } catch (InvalidInputException e) {
-      auditLog.recordCommand(actor, "backup truncate", "refused: " + e.getMessage());
+      auditLog.recordLocalCommand("backup truncate", "refused: " + e.getMessage());
       throw e;
     }
   }

@@ -94,7 +94,7 @@ final class RollbackRunner implements AutoCloseable {
     String entry = rollback.id() + ": " + outcome;
     try (ObjectStore store = backupOptions.openStore()) {
       new AuditLog(store, new BackupLayout(scope.task(), rollback.source()))
-          .recordCommand(System.getProperty("user.name"), command, entry);
+          .recordLocalCommand(command, entry);
     } catch (TidemarkException e) {
       progress.accept("Cannot write the audit log: " + e.getMessage());
     }

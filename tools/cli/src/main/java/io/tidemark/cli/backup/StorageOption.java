@@ -57,7 +57,7 @@ public class StorageOption {
   /** Writes an audit entry if the credentials allow it, whatever {@code --as-of} says. */
   final void recordCommand(BackupLayout layout, String command, String outcome) {
     try (ObjectStore store = ObjectStores.open(storageUrl)) {
-      new AuditLog(store, layout).recordCommand(System.getProperty("user.name"), command, outcome);
+      new AuditLog(store, layout).recordLocalCommand(command, outcome);
     } catch (TidemarkException e) {
       logger.warn("Cannot write the audit entry of '{}': {}", command, e.getMessage());
     }
