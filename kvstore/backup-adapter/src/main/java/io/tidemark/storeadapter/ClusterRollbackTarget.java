@@ -36,7 +36,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A live Tidemark cluster as the target of a rollback. */
@@ -94,11 +93,7 @@ final class ClusterRollbackTarget implements RollbackTarget {
     var backoff = RetryPolicy.ROUTING.startLoop(deadline);
     while (true) {
       List<Route> routes = client.getRouteCache().locateRanges(ranges, deadline);
-      Map<GroupId, List<KeyRange>> rangesByGroup =
-          routes.stream()
-              .collect(
-                  Collectors.groupingBy(
-                      Route::group, Collectors.mapping(Route::range, Collectors.toList())));
+      Map<GroupId, List<KeyRange>> rangesByGroup = Route.groupRanges(routes);
       List<Boolean> results =
           ConcurrentCalls.mapAll(
               rangesByGroup.entrySet(),

@@ -30,7 +30,6 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.stream.Collectors;
 
 /** The steps of a restore that involve all groups or nodes of the target. Each is idempotent. */
 record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool channels) {
@@ -107,11 +106,7 @@ record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool 
         () -> {
           routes.clear();
           routes.addAll(target.locateRanges(ranges));
-          Map<GroupId, List<KeyRange>> rangesByGroup =
-              routes.stream()
-                  .collect(
-                      Collectors.groupingBy(
-                          Route::group, Collectors.mapping(Route::range, Collectors.toList())));
+          Map<GroupId, List<KeyRange>> rangesByGroup = Route.groupRanges(routes);
           return !ConcurrentCalls.mapAll(
                   rangesByGroup.entrySet(),
                   CONCURRENT_CALLS,

@@ -38,9 +38,7 @@ record UnfinishedRestore(RestoreReservation reservation, RestoreState state) {
 
   /** Returns the target that reads the restored time in the way that {@code target} asks for. */
   RecoveryTarget pinTarget(RecoveryTarget target) {
-    return target instanceof RecoveryTarget.LatestProvable
-        ? new RecoveryTarget.LatestProvable(reservation.restoredTs())
-        : new RecoveryTarget.At(reservation.restoredTs());
+    return target.pinTimestamp(reservation.restoredTs());
   }
 
   /** Returns the options with which the restore command continues this restore. */

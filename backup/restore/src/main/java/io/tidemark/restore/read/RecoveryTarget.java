@@ -17,6 +17,11 @@ public sealed interface RecoveryTarget {
     }
   }
 
+  /** Returns the target with which a command resumes after it has chosen {@code restoredTs}. */
+  default RecoveryTarget pinTimestamp(long restoredTs) {
+    return this instanceof LatestProvable ? new LatestProvable(restoredTs) : new At(restoredTs);
+  }
+
   /** Returns the timestamp if it does not depend on the backup. */
   default OptionalLong findTimestamp() {
     return this instanceof At(long timestamp) ? OptionalLong.of(timestamp) : OptionalLong.empty();

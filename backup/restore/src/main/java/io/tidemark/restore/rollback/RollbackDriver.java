@@ -119,7 +119,7 @@ public final class RollbackDriver implements AutoCloseable {
             logger.warn("Resuming the rollback to {}", Timestamps.format(rollback.restoredTs())));
     RecoveryTarget pinnedTarget =
         resumed
-            .map(rollback -> pinTarget(recoveryTarget, rollback.restoredTs()))
+            .map(rollback -> recoveryTarget.pinTimestamp(rollback.restoredTs()))
             .orElse(recoveryTarget);
     try {
       PendingRollback decided =
@@ -157,12 +157,6 @@ public final class RollbackDriver implements AutoCloseable {
   public void close() {
     target.close();
     metadata.close();
-  }
-
-  private static RecoveryTarget pinTarget(RecoveryTarget requested, long restoredTs) {
-    return requested instanceof RecoveryTarget.LatestProvable
-        ? new RecoveryTarget.LatestProvable(restoredTs)
-        : new RecoveryTarget.At(restoredTs);
   }
 
   /** A rollback to another time is not resumed, so it refuses the new one as an overlap. */

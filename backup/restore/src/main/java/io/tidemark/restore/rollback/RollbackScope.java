@@ -5,7 +5,6 @@ import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
-import java.util.HexFormat;
 
 /**
  * What identifies a rollback to the command that resumes it.
@@ -16,7 +15,7 @@ import java.util.HexFormat;
  */
 public record RollbackScope(TaskName task, KeyRanges ranges, String addedPrefixHex) {
   public static RollbackScope of(TaskName task, KeyRanges ranges, Key addedPrefix) {
-    return new RollbackScope(task, ranges, HexFormat.of().formatHex(addedPrefix.getBytes()));
+    return new RollbackScope(task, ranges, addedPrefix.toHex());
   }
 
   boolean addsPrefix() {
@@ -38,7 +37,7 @@ public record RollbackScope(TaskName task, KeyRanges ranges, String addedPrefixH
 
   Key mapKey(Key key) {
     return addsPrefix()
-        ? Key.wrap(Bytes.concat(HexFormat.of().parseHex(addedPrefixHex), key.getBytes()))
+        ? Key.wrap(Bytes.concat(Key.parseHex(addedPrefixHex).getBytes(), key.getBytes()))
         : key;
   }
 }

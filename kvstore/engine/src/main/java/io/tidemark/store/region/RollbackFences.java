@@ -45,6 +45,11 @@ public final class RollbackFences {
     return KeyRanges.fromMessages(rollback.getRangesList());
   }
 
+  /** Returns whether {@code rollback} is prepared and has chunks that are not applied. */
+  public static boolean holdsWatermark(RollbackState rollback) {
+    return rollback.hasPlan() && rollback.getNextChunk() < rollback.getEndChunk();
+  }
+
   /** Returns whether no range is restricted, which is the normal case. */
   boolean isEmpty() {
     return rollbacksById.isEmpty() && rangesByMinStartTs.isEmpty();
@@ -58,9 +63,7 @@ public final class RollbackFences {
   public long computeResolvedTs(KeyRange range) {
     long resolvedTs = Long.MAX_VALUE;
     for (RollbackState rollback : rollbacksById.values()) {
-      if (rollback.hasPlan()
-          && rollback.getNextChunk() < rollback.getEndChunk()
-          && getRanges(rollback).overlaps(range)) {
+      if (holdsWatermark(rollback) && getRanges(rollback).overlaps(range)) {
         resolvedTs = Math.min(resolvedTs, rollback.getMinCommitTs() - 1);
       }
     }

@@ -20,6 +20,7 @@ import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.file.DiskReserve;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.RollbackState;
+import io.tidemark.store.region.RollbackFences;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Optional;
@@ -133,7 +134,7 @@ public final class GroupRollbackService extends GroupRollbackGrpc.GroupRollbackI
   /** Returns the prepared rollback that holds the watermark lowest. */
   private static Optional<RollbackState> findUnapplied(HostedGroup group) {
     return group.getStore().listRollbacks().stream()
-        .filter(rollback -> rollback.hasPlan() && rollback.getNextChunk() < rollback.getEndChunk())
+        .filter(RollbackFences::holdsWatermark)
         .min(Comparator.comparingLong(RollbackState::getMinCommitTs));
   }
 
