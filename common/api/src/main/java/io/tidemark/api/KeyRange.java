@@ -29,6 +29,11 @@ public record KeyRange(Key startKey, Key endKey) implements Comparable<KeyRange>
     return ofBounds(Key.ofUtf8(startKey), Key.ofUtf8(endKey));
   }
 
+  /** Returns the range that contains only {@code key}. */
+  public static KeyRange ofKey(Key key) {
+    return new KeyRange(key, key.getSuccessor());
+  }
+
   /** Returns the range of all keys that start with {@code prefix}. */
   public static KeyRange ofPrefix(Key prefix) {
     byte[] bytes = prefix.getBytes();

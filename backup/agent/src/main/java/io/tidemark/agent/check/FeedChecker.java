@@ -90,7 +90,7 @@ public final class FeedChecker {
     if (commitTs > watermark.closedTs()) {
       return false;
     }
-    if (watermark.regions().findOverlapping(new KeyRange(key, key.getSuccessor())).isEmpty()) {
+    if (watermark.regions().findOverlapping(KeyRange.ofKey(key)).isEmpty()) {
       return watermark.releasedRegions().stream()
           .anyMatch(region -> commitTs <= region.resolvedTs() && region.range().contains(key));
     }

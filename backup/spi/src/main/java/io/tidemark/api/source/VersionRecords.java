@@ -13,7 +13,7 @@ import java.util.Objects;
  */
 public final class VersionRecords {
   /** Contains only the empty key. */
-  public static final KeyRange RANGE = new KeyRange(Key.MINIMUM, Key.MINIMUM.getSuccessor());
+  public static final KeyRange RANGE = KeyRange.ofKey(Key.MINIMUM);
 
   private VersionRecords() {}
 

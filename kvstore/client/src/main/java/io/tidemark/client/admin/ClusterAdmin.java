@@ -61,7 +61,7 @@ public final class ClusterAdmin {
 
   /** Returns the region that contains {@code key}. */
   public RegionLocation findRegion(Key key) {
-    return listRegions(KeyRanges.of(new KeyRange(key, key.getSuccessor()))).getFirst();
+    return listRegions(KeyRanges.of(KeyRange.ofKey(key))).getFirst();
   }
 
   /**

@@ -174,7 +174,7 @@ final class RouteLoader implements AutoCloseable {
     Key firstKey = keys.isEmpty() ? Key.MINIMUM : keys.getFirst();
     var request =
         ListRoutesRequest.newBuilder()
-            .setRange(new KeyRange(firstKey, firstKey.getSuccessor()).toMessage())
+            .setRange(KeyRange.ofKey(firstKey).toMessage())
             .setLimit(1)
             .addAllKeys(Lists.transform(keys, Key::toByteString))
             .setCache(cache)

@@ -65,7 +65,7 @@ public final class OutgoingMoves {
       throw new InvalidInputException("target_group " + group + " is the source group");
     }
     Key key = Key.of(command.getKey());
-    for (OutgoingMove move : findOverlapping(new KeyRange(key, key.getSuccessor()))) {
+    for (OutgoingMove move : findOverlapping(KeyRange.ofKey(key))) {
       if (move.getTargetGroup() == command.getTargetGroup()) {
         return move;
       }

@@ -43,7 +43,7 @@ public final class AccessChecker {
   public void checkReadable(Key key, long timestamp) {
     checkNotCollected(key, timestamp);
     if (!fences.isEmpty()) {
-      checkNotRestored(new KeyRange(key, key.getSuccessor()), timestamp);
+      checkNotRestored(KeyRange.ofKey(key), timestamp);
     }
   }
 
@@ -60,7 +60,7 @@ public final class AccessChecker {
     if (rollbacks.isEmpty()) {
       return;
     }
-    if (rollbacks.isFenced(new KeyRange(key, key.getSuccessor()))) {
+    if (rollbacks.isFenced(KeyRange.ofKey(key))) {
       throw new OperationFailedException(
           KvError.Code.RESTORING, key, "is in a range that is being rolled back");
     }
@@ -75,7 +75,7 @@ public final class AccessChecker {
   /** Checks that no rollback has yet to write {@code key} at or below {@code readTs}. */
   public void checkRollbacksApplied(Key key, long readTs) {
     if (!fences.getRollbacks().isEmpty()) {
-      checkRollbacksApplied(new KeyRange(key, key.getSuccessor()), readTs);
+      checkRollbacksApplied(KeyRange.ofKey(key), readTs);
     }
   }
 

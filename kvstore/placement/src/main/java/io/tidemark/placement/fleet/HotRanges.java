@@ -29,7 +29,7 @@ final class HotRanges {
     List<HotRange> ranges = new ArrayList<>();
     List<KeyRange> writtenRegions =
         keys.elementSet().stream()
-            .flatMap(key -> regions.findOverlapping(new KeyRange(key, key.getSuccessor())).stream())
+            .flatMap(key -> regions.findOverlapping(KeyRange.ofKey(key)).stream())
             .distinct()
             .toList();
     for (KeyRange region : writtenRegions) {

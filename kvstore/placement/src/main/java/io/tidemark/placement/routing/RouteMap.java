@@ -53,7 +53,7 @@ final class RouteMap {
 
   /** Indexes the unindexed regions that contain {@code key}, and returns the route changes. */
   List<Route> indexKey(Key key) {
-    var range = new KeyRange(key, key.getSuccessor());
+    var range = KeyRange.ofKey(key);
     List<Route> changes = new ArrayList<>();
     for (GroupId group : unindexedGroups) {
       for (KeyRange region : getRegions(group).findOverlapping(range)) {

@@ -141,10 +141,7 @@ public final class RoutingTable {
     var response = ListRoutesResponse.newBuilder().setVersion(changeLog.getVersion());
     page.forEach(route -> response.addRoutes(route.toMessage()));
     List<Route> keyRoutes =
-        keys.stream()
-            .flatMap(key -> routes.streamRoutes(new KeyRange(key, key.getSuccessor())))
-            .distinct()
-            .toList();
+        keys.stream().flatMap(key -> routes.streamRoutes(KeyRange.ofKey(key))).distinct().toList();
     keyRoutes.forEach(route -> response.addKeyRoutes(route.toMessage()));
     Stream.concat(page.stream(), keyRoutes.stream())
         .map(Route::group)

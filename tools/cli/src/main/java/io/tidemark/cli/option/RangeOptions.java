@@ -54,8 +54,7 @@ public final class RangeOptions extends EncodingOption {
   }
 
   private KeyRange parseSingleKey(String text) {
-    Key key = getEncoding().parseKey(text);
-    return new KeyRange(key, key.getSuccessor());
+    return KeyRange.ofKey(getEncoding().parseKey(text));
   }
 
   private List<KeyRange> parseOption(
