@@ -139,9 +139,9 @@ public abstract class ChangeFeedContract {
         committedChanges.stream().mapToLong(Change::commitTs).max().orElseThrow());
     List<LoggedChange> records = observer.readChangelogs();
     for (Watermark watermark : observer.listWatermarks()) {
-      for (Claim claim : Claim.listClaims(watermark)) {
-        assertThat(records.stream().filter(claim::isViolatedBy))
-            .as("writes missed by the watermark of %s", claim)
+      for (RegionGuarantee guarantee : RegionGuarantee.listRegionGuarantees(watermark)) {
+        assertThat(records.stream().filter(guarantee::isViolatedBy))
+            .as("writes missed by the watermark of %s", guarantee)
             .isEmpty();
       }
     }

@@ -67,9 +67,10 @@ final class FeedObserver {
             () -> {
               List<KeyRange> covered =
                   closeTimestamps().stream()
-                      .flatMap(watermark -> Claim.listClaims(watermark).stream())
-                      .filter(claim -> claim.resolvedTs() >= timestamp)
-                      .map(Claim::range)
+                      .flatMap(
+                          watermark -> RegionGuarantee.listRegionGuarantees(watermark).stream())
+                      .filter(guarantee -> guarantee.resolvedTs() >= timestamp)
+                      .map(RegionGuarantee::range)
                       .toList();
               assertThat(new KeyRanges(covered).complement())
                   .as("ranges whose watermark is below %d", timestamp)

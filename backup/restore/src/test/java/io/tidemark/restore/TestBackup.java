@@ -157,7 +157,8 @@ public final class TestBackup {
     private final GroupId id;
     private final List<Change> changelog = new ArrayList<>();
     private final List<Predecessor> predecessors = new ArrayList<>();
-    private final List<Lineage.Epoch> epochs = Lists.newArrayList(new Lineage.Epoch(0, 0));
+    private final List<Lineage.LeaderEpoch> epochs =
+        Lists.newArrayList(new Lineage.LeaderEpoch(0, 0));
     private RegionSet regions;
     private int cursor;
     private long entryIndex;
@@ -209,7 +210,7 @@ public final class TestBackup {
     public void rollBackChangelog(int lostCount) {
       changelog.subList(changelog.size() - lostCount, changelog.size()).clear();
       changeLeader(lostCount);
-      epochs.add(new Lineage.Epoch(runId, entryIndex));
+      epochs.add(new Lineage.LeaderEpoch(runId, entryIndex));
     }
 
     /** Uploads a segment with a delta report, and returns its name. */

@@ -186,8 +186,7 @@ public final class MetadataClient implements AutoCloseable {
                 // A leader of release 0.4.0 writes no heartbeat and answers no probe.
                 !clusterVersion.getActiveVersion().isAtLeast(ProtocolVersion.V2)
                     || membership
-                        .findCachedMember(name)
-                        .map(leader -> context.getChannelPool().getChannel(name, leader.address()))
+                        .findChannel(name, context.getChannelPool())
                         .map(channel -> RunProbe.isAnswering(channel, timeout))
                         .orElse(true));
   }

@@ -10,7 +10,7 @@ import io.tidemark.api.proto.EndRestoreRequest;
 import io.tidemark.api.proto.GroupAdminResponse;
 import io.tidemark.api.proto.GroupRestoreGrpc;
 import io.tidemark.api.proto.IngestFileRequest;
-import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroups;
 import io.tidemark.node.ingest.DiskSpaceLeases;
 import io.tidemark.node.peer.Redirects;
@@ -79,7 +79,9 @@ public final class GroupRestoreService extends GroupRestoreGrpc.GroupRestoreImpl
     Redirects.respondOrRedirect(
         observer,
         () -> {
-          groups.getLedGroup(new GroupId(group)).executeCommand(command, Urgency.IMMEDIATE);
+          groups
+              .getLedGroup(new GroupId(group))
+              .executeCommand(command, ProposalPriority.IMMEDIATE);
           return GroupAdminResponse.getDefaultInstance();
         });
   }

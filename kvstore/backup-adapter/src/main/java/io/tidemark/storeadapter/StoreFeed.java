@@ -13,7 +13,7 @@ import io.tidemark.api.feed.SnapshotPage;
 import io.tidemark.api.feed.SnapshotSource;
 import io.tidemark.api.feed.Watermark;
 import io.tidemark.api.feed.WatermarkWithLocks;
-import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.feed.TimestampCloser;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
@@ -70,7 +70,7 @@ public final class StoreFeed implements ChangeFeed, SnapshotSource {
     StreamState stream =
         groups
             .getGroup(group)
-            .executeCommand(Command.newBuilder().setOpenStream(request), Urgency.IMMEDIATE)
+            .executeCommand(Command.newBuilder().setOpenStream(request), ProposalPriority.IMMEDIATE)
             .getStream();
     return new OffsetRange(stream.getFirstOffset(), stream.getCursor());
   }
@@ -107,7 +107,7 @@ public final class StoreFeed implements ChangeFeed, SnapshotSource {
     var request = CommitCursor.newBuilder().setIncarnation(incarnation.value()).setOffset(offset);
     groups
         .getGroup(group)
-        .executeCommand(Command.newBuilder().setCommitCursor(request), Urgency.DEFERRED);
+        .executeCommand(Command.newBuilder().setCommitCursor(request), ProposalPriority.DEFERRED);
   }
 
   @Override

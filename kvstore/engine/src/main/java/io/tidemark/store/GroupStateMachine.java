@@ -41,7 +41,7 @@ import io.tidemark.store.proto.StreamState;
 import io.tidemark.store.region.Region;
 import io.tidemark.store.storage.PreparedRead;
 import io.tidemark.store.storage.Storage;
-import io.tidemark.store.storage.StorageSnapshot;
+import io.tidemark.store.storage.StorageReadView;
 import io.tidemark.store.storage.Table;
 import io.tidemark.store.transaction.LockTable;
 import io.tidemark.store.transaction.LockedTransaction;
@@ -90,7 +90,7 @@ public final class GroupStateMachine implements AutoCloseable {
   public GroupStateMachine(GroupId group, Storage storage) {
     this.group = group;
     this.storage = storage;
-    currentState = new GroupState(storage, SnapshotFile.createSnapshot(group).build());
+    currentState = new GroupState(storage, RaftSnapshotFile.createSnapshot(group).build());
   }
 
   /** Creates an empty group on RocksDB, and deletes whatever {@code workingDirectory} held. */
@@ -124,11 +124,11 @@ public final class GroupStateMachine implements AutoCloseable {
    * system of the working directory. See {@link Storage#startCheckpoint}.
    */
   public Runnable startSnapshot(Path directory) throws IOException {
-    GroupSnapshot.Builder snapshot = SnapshotFile.createSnapshot(group);
+    GroupSnapshot.Builder snapshot = RaftSnapshotFile.createSnapshot(group);
     lock.readLock().lock();
     try {
       getState().saveState(snapshot);
-      SnapshotFile.writeSnapshot(directory, snapshot.build());
+      RaftSnapshotFile.writeSnapshot(directory, snapshot.build());
       return storage.startCheckpoint(directory.resolve(TABLES_DIRECTORY));
     } finally {
       lock.readLock().unlock();
@@ -137,7 +137,7 @@ public final class GroupStateMachine implements AutoCloseable {
 
   /** Replaces the state with a snapshot of any replica. It does not modify {@code directory}. */
   public void loadSnapshot(Path directory) throws IOException {
-    GroupSnapshot snapshot = SnapshotFile.readSnapshot(directory, group);
+    GroupSnapshot snapshot = RaftSnapshotFile.readSnapshot(directory, group);
     lock.writeLock().lock();
     try {
       takeState();
@@ -426,10 +426,10 @@ public final class GroupStateMachine implements AutoCloseable {
   }
 
   private <T> Supplier<T> prepareBulkRead(Function<GroupState, PreparedRead<T>> preparer) {
-    Map.Entry<PreparedRead<T>, StorageSnapshot> prepared =
+    Map.Entry<PreparedRead<T>, StorageReadView> prepared =
         readState(state -> Map.entry(preparer.apply(state), storage.openSnapshot()));
     return () -> {
-      try (StorageSnapshot snapshot = prepared.getValue()) {
+      try (StorageReadView snapshot = prepared.getValue()) {
         return prepared.getKey().readFrom(snapshot);
       } catch (UncheckedIOException e) {
         throw recordIfDamaged(e);

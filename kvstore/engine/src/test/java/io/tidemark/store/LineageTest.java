@@ -40,6 +40,8 @@ class LineageTest extends GroupTestBase {
     }
 
     lineages.forEach(lineage -> assertThat(lineages).noneMatch(lineage::conflictsWith));
-    assertThat(group.readLineage().epochs()).map(Lineage.Epoch::id).containsExactly(11L, 12L, 13L);
+    assertThat(group.readLineage().epochs())
+        .map(Lineage.LeaderEpoch::id)
+        .containsExactly(11L, 12L, 13L);
   }
 }

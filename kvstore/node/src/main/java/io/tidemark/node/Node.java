@@ -311,9 +311,6 @@ public final class Node implements Closeable {
   }
 
   private Optional<Channel> findChannel(String node, ChannelPool channels) {
-    return metadata
-        .getMembership()
-        .findCachedMember(node)
-        .map(member -> channels.getChannel(node, member.address()));
+    return metadata.getMembership().findChannel(node, channels);
   }
 }

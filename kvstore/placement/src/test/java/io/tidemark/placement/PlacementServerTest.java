@@ -17,6 +17,7 @@ import io.tidemark.api.proto.ReportGroupsRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.routing.PlacementClient;
 import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.TestZooKeeper;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.placement.metadata.TimestampBound;
@@ -31,8 +32,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
-import org.apache.curator.test.InstanceSpec;
 import org.apache.curator.test.TestingServer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -172,11 +171,7 @@ class PlacementServerTest {
   }
 
   static TestingServer startZooKeeper(Path directory) throws Exception {
-    Map<String, Object> properties = Map.of("clientPortAddress", "127.0.0.1");
-    var instance =
-        new InstanceSpec(
-            directory.toFile(), -1, -1, -1, false, -1, 200, -1, properties, "127.0.0.1");
-    return new TestingServer(instance, /* start= */ true);
+    return TestZooKeeper.startServer(directory, /* port= */ -1, /* tickMillis= */ 200);
   }
 
   private ServerContext openContext(String name, TestingServer zooKeeper) {

@@ -33,7 +33,7 @@ import io.tidemark.replication.log.TermStorage;
 import io.tidemark.replication.proto.MemberState;
 import io.tidemark.replication.rejoin.RejoinGate;
 import io.tidemark.replication.rejoin.RejoinPoller;
-import io.tidemark.replication.snapshot.CheckedSnapshotStorage;
+import io.tidemark.replication.snapshot.CheckedRaftSnapshotStorage;
 import io.tidemark.replication.transport.PeerCaller;
 import io.tidemark.replication.transport.TransportNodeOptions;
 import io.tidemark.runtime.config.ScrubSchedule;
@@ -57,7 +57,7 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
   private final RaftOptions protocolOptions;
   private final FileLogStorage log;
   private final TermStorage termStorage;
-  private volatile @Nullable CheckedSnapshotStorage snapshotStorage;
+  private volatile @Nullable CheckedRaftSnapshotStorage snapshotStorage;
 
   /** Incomplete while {@link #changePeers} runs. */
   private volatile CompletableFuture<?> changeStart = CompletableFuture.completedFuture(null);
@@ -91,7 +91,7 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
   /** Recovers from disk and starts the timers. */
   void startNode(List<String> members, StateMachineDriver<?> driver, PeerCaller caller)
       throws IOException {
-    CheckedSnapshotStorage snapshots =
+    CheckedRaftSnapshotStorage snapshots =
         driver.createSnapshotStorage(directory.getSnapshotPath(), caller);
     snapshotStorage = snapshots;
     openStorage(snapshots);
@@ -134,7 +134,7 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
       stopped.join();
     }
     log.shutdown();
-    Optional.ofNullable(snapshotStorage).ifPresent(CheckedSnapshotStorage::shutdown);
+    Optional.ofNullable(snapshotStorage).ifPresent(CheckedRaftSnapshotStorage::shutdown);
   }
 
   /** See {@link Replica#findShutdownState}. */
@@ -156,7 +156,7 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
   }
 
   /** Runs before {@link #init}, because a node that fails to open these cannot be shut down. */
-  private void openStorage(CheckedSnapshotStorage snapshots) throws IOException {
+  private void openStorage(CheckedRaftSnapshotStorage snapshots) throws IOException {
     directory.createDirectories();
     termStorage.recoverTerm();
     log.recoverSegments(snapshots.recoverSnapshot(), gate.getRecordedIndex());

@@ -44,7 +44,7 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   private final RejoinGate gate;
   private final StateMachineDriver<R> driver;
   private final FollowerTracker followers;
-  private final SnapshotTrigger snapshotTrigger;
+  private final RaftSnapshotTrigger snapshotTrigger;
   private final RaftNode node;
   private final PeerCaller caller;
   private final TrialElection trialElection;
@@ -79,7 +79,7 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
     driver = new StateMachineDriver<>(host, group, stateMachine, attachments, listener, this);
     followers = new FollowerTracker(driver::getAppliedIndex, host.config().electionTimeout());
     snapshotTrigger =
-        new SnapshotTrigger(host.config().snapshotLogBytes(), this::hasLaggingFollower);
+        new RaftSnapshotTrigger(host.config().snapshotLogBytes(), this::hasLaggingFollower);
     node = new RaftNode(host, group, directory, attachments, gate, driver::getSnapshotLogId);
     requests =
         new RequestTracker(

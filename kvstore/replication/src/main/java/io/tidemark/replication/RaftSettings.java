@@ -44,7 +44,7 @@ final class RaftSettings {
     options.setElectionTimeoutMs(toMillis(config.electionTimeout()));
     options.setRpcDefaultTimeout(toMillis(config.electionTimeout().multipliedBy(10)));
     options.setRpcInstallSnapshotTimeout(toMillis(SNAPSHOT_INSTALL_TIMEOUT));
-    options.setSnapshotIntervalSecs(0); // SnapshotTrigger decides by log size instead.
+    options.setSnapshotIntervalSecs(0); // RaftSnapshotTrigger decides by log size instead.
     options.setSharedTimerPool(true);
     options.setSharedElectionTimer(true);
     options.setSharedVoteTimer(true);

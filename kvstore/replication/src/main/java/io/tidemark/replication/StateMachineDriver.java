@@ -18,7 +18,7 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.protocol.DamagedFileException;
 import io.tidemark.replication.log.AttachmentFiles;
-import io.tidemark.replication.snapshot.CheckedSnapshotStorage;
+import io.tidemark.replication.snapshot.CheckedRaftSnapshotStorage;
 import io.tidemark.replication.transport.PeerCaller;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -95,8 +95,8 @@ final class StateMachineDriver<R> implements StateMachine {
   }
 
   /** Returns the storage for the snapshots that this driver saves and loads. */
-  CheckedSnapshotStorage createSnapshotStorage(Path directory, PeerCaller caller) {
-    return new CheckedSnapshotStorage(
+  CheckedRaftSnapshotStorage createSnapshotStorage(Path directory, PeerCaller caller) {
+    return new CheckedRaftSnapshotStorage(
         directory,
         PeerIds.toPeerId(host.localNode()).getEndpoint(),
         stateMachine,

@@ -21,6 +21,7 @@ import io.tidemark.client.KeyValue;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.admin.ClusterAdmin;
 import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.TestZooKeeper;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.metadata.task.TaskSpec;
@@ -49,7 +50,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.curator.test.InstanceSpec;
-import org.apache.curator.test.TestingServer;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
@@ -244,20 +244,9 @@ public final class InProcessCluster implements BeforeAllCallback, AfterAllCallba
   }
 
   private String startZooKeeper() throws Exception {
-    String host = Addresses.LOOPBACK_HOST;
-    var spec =
-        new InstanceSpec(
-            directory.resolve("metadata").toFile(),
-            -1,
-            -1,
-            -1,
-            false,
-            -1,
-            -1,
-            -1,
-            Map.of("clientPortAddress", host),
-            host);
-    return resources.register(new TestingServer(spec, /* start= */ true)).getConnectString();
+    return resources
+        .register(TestZooKeeper.startServer(directory.resolve("metadata")))
+        .getConnectString();
   }
 
   /** Placement moves regions as a client of itself, so its configuration has its own address. */

@@ -23,10 +23,10 @@ import java.util.Map;
  */
 public final class FeedChecker {
   /** A group's watermark can fall, so the highest one is kept besides the latest. */
-  private record Reported(Claim latest, Claim highest) {}
+  private record Reported(Report latest, Report highest) {}
 
   /** A reported watermark, and the open locks that it has passed. */
-  private record Claim(Watermark watermark, Map<Key, OpenLock> locksByKey) {
+  private record Report(Watermark watermark, Map<Key, OpenLock> locksByKey) {
     boolean excludesChange(Change change) {
       if (!coversChange(watermark, change)) {
         return false;
@@ -45,15 +45,15 @@ public final class FeedChecker {
 
   /** Call once every record below the watermark's offset has been checked. */
   public void addReportedWatermark(Watermark watermark, List<OpenLock> locks) {
-    var claim = new Claim(watermark, Maps.uniqueIndex(locks, OpenLock::key));
+    var report = new Report(watermark, Maps.uniqueIndex(locks, OpenLock::key));
     reportedByGroup.merge(
         watermark.group(),
-        new Reported(claim, claim),
+        new Reported(report, report),
         (previous, _) ->
             new Reported(
-                claim,
+                report,
                 watermark.getLowestTs() >= previous.highest().watermark().getLowestTs()
-                    ? claim
+                    ? report
                     : previous.highest()));
   }
 

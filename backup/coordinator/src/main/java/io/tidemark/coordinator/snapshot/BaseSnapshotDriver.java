@@ -170,8 +170,7 @@ public final class BaseSnapshotDriver implements AutoCloseable {
         context
             .metadata()
             .getMembership()
-            .findCachedMember(report.node())
-            .map(node -> context.channels().getChannel(node.name(), node.address()))
+            .findChannel(report.node(), context.channels())
             .ifPresent(
                 channel ->
                     scans.put(group, new GroupScan(report, ranges, channel, layout, fileSet)));

@@ -59,7 +59,7 @@ class TaskStateMachineTest {
   private static final long FLUSH_TS = Timestamps.plus(START_TS, Duration.ofSeconds(1));
   private static final RejoinBarrier NO_BARRIER =
       new RejoinBarrier(Optional.empty(), OptionalLong.empty());
-  private static final Lineage.Epoch FIRST_EPOCH = new Lineage.Epoch(1, 1);
+  private static final Lineage.LeaderEpoch FIRST_EPOCH = new Lineage.LeaderEpoch(1, 1);
 
   private RegistryState registry = RegistryState.EMPTY.registerTask(SPEC);
   private Checkpoint stored =
@@ -317,7 +317,7 @@ class TaskStateMachineTest {
   void failsTheTaskInsteadOfPublishingAfterAFork() {
     var storedLineage = new Lineage(20, FLUSH_TS - 1, List.of(FIRST_EPOCH));
     startRunning(NO_BARRIER, List.of(Map.of(GROUP, storedLineage)));
-    var forked = new Lineage(30, FLUSH_TS, List.of(FIRST_EPOCH, new Lineage.Epoch(2, 15)));
+    var forked = new Lineage(30, FLUSH_TS, List.of(FIRST_EPOCH, new Lineage.LeaderEpoch(2, 15)));
 
     assertThat(handleEvents(createUploads(List.of(createSegment(0, 0, 4)), 4, forked, false)))
         .hasExactlyElementsOfTypes(TaskEffect.FailTask.class, FindObject.class);

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class LineageRecoveryTest {
   private static final GroupId GROUP = new GroupId(1);
-  private static final Lineage.Epoch FIRST_EPOCH = new Lineage.Epoch(1, 1);
+  private static final Lineage.LeaderEpoch FIRST_EPOCH = new Lineage.LeaderEpoch(1, 1);
 
   @TempDir private Path directory;
 
@@ -56,7 +56,8 @@ class LineageRecoveryTest {
 
     coverage.inheritLineages(
         Map.of(
-            GROUP, new Lineage(30, floorTs + 30, List.of(FIRST_EPOCH, new Lineage.Epoch(2, 15)))));
+            GROUP,
+            new Lineage(30, floorTs + 30, List.of(FIRST_EPOCH, new Lineage.LeaderEpoch(2, 15)))));
     assertThat(coverage.findFork()).hasValue(new ForkDetector.Fork(GROUP, floorTs + 20));
   }
 

@@ -14,7 +14,7 @@ import java.util.Optional;
  * @param closedTs the group's closed timestamp after that entry
  * @param epochs the recent epochs in log order; the last one contains {@code index}
  */
-public record Lineage(long index, long closedTs, List<Epoch> epochs) {
+public record Lineage(long index, long closedTs, List<LeaderEpoch> epochs) {
   /** The lineage of a feed that does not track one. It conflicts with no other. */
   public static final Lineage UNTRACKED = new Lineage(0, 0, List.of());
 
@@ -23,9 +23,9 @@ public record Lineage(long index, long closedTs, List<Epoch> epochs) {
    *
    * @param id random, because a group that loses its disks also reuses terms
    */
-  public record Epoch(long id, long firstIndex) {
-    public static Epoch fromMessage(LeaderEpochMessage message) {
-      return new Epoch(message.getId(), message.getFirstIndex());
+  public record LeaderEpoch(long id, long firstIndex) {
+    public static LeaderEpoch fromMessage(LeaderEpochMessage message) {
+      return new LeaderEpoch(message.getId(), message.getFirstIndex());
     }
 
     public LeaderEpochMessage toMessage() {
@@ -41,14 +41,14 @@ public record Lineage(long index, long closedTs, List<Epoch> epochs) {
     return new Lineage(
         message.getIndex(),
         message.getClosedTs(),
-        Lists.transform(message.getEpochsList(), Epoch::fromMessage));
+        Lists.transform(message.getEpochsList(), LeaderEpoch::fromMessage));
   }
 
   public LineageMessage toMessage() {
     return LineageMessage.newBuilder()
         .setIndex(index)
         .setClosedTs(closedTs)
-        .addAllEpochs(Lists.transform(epochs, Epoch::toMessage))
+        .addAllEpochs(Lists.transform(epochs, LeaderEpoch::toMessage))
         .build();
   }
 
@@ -80,8 +80,8 @@ public record Lineage(long index, long closedTs, List<Epoch> epochs) {
     return new Lineage(index, closedTs, epochs.subList(firstKept, epochs.size()));
   }
 
-  private Optional<Epoch> findEpoch(long entryIndex) {
-    for (Epoch epoch : epochs.reversed()) {
+  private Optional<LeaderEpoch> findEpoch(long entryIndex) {
+    for (LeaderEpoch epoch : epochs.reversed()) {
       if (epoch.firstIndex() <= entryIndex) {
         return Optional.of(epoch);
       }

@@ -1,8 +1,10 @@
 package io.tidemark.metadata.topology;
 
+import io.grpc.Channel;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.metadata.zookeeper.DocumentDirectory;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
+import io.tidemark.runtime.rpc.ChannelPool;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -106,6 +108,11 @@ public final class Membership {
   /** Looks up a member in a cache that fills in the background after its first use. */
   public Optional<Member> findCachedMember(String name) {
     return Optional.ofNullable(members.getCachedValues().get(name));
+  }
+
+  /** Returns a channel to the member {@code name}, if it is in the cache. */
+  public Optional<Channel> findChannel(String name, ChannelPool channels) {
+    return findCachedMember(name).map(member -> channels.getChannel(name, member.address()));
   }
 
   /** Returns the cached members of {@code role}, live or not, in name order. */

@@ -148,8 +148,7 @@ public final class TermWatchdog extends DutyProbeGrpc.DutyProbeImplBase {
     try {
       return metadata
           .getMembership()
-          .findCachedMember(standby)
-          .map(member -> channels.getChannel(standby, member.address()))
+          .findChannel(standby, channels)
           .map(channel -> DutyProbeGrpc.newBlockingStub(channel).withDeadlineAfter(callTimeout))
           .map(stub -> stub.probeDuties(request).getErrorsMap().keySet());
     } catch (StatusRuntimeException e) {

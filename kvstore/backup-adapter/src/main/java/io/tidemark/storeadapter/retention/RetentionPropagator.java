@@ -3,7 +3,7 @@ package io.tidemark.storeadapter.retention;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskRecord;
-import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.store.GroupStatus;
 import io.tidemark.store.proto.AdvanceRetention;
@@ -34,7 +34,8 @@ final class RetentionPropagator {
                 stream -> !advance.getLiveIncarnationsList().contains(stream.getIncarnation()))
         || advance.getRetentionTs() > status.retentionTs()
         || advance.getGcTs() > status.gcTs()) {
-      group.executeCommand(Command.newBuilder().setAdvanceRetention(advance), Urgency.DEFERRED);
+      group.executeCommand(
+          Command.newBuilder().setAdvanceRetention(advance), ProposalPriority.DEFERRED);
     }
   }
 

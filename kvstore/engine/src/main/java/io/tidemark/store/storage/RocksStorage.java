@@ -101,11 +101,11 @@ public final class RocksStorage implements Storage {
   }
 
   @Override
-  public StorageSnapshot openSnapshot() {
+  public StorageReadView openSnapshot() {
     checkOpen();
     Snapshot snapshot = database.getSnapshot();
     lifecycleLock.readLock().lock();
-    return new StorageSnapshot() {
+    return new StorageReadView() {
       @Override
       public RowIterator openIterator(Table table, List<KeyRange> ranges) {
         return new RocksRowIterator(database, getColumnFamily(table), snapshot, ranges);

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public interface Storage extends StorageReader, AutoCloseable {
   byte @Nullable [] findValue(Table table, Key key);
 
-  StorageSnapshot openSnapshot();
+  StorageReadView openSnapshot();
 
   long estimateBytes(Table table, KeyRange range);
 

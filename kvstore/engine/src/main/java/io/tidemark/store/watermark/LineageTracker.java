@@ -29,7 +29,7 @@ public final class LineageTracker {
     if (epochs.isEmpty() || epochs.getLast().getEpoch().getId() != epochId) {
       epochs.add(
           LeaderEpochState.newBuilder()
-              .setEpoch(new Lineage.Epoch(epochId, index).toMessage())
+              .setEpoch(new Lineage.LeaderEpoch(epochId, index).toMessage())
               .setInitialClosedTs(timestamps.getClosedTs())
               .build());
     }
@@ -55,7 +55,7 @@ public final class LineageTracker {
     return new Lineage(
         appliedIndex,
         timestamps.getClosedTs(),
-        Lists.transform(epochs, state -> Lineage.Epoch.fromMessage(state.getEpoch())));
+        Lists.transform(epochs, state -> Lineage.LeaderEpoch.fromMessage(state.getEpoch())));
   }
 
   public void saveState(GroupSnapshot.Builder snapshot) {

@@ -12,7 +12,7 @@ import io.tidemark.api.proto.RollbackStepRequest;
 import io.tidemark.api.proto.RollbackStepResponse;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.metadata.ClusterVersion;
-import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
 import io.tidemark.node.peer.Redirects;
@@ -141,7 +141,7 @@ public final class GroupRollbackService extends GroupRollbackGrpc.GroupRollbackI
   @CanIgnoreReturnValue
   private static RollbackProgress replicateStep(HostedGroup group, RollbackStep step) {
     return group
-        .executeCommand(Command.newBuilder().setRollbackStep(step), Urgency.IMMEDIATE)
+        .executeCommand(Command.newBuilder().setRollbackStep(step), ProposalPriority.IMMEDIATE)
         .getRollback();
   }
 }

@@ -10,7 +10,7 @@ import io.tidemark.api.proto.InitializeGroupRequest;
 import io.tidemark.api.proto.MergeRegionsRequest;
 import io.tidemark.api.proto.MoveRegionRequest;
 import io.tidemark.api.proto.SplitRegionRequest;
-import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
 import io.tidemark.node.move.RegionMover;
@@ -39,7 +39,7 @@ public final class RegionAdministrator {
   GroupAdminResponse initializeGroup(InitializeGroupRequest request) {
     var create = CreateRegions.newBuilder().addAllRanges(request.getRegionsList());
     getLedGroup(request.getGroup())
-        .executeCommand(Command.newBuilder().setCreateRegions(create), Urgency.IMMEDIATE);
+        .executeCommand(Command.newBuilder().setCreateRegions(create), ProposalPriority.IMMEDIATE);
     installListener.run();
     return GroupAdminResponse.getDefaultInstance();
   }
@@ -49,7 +49,7 @@ public final class RegionAdministrator {
     HostedGroup group = getLedGroup(request.getGroup());
     KeyRange region = group.getRegionRange(splitKey);
     var split = SplitRegions.newBuilder().addSplitKeys(request.getSplitKey());
-    group.executeCommand(Command.newBuilder().setSplitRegions(split), Urgency.PACED);
+    group.executeCommand(Command.newBuilder().setSplitRegions(split), ProposalPriority.PACED);
     return createResponse(!region.startKey().equals(splitKey), findRegions(group, region));
   }
 
@@ -58,7 +58,7 @@ public final class RegionAdministrator {
     HostedGroup group = getLedGroup(request.getGroup());
     KeyRange region = group.getRegionRange(boundaryKey);
     var merge = MergeRegions.newBuilder().setBoundaryKey(request.getBoundaryKey());
-    group.executeCommand(Command.newBuilder().setMergeRegions(merge), Urgency.PACED);
+    group.executeCommand(Command.newBuilder().setMergeRegions(merge), ProposalPriority.PACED);
     return createResponse(region.startKey().equals(boundaryKey), findRegions(group, region));
   }
 

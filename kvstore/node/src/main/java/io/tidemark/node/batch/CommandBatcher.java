@@ -74,7 +74,7 @@ public final class CommandBatcher implements AutoCloseable {
   private record Submission(
       long sequence,
       List<Command> commands,
-      Urgency urgency,
+      ProposalPriority priority,
       long byteCount,
       CompletableFuture<List<CommandResult>> results) {}
 
@@ -82,7 +82,7 @@ public final class CommandBatcher implements AutoCloseable {
   private static final Comparator<Submission> PROPOSAL_ORDER =
       Comparator.comparing(
               (Submission submission) ->
-                  submission.urgency() != Urgency.IMMEDIATE
+                  submission.priority() != ProposalPriority.IMMEDIATE
                       || submission.byteCount() >= MIN_BULK_BYTES)
           .thenComparingLong(Submission::sequence);
 
@@ -97,11 +97,12 @@ public final class CommandBatcher implements AutoCloseable {
   private final Queue<Submission> queue = new PriorityQueue<>(PROPOSAL_ORDER);
   private long nextSequence;
   private long queuedBytes;
-  private final Multiset<Urgency> queuedUrgencies = EnumMultiset.create(Urgency.class);
+  private final Multiset<ProposalPriority> queuedUrgencies =
+      EnumMultiset.create(ProposalPriority.class);
   private long outstandingBytes;
   private final Queue<Entry> entriesInFlight = new ArrayDeque<>();
   private @Nullable Future<?> scheduledProposal;
-  private Urgency scheduledUrgency = Urgency.IMMEDIATE;
+  private ProposalPriority scheduledPriority = ProposalPriority.IMMEDIATE;
   private boolean isClosed;
 
   /**
@@ -128,12 +129,12 @@ public final class CommandBatcher implements AutoCloseable {
    * with {@link OverloadedException} at the limit on outstanding bytes.
    */
   public CompletableFuture<List<CommandResult>> submitCommands(
-      List<Command> commands, Urgency urgency) {
+      List<Command> commands, ProposalPriority priority) {
     long byteCount = SUBMISSION_OVERHEAD_BYTES;
     for (Command command : commands) {
       byteCount += command.getSerializedSize();
     }
-    return enqueueSubmission(commands, urgency, byteCount);
+    return enqueueSubmission(commands, priority, byteCount);
   }
 
   /**
@@ -164,9 +165,9 @@ public final class CommandBatcher implements AutoCloseable {
   }
 
   private synchronized CompletableFuture<List<CommandResult>> enqueueSubmission(
-      List<Command> commands, Urgency urgency, long byteCount) {
+      List<Command> commands, ProposalPriority priority, long byteCount) {
     var submission =
-        new Submission(nextSequence++, commands, urgency, byteCount, new CompletableFuture<>());
+        new Submission(nextSequence++, commands, priority, byteCount, new CompletableFuture<>());
     if (isClosed) {
       return CompletableFuture.failedFuture(createClosedException());
     }
@@ -180,8 +181,8 @@ public final class CommandBatcher implements AutoCloseable {
     queue.add(submission);
     queuedBytes += submission.byteCount();
     outstandingBytes += submission.byteCount();
-    queuedUrgencies.add(submission.urgency());
-    if (submission.urgency() == Urgency.PACED) {
+    queuedUrgencies.add(submission.priority());
+    if (submission.priority() == ProposalPriority.PACED) {
       pacer.recordCommand(System.nanoTime());
     }
     scheduleProposal();
@@ -190,7 +191,7 @@ public final class CommandBatcher implements AutoCloseable {
 
   /** Keeps bulk writes from starving small ones, and clients from starving the checkpoint. */
   private long getOutstandingLimit(Submission submission) {
-    if (submission.urgency() == Urgency.IMMEDIATE) {
+    if (submission.priority() == ProposalPriority.IMMEDIATE) {
       return 2 * maxOutstandingBytes;
     }
     return submission.byteCount() < MIN_BULK_BYTES
@@ -202,31 +203,32 @@ public final class CommandBatcher implements AutoCloseable {
     if (queue.isEmpty() || entriesInFlight.size() >= MAX_ENTRIES_IN_FLIGHT) {
       return;
     }
-    Urgency urgency = getQueueUrgency();
+    ProposalPriority priority = getQueuePriority();
     if (scheduledProposal != null) {
-      if (urgency.compareTo(scheduledUrgency) <= 0) {
+      if (priority.compareTo(scheduledPriority) <= 0) {
         return;
       }
       scheduledProposal.cancel(false);
     }
     long delayNanos =
-        switch (urgency) {
+        switch (priority) {
           case DEFERRED -> deferralNanos;
           case PACED -> pacer.getDelayNanos(System.nanoTime());
           case EXPEDITED, IMMEDIATE -> 0;
         };
-    scheduledUrgency = delayNanos == 0 ? Urgency.IMMEDIATE : urgency;
+    scheduledPriority = delayNanos == 0 ? ProposalPriority.IMMEDIATE : priority;
     scheduledProposal = proposer.schedule(this::proposeEntry, delayNanos, NANOSECONDS);
   }
 
-  private Urgency getQueueUrgency() {
+  private ProposalPriority getQueuePriority() {
     if (queuedBytes >= TARGET_ENTRY_BYTES) {
-      return Urgency.IMMEDIATE;
+      return ProposalPriority.IMMEDIATE;
     }
-    Urgency urgency = Collections.max(queuedUrgencies.elementSet());
-    return urgency == Urgency.EXPEDITED && entriesInFlight.size() >= MAX_EXPEDITED_ENTRIES_IN_FLIGHT
-        ? Urgency.PACED
-        : urgency;
+    ProposalPriority priority = Collections.max(queuedUrgencies.elementSet());
+    return priority == ProposalPriority.EXPEDITED
+            && entriesInFlight.size() >= MAX_EXPEDITED_ENTRIES_IN_FLIGHT
+        ? ProposalPriority.PACED
+        : priority;
   }
 
   /** Runs on the single proposer thread, which keeps the entries in order. */
@@ -265,7 +267,7 @@ public final class CommandBatcher implements AutoCloseable {
       Submission submission = queue.remove();
       submissions.add(submission);
       entryBytes += submission.byteCount();
-      queuedUrgencies.remove(submission.urgency());
+      queuedUrgencies.remove(submission.priority());
     } while (!queue.isEmpty() && entryBytes + queue.element().byteCount() <= TARGET_ENTRY_BYTES);
     queuedBytes -= entryBytes;
     var entry = new Entry(System.nanoTime(), entryBytes, submissions);

@@ -15,7 +15,7 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.OpenLock;
 import io.tidemark.api.feed.WatermarkWithLocks;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.runtime.LatencyHistograms;
 import io.tidemark.runtime.config.StoreConfig;
@@ -131,7 +131,7 @@ public final class TimestampCloser {
     long currentTs = client.fetchTimestamp();
     Command command = Command.newBuilder().setCloseTimestamp(currentTs).build();
     for (HostedGroup group : groups) {
-      var _ = group.getBatcher().submitCommands(List.of(command), Urgency.PACED);
+      var _ = group.getBatcher().submitCommands(List.of(command), ProposalPriority.PACED);
     }
     for (HostedGroup group : groups) {
       try (Timer _ = STAGE_SECONDS.labelValues("floors").startTimer()) {
@@ -153,7 +153,7 @@ public final class TimestampCloser {
     FloorTracker.Close close = state.collector.prepareClose(currentTs);
     try (Timer _ = STAGE_SECONDS.labelValues("replicate").startTimer()) {
       for (List<Command> commands : Lists.partition(close.commands(), MAX_COMMANDS_PER_ENTRY)) {
-        group.executeCommands(commands, Urgency.IMMEDIATE);
+        group.executeCommands(commands, ProposalPriority.IMMEDIATE);
       }
     }
     state.floors = close.floors();

@@ -13,7 +13,7 @@ import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.node.batch.BatchExecutors;
 import io.tidemark.node.batch.CommandBatcher;
 import io.tidemark.node.batch.ConcurrencyLimit;
-import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.replication.NotLeaderException;
 import io.tidemark.replication.Replica;
 import io.tidemark.runtime.concurrent.Futures;
@@ -136,8 +136,8 @@ public final class HostedGroup {
    * @throws InvalidInputException if the store rejects the command for its contents
    */
   @CanIgnoreReturnValue
-  public CommandResult executeCommand(Command.Builder command, Urgency urgency) {
-    CommandResult result = executeCommands(List.of(command.build()), urgency).getFirst();
+  public CommandResult executeCommand(Command.Builder command, ProposalPriority priority) {
+    CommandResult result = executeCommands(List.of(command.build()), priority).getFirst();
     if (result.hasRejection()) {
       throw toException(result.getRejection());
     }
@@ -146,7 +146,7 @@ public final class HostedGroup {
 
   /** Blocks until this leader has applied everything that was committed before the call. */
   public void awaitReadBarrier() {
-    executeCommands(List.of(), Urgency.PACED);
+    executeCommands(List.of(), ProposalPriority.PACED);
   }
 
   /**
@@ -154,7 +154,7 @@ public final class HostedGroup {
    * and no queued command. Never blocks.
    */
   public CompletableFuture<List<CommandResult>> startExpeditedBarrier() {
-    return barrierBatcher.submitCommands(List.of(), Urgency.EXPEDITED);
+    return barrierBatcher.submitCommands(List.of(), ProposalPriority.EXPEDITED);
   }
 
   RecentDigests getDigests() {
@@ -171,10 +171,12 @@ public final class HostedGroup {
 
   /** As {@link #executeCommand} for the commands of one entry, but a rejection is a result. */
   @CanIgnoreReturnValue
-  public List<CommandResult> executeCommands(List<Command> commands, Urgency urgency) {
+  public List<CommandResult> executeCommands(List<Command> commands, ProposalPriority priority) {
     checkLeader();
     return Futures.awaitResult(
-        batcher.submitCommands(commands, urgency), COMMAND_TIMEOUT, "an entry of group " + getId());
+        batcher.submitCommands(commands, priority),
+        COMMAND_TIMEOUT,
+        "an entry of group " + getId());
   }
 
   private CompletableFuture<List<CommandResult>> replicateBatch(CommandBatch batch) {

@@ -7,7 +7,7 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.metadata.MetadataClient;
-import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.proto.ListDigestsRequest;
 import io.tidemark.node.proto.ListDigestsResponse;
 import io.tidemark.node.proto.ReplicaDigestsGrpc;
@@ -98,7 +98,7 @@ public final class ReplicaComparer implements AutoCloseable {
         ComputeDigest.newBuilder()
             .setStart(group.getDigests().getNextPosition())
             .setMaxBytes(Math.min(stepBytes, MAX_SLICE_BYTES));
-    group.executeCommand(Command.newBuilder().setComputeDigest(command), Urgency.PACED);
+    group.executeCommand(Command.newBuilder().setComputeDigest(command), ProposalPriority.PACED);
   }
 
   private void compareDigests(HostedGroup group) {

@@ -5,7 +5,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.ClaimDiskSpaceRequest;
 import io.tidemark.api.proto.GroupRestoreGrpc;
-import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.rpc.RpcErrors;
@@ -47,7 +47,7 @@ public final class FileReplicator {
     try {
       waitForFollowers(ledGroup, fileBytes);
       ledGroup.getReplica().listCaughtUpMembers().forEach(node -> claimDiskSpace(node, fileBytes));
-      ledGroup.executeCommand(command, Urgency.IMMEDIATE);
+      ledGroup.executeCommand(command, ProposalPriority.IMMEDIATE);
     } finally {
       replicatingBytes.release(permits);
     }

@@ -6,7 +6,7 @@ import io.tidemark.api.proto.KvError;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
 import io.tidemark.node.batch.OverloadedException;
-import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
 import io.tidemark.replication.Replica;
@@ -134,7 +134,8 @@ final class OperationDispatcher implements AutoCloseable {
         operations,
         group
             .getBatcher()
-            .submitCommands(commands, isAwaited ? Urgency.EXPEDITED : Urgency.PACED)
+            .submitCommands(
+                commands, isAwaited ? ProposalPriority.EXPEDITED : ProposalPriority.PACED)
             .thenApply(results -> results.subList(heartbeats.size(), results.size())),
         session);
     operations.forEach(operation -> reservations.handleSubmitted(group, operation));

@@ -2,7 +2,7 @@ package io.tidemark.node.maintenance;
 
 import io.tidemark.api.GroupId;
 import io.tidemark.client.admin.ClusterAdmin;
-import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.IncomingMove;
@@ -22,7 +22,7 @@ record AbortedImportCollector(ClusterAdmin admin) {
             MovePage.newBuilder()
                 .setSourceGroup(move.getSourceGroup())
                 .setFirstActiveSequence(firstActiveSequence);
-        target.executeCommand(Command.newBuilder().setImportMovePage(page), Urgency.PACED);
+        target.executeCommand(Command.newBuilder().setImportMovePage(page), ProposalPriority.PACED);
       }
     }
   }

@@ -9,7 +9,7 @@ import io.tidemark.client.Snapshot;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.zookeeper.Document;
-import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.store.proto.Command;
 import java.time.Duration;
@@ -57,7 +57,7 @@ final class CommitRecordCollector {
     List<ForgetTransactionRequest> requests =
         group.getStore().listStoredPins(scanLocksIfDue().resolvedTs(), MAX_RECORDS_PER_RUN);
     group.executeCommands(
-        Lists.transform(requests, CommitRecordCollector::toCommand), Urgency.PACED);
+        Lists.transform(requests, CommitRecordCollector::toCommand), ProposalPriority.PACED);
   }
 
   private LockScan scanLocksIfDue() {

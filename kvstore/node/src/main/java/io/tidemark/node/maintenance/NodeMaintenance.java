@@ -5,7 +5,7 @@ import com.google.common.collect.Comparators;
 import io.tidemark.api.Key;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.metadata.MetadataClient;
-import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.feed.LockPusher;
 import io.tidemark.node.feed.TimestampCloser;
 import io.tidemark.node.group.HostedGroup;
@@ -94,7 +94,7 @@ public final class NodeMaintenance implements AutoCloseable {
     if (!splitKeys.isEmpty()) {
       SplitRegions.Builder split = SplitRegions.newBuilder();
       splitKeys.forEach(key -> split.addSplitKeys(key.toByteString()));
-      group.executeCommand(Command.newBuilder().setSplitRegions(split), Urgency.PACED);
+      group.executeCommand(Command.newBuilder().setSplitRegions(split), ProposalPriority.PACED);
     }
   }
 

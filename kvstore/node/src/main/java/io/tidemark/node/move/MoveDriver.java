@@ -7,7 +7,7 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.runtime.LatencyHistograms;
 import io.tidemark.runtime.concurrent.Deadlines;
@@ -83,7 +83,8 @@ final class MoveDriver {
       precopyAndInstall(move);
     }
     installListener.run();
-    source.executeCommand(Command.newBuilder().setFinishMove(move.getSequence()), Urgency.DEFERRED);
+    source.executeCommand(
+        Command.newBuilder().setFinishMove(move.getSequence()), ProposalPriority.DEFERRED);
     MOVES.labelValues("completed").inc();
   }
 
@@ -100,13 +101,15 @@ final class MoveDriver {
       copiedPosition = precopyRegion(move);
       release.setReleaseTs(timestampSource.getAsLong());
     } catch (TidemarkException e) {
-      source.executeCommand(Command.newBuilder().setAbortMove(move.getSequence()), Urgency.PACED);
+      source.executeCommand(
+          Command.newBuilder().setAbortMove(move.getSequence()), ProposalPriority.PACED);
       MOVES.labelValues("aborted").inc();
       throw e;
     }
     OutgoingMove released =
         source
-            .executeCommand(Command.newBuilder().setReleaseRegion(release), Urgency.IMMEDIATE)
+            .executeCommand(
+                Command.newBuilder().setReleaseRegion(release), ProposalPriority.IMMEDIATE)
             .getMove();
     installRegion(released, copiedPosition);
   }

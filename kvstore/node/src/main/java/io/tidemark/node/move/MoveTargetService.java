@@ -3,7 +3,7 @@ package io.tidemark.node.move;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.proto.GroupAdminResponse;
-import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
 import io.tidemark.node.ingest.FileReplicator;
@@ -47,7 +47,7 @@ public final class MoveTargetService extends MoveTargetGrpc.MoveTargetImplBase {
     var command = Command.newBuilder().setImportMovePage(page);
     int fileBytes = page.getFile().size();
     if (fileBytes == 0) {
-      group.executeCommand(command, Urgency.IMMEDIATE);
+      group.executeCommand(command, ProposalPriority.IMMEDIATE);
     } else {
       budgets
           .computeIfAbsent(group.getId(), _ -> new ImportBudget())

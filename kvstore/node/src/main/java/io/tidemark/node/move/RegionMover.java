@@ -6,7 +6,7 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
-import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.runtime.concurrent.Futures;
 import io.tidemark.store.proto.BeginMove;
@@ -91,7 +91,9 @@ public final class RegionMover implements AutoCloseable {
       begin.setReleaseTs(timestampSource.getAsLong());
     }
     OutgoingMove move =
-        source.executeCommand(Command.newBuilder().setBeginMove(begin), Urgency.PACED).getMove();
+        source
+            .executeCommand(Command.newBuilder().setBeginMove(begin), ProposalPriority.PACED)
+            .getMove();
     try {
       Futures.awaitResult(startDriver(source, move), MOVE_TIMEOUT, "the move of region " + range);
     } catch (TidemarkException e) {

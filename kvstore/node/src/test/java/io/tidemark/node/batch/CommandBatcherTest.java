@@ -46,7 +46,7 @@ class CommandBatcherTest {
   @BeforeEach
   void exhaustBurst() throws InterruptedException {
     for (int count = 0; count < EntryPacer.BURST_ENTRY_COUNT; count++) {
-      var barrier = submitCommands(Urgency.PACED);
+      var barrier = submitCommands(ProposalPriority.PACED);
       takeProposal().commitEntry();
       assertThat(barrier).succeedsWithin(TIMEOUT);
     }
@@ -60,9 +60,9 @@ class CommandBatcherTest {
 
   @Test
   void proposesWaitingCommandsWithImmediateOne() throws InterruptedException {
-    var first = submitCommands(Urgency.PACED, 1, 2);
-    var barrier = submitCommands(Urgency.PACED);
-    var second = submitCommands(Urgency.IMMEDIATE, 3);
+    var first = submitCommands(ProposalPriority.PACED, 1, 2);
+    var barrier = submitCommands(ProposalPriority.PACED);
+    var second = submitCommands(ProposalPriority.IMMEDIATE, 3);
 
     takeProposal().commitEntry();
 
@@ -73,8 +73,8 @@ class CommandBatcherTest {
 
   @Test
   void immediateCommandGoesAheadOfWaitingOnes() throws InterruptedException {
-    assertThat(submitCommands(Urgency.PACED, 1, 2)).isNotDone();
-    assertThat(submitCommands(Urgency.IMMEDIATE, 3)).isNotDone();
+    assertThat(submitCommands(ProposalPriority.PACED, 1, 2)).isNotDone();
+    assertThat(submitCommands(ProposalPriority.IMMEDIATE, 3)).isNotDone();
 
     assertThat(takeProposal().batch().getCommandsList())
         .map(command -> command.getKv().getId())
@@ -83,9 +83,9 @@ class CommandBatcherTest {
 
   @Test
   void neverCompletesBarrierWithEarlierEntry() throws InterruptedException {
-    var write = submitCommands(Urgency.IMMEDIATE, 1);
+    var write = submitCommands(ProposalPriority.IMMEDIATE, 1);
     Proposal earlier = takeProposal();
-    var barrier = submitCommands(Urgency.PACED);
+    var barrier = submitCommands(ProposalPriority.PACED);
 
     earlier.commitEntry();
 
@@ -97,12 +97,13 @@ class CommandBatcherTest {
   void accumulatesCommandsWhileTooManyEntriesAreInFlight() throws InterruptedException {
     List<Proposal> inFlight = new ArrayList<>();
     while (inFlight.size() < CommandBatcher.MAX_ENTRIES_IN_FLIGHT) {
-      assertThat(submitCommands(Urgency.IMMEDIATE, 0)).isNotDone();
+      assertThat(submitCommands(ProposalPriority.IMMEDIATE, 0)).isNotDone();
       inFlight.add(takeProposal());
     }
     var waiting =
         CompletableFuture.allOf(
-            submitCommands(Urgency.IMMEDIATE, 1), submitCommands(Urgency.IMMEDIATE, 2));
+            submitCommands(ProposalPriority.IMMEDIATE, 1),
+            submitCommands(ProposalPriority.IMMEDIATE, 2));
 
     inFlight.getFirst().commitEntry();
     takeProposal().commitEntry();
@@ -114,11 +115,11 @@ class CommandBatcherTest {
   void expeditedCommandsShareTheEntryAfterThoseInFlight() throws InterruptedException {
     List<Proposal> inFlight = new ArrayList<>();
     while (inFlight.size() < CommandBatcher.MAX_EXPEDITED_ENTRIES_IN_FLIGHT) {
-      assertThat(submitCommands(Urgency.EXPEDITED, 0)).isNotDone();
+      assertThat(submitCommands(ProposalPriority.EXPEDITED, 0)).isNotDone();
       inFlight.add(takeProposal());
     }
-    assertThat(submitCommands(Urgency.EXPEDITED, 1)).isNotDone();
-    assertThat(submitCommands(Urgency.EXPEDITED, 2)).isNotDone();
+    assertThat(submitCommands(ProposalPriority.EXPEDITED, 1)).isNotDone();
+    assertThat(submitCommands(ProposalPriority.EXPEDITED, 2)).isNotDone();
 
     inFlight.getFirst().commitEntry();
 
@@ -131,27 +132,27 @@ class CommandBatcherTest {
         IngestFile.newBuilder()
             .setContents(ByteString.copyFrom(new byte[CommandBatcher.TARGET_ENTRY_BYTES]));
     List<Command> bulk = List.of(Command.newBuilder().setIngestFile(file).build());
-    var large = batcher.submitCommands(bulk, Urgency.PACED);
+    var large = batcher.submitCommands(bulk, ProposalPriority.PACED);
     Proposal largeProposal = takeProposal();
 
-    assertThat(batcher.submitCommands(bulk, Urgency.PACED).exceptionNow())
+    assertThat(batcher.submitCommands(bulk, ProposalPriority.PACED).exceptionNow())
         .isInstanceOf(OverloadedException.class);
-    assertThat(submitCommands(Urgency.PACED, 1)).isNotDone();
-    var immediate = submitCommands(Urgency.IMMEDIATE, 2);
+    assertThat(submitCommands(ProposalPriority.PACED, 1)).isNotDone();
+    var immediate = submitCommands(ProposalPriority.IMMEDIATE, 2);
     takeProposal().commitEntry();
     assertThat(immediate).succeedsWithin(TIMEOUT);
 
     largeProposal.results().completeExceptionally(new UnavailableException("no quorum"));
     assertThat(large).failsWithin(TIMEOUT).withThrowableThat().withMessageContaining("no quorum");
-    assertThat(batcher.submitCommands(bulk, Urgency.PACED)).isNotDone();
+    assertThat(batcher.submitCommands(bulk, ProposalPriority.PACED)).isNotDone();
   }
 
   @Test
   void proposesDeferredCommandWithNextPacedOne() throws InterruptedException {
     try (CommandBatcher idleBatcher = createBatcher(Duration.ofDays(1))) {
-      var deferred = idleBatcher.submitCommands(createCommands(1), Urgency.DEFERRED);
+      var deferred = idleBatcher.submitCommands(createCommands(1), ProposalPriority.DEFERRED);
       assertThat(proposals.poll(100, MILLISECONDS)).isNull();
-      var _ = idleBatcher.submitCommands(createCommands(2), Urgency.PACED);
+      var _ = idleBatcher.submitCommands(createCommands(2), ProposalPriority.PACED);
 
       Proposal proposal = takeProposal();
       assertThat(proposal.batch().getCommandsList()).isEqualTo(createCommands(1, 2));
@@ -163,7 +164,7 @@ class CommandBatcherTest {
   @Test
   void proposesDeferredCommandAloneAfterDelay() throws InterruptedException {
     try (CommandBatcher idleBatcher = createBatcher(Duration.ofMillis(1))) {
-      var _ = idleBatcher.submitCommands(createCommands(1), Urgency.DEFERRED);
+      var _ = idleBatcher.submitCommands(createCommands(1), ProposalPriority.DEFERRED);
 
       assertThat(takeProposal().batch().getCommandsList()).isEqualTo(createCommands(1));
     }
@@ -171,17 +172,18 @@ class CommandBatcherTest {
 
   @Test
   void failsQueuedAndLaterCommandsOnClose() {
-    var queued = submitCommands(Urgency.PACED, 1);
+    var queued = submitCommands(ProposalPriority.PACED, 1);
 
     batcher.close();
 
     assertThat(queued.exceptionNow()).isInstanceOf(UnavailableException.class);
-    assertThat(submitCommands(Urgency.IMMEDIATE, 2).exceptionNow())
+    assertThat(submitCommands(ProposalPriority.IMMEDIATE, 2).exceptionNow())
         .isInstanceOf(UnavailableException.class);
   }
 
-  private CompletableFuture<List<CommandResult>> submitCommands(Urgency urgency, long... ids) {
-    return batcher.submitCommands(createCommands(ids), urgency);
+  private CompletableFuture<List<CommandResult>> submitCommands(
+      ProposalPriority priority, long... ids) {
+    return batcher.submitCommands(createCommands(ids), priority);
   }
 
   private CommandBatcher createBatcher(Duration interval) {

@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Saves a snapshot. It consists of whatever files are in {@link #getPath} when it is closed. */
 final class AssemblyWriter extends SnapshotWriter {
-  private final SnapshotDirectory directory;
+  private final RaftSnapshotDirectory directory;
   private final Path path;
   private @Nullable SnapshotMeta position;
 
-  AssemblyWriter(SnapshotDirectory directory) throws IOException {
+  AssemblyWriter(RaftSnapshotDirectory directory) throws IOException {
     this.directory = directory;
     path = directory.startAssembly();
   }

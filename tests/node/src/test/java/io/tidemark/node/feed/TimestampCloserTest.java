@@ -18,7 +18,7 @@ import io.tidemark.client.Transaction;
 import io.tidemark.client.TransactionId;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.node.InProcessCluster;
-import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.watermark.Floors;
@@ -167,7 +167,7 @@ class TimestampCloserTest {
     assertThat(
             cluster
                 .awaitLeaderReplica(group)
-                .executeCommand(command, Urgency.PACED)
+                .executeCommand(command, ProposalPriority.PACED)
                 .getKv()
                 .hasStatus())
         .isTrue();

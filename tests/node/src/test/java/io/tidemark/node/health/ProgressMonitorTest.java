@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.GroupId;
 import io.tidemark.client.admin.FleetAdmin;
 import io.tidemark.node.InProcessCluster;
-import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
 import java.io.Closeable;
 import java.io.RandomAccessFile;
@@ -98,7 +98,7 @@ class ProgressMonitorTest {
   private void stallNode(String node) {
     for (HostedGroup group : cluster.getNode(node).getGroups().listGroups()) {
       group.getBatcher().getCompletionExecutor().execute(() -> awaitUninterruptibly(stallEnd));
-      var _ = group.getBatcher().submitCommands(List.of(), Urgency.IMMEDIATE);
+      var _ = group.getBatcher().submitCommands(List.of(), ProposalPriority.IMMEDIATE);
     }
   }
 

@@ -24,7 +24,7 @@ import io.tidemark.metadata.task.TaskIntent;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.node.InProcessCluster;
-import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.store.proto.Command;
 import java.util.Map;
@@ -116,7 +116,7 @@ class NodeMaintenanceTest {
   private static void executeOperation(HostedGroup group, KvOperation.Builder operation) {
     assertThat(
             group
-                .executeCommand(Command.newBuilder().setKv(operation), Urgency.PACED)
+                .executeCommand(Command.newBuilder().setKv(operation), ProposalPriority.PACED)
                 .getKv()
                 .hasStatus())
         .isTrue();

@@ -18,7 +18,7 @@ import io.tidemark.api.proto.NodeAdminGrpc;
 import io.tidemark.client.CommitResult;
 import io.tidemark.client.Transaction;
 import io.tidemark.node.InProcessCluster;
-import io.tidemark.node.batch.Urgency;
+import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.peer.PeerLeaderCaller;
 import io.tidemark.placement.metadata.GroupTable;
@@ -119,7 +119,7 @@ class RegionMoveTest {
     HostedGroup source = cluster.awaitLeaderReplica(SOURCE);
 
     // This is the state that a leader leaves if it crashes immediately after the command.
-    source.executeCommand(Command.newBuilder().setBeginMove(begin), Urgency.IMMEDIATE);
+    source.executeCommand(Command.newBuilder().setBeginMove(begin), ProposalPriority.IMMEDIATE);
 
     waitUpToTimeout().until(() -> source.getStore().listOutgoingMoves().isEmpty());
     assertThat(cluster.getAdmin().findRegion(regionKey).group()).isEqualTo(TARGET);

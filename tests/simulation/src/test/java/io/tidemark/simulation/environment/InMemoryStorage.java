@@ -11,7 +11,7 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.store.proto.MoveSection;
 import io.tidemark.store.storage.RowIterator;
 import io.tidemark.store.storage.Storage;
-import io.tidemark.store.storage.StorageSnapshot;
+import io.tidemark.store.storage.StorageReadView;
 import io.tidemark.store.storage.Table;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -68,8 +68,8 @@ public final class InMemoryStorage implements Storage {
 
   /** Returns a live view, which is enough: a single thread cannot write during a read. */
   @Override
-  public StorageSnapshot openSnapshot() {
-    return new StorageSnapshot() {
+  public StorageReadView openSnapshot() {
+    return new StorageReadView() {
       @Override
       public RowIterator openIterator(Table table, List<KeyRange> ranges) {
         return InMemoryStorage.this.openIterator(table, ranges);

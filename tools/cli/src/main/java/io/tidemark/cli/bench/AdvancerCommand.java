@@ -102,7 +102,9 @@ final class AdvancerCommand extends BaseCommand {
             path -> AdvancerBenchmark.runBenchmark(options, path, this::printProgress));
     printResult(result, result.formatSummary());
     if (!result.checkpointsExact()) {
-      throw new TidemarkException("a stored checkpoint differs from the minimum of the reports");
+      throw new TidemarkException(
+          "a stored checkpoint differs from the minimum of the reports of %d regions on %d nodes (seed %d)"
+              .formatted(regionCount, nodeCount, result.seed()));
     }
   }
 }

@@ -100,7 +100,9 @@ final class CompactCommand extends BaseCommand {
                 result.snapshot().elapsedSeconds(),
                 result.snapshotBytesPerSecond()));
     if (!result.restoreExact()) {
-      throw new TidemarkException("the maintained backup differs from the log that was written");
+      throw new TidemarkException(
+          "the compacted backup differs from the generated log of %d records (seed %d)"
+              .formatted(result.recordCount(), seed.getSeed()));
     }
   }
 }

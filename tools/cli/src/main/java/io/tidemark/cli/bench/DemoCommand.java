@@ -40,7 +40,9 @@ public final class DemoCommand extends BaseCommand {
                 result.restoreExact() ? "exact" : "WRONG",
                 result.lag().lagMaxSeconds()));
     if (!result.restoreExact()) {
-      throw new TidemarkException("the restored cluster differs from the clients' record");
+      throw new TidemarkException(
+          "the restored cluster has checksum %s, but the clients' record has %s"
+              .formatted(result.restoredChecksum(), result.expectedChecksum()));
     }
   }
 }

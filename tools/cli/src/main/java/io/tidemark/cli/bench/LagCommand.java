@@ -99,11 +99,17 @@ final class LagCommand extends BaseCommand {
     LagResult result = directory.runInDirectory(benchmark::runBenchmark);
     printResult(result, result.formatSummary());
     if (!result.restoreExact()) {
-      throw new TidemarkException("the backup differs from the clients' record");
+      throw new TidemarkException(
+          "the backup differs from the clients' record of %d committed transactions (seed %d)"
+              .formatted(result.ledger().committedCount(), result.seed()));
     }
     if (!result.valid()) {
       throw new TidemarkException(
-          "the run is invalid: under 95 percent of the writes or the churn completed");
+          "the run is invalid: under 95 percent of the writes or the churn completed (%.0f of %.0f writes/s; %d region operations failed)"
+              .formatted(
+                  result.ledger().committedWritesPerSecond(),
+                  result.ledger().offeredWritesPerSecond(),
+                  result.churn().failureCount()));
     }
   }
 

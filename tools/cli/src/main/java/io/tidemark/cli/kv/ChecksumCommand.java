@@ -16,7 +16,7 @@ import picocli.CommandLine.Mixin;
     description = "Print a digest of the state, as restore does for the same time and ranges.",
     footer = {"  tidemark kv checksum", "  tidemark kv checksum --prefix user/ --at -1m --json"})
 final class ChecksumCommand extends ClientCommand {
-  @Mixin private SnapshotOption at;
+  @Mixin private ReadTimeOption at;
   @Mixin private RangeOptions rangeOptions;
 
   @Override

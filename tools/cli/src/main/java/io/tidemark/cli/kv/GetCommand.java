@@ -21,7 +21,7 @@ final class GetCommand extends ClientCommand {
   @Parameters(paramLabel = "KEY", description = "The key to read.")
   private String key;
 
-  @Mixin private SnapshotOption at;
+  @Mixin private ReadTimeOption at;
   @Mixin private EncodingOption encodingOption;
 
   @Override

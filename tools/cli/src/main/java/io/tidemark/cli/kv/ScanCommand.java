@@ -17,7 +17,7 @@ import picocli.CommandLine.Mixin;
     footer = {"  tidemark kv scan --prefix user/", "  tidemark kv scan --range a..m --at -1m"})
 final class ScanCommand extends ClientCommand {
 
-  @Mixin private SnapshotOption at;
+  @Mixin private ReadTimeOption at;
   @Mixin private RangeOptions rangeOptions;
 
   @Override

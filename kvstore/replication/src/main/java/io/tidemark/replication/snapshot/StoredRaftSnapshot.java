@@ -16,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A complete snapshot on disk. The release of its last reference deletes it. Thread-safe. */
-final class StoredSnapshot {
-  private static final Logger logger = LoggerFactory.getLogger(StoredSnapshot.class);
+final class StoredRaftSnapshot {
+  private static final Logger logger = LoggerFactory.getLogger(StoredRaftSnapshot.class);
 
   private final Path directory;
   private final LocalSnapshotPbMeta listing;
@@ -25,7 +25,7 @@ final class StoredSnapshot {
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
   /** Creates a snapshot with one reference. */
-  StoredSnapshot(Path directory, LocalSnapshotPbMeta listing) {
+  StoredRaftSnapshot(Path directory, LocalSnapshotPbMeta listing) {
     this.directory = directory;
     this.listing = listing;
     files = Maps.uniqueIndex(listing.getFilesList(), LocalSnapshotPbMeta.File::getName);
@@ -68,7 +68,7 @@ final class StoredSnapshot {
   }
 
   /** Adds a reference. The caller must hold one. */
-  StoredSnapshot retainSnapshot() {
+  StoredRaftSnapshot retainSnapshot() {
     referenceCount.incrementAndGet();
     return this;
   }

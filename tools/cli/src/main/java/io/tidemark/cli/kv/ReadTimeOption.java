@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The {@code --at} option. */
-final class SnapshotOption {
+final class ReadTimeOption {
   @Option(
       names = "--at",
       paramLabel = "TS",

@@ -4,7 +4,7 @@ package io.tidemark.node.batch;
  * How soon a command is proposed, in increasing order. Commands keep their order, except that a
  * small immediate one goes ahead of the others.
  */
-public enum Urgency {
+public enum ProposalPriority {
   /**
    * Joins the next entry, and starts one only after 20 batch intervals or 5 s. For cleanup that no
    * caller waits for.

@@ -13,25 +13,27 @@ import java.util.List;
 /**
  * What {@code watermark} states about one region: where its writes up to {@code resolvedTs} are.
  */
-record Claim(Watermark watermark, KeyRange range, long resolvedTs, List<Predecessor> predecessors) {
-  static List<Claim> listClaims(Watermark watermark) {
-    List<Claim> claims = new ArrayList<>();
+record RegionGuarantee(
+    Watermark watermark, KeyRange range, long resolvedTs, List<Predecessor> predecessors) {
+  static List<RegionGuarantee> listRegionGuarantees(Watermark watermark) {
+    List<RegionGuarantee> guarantees = new ArrayList<>();
     for (KeyRange region : watermark.regions()) {
       long resolvedTs =
           watermark.lockedRegions().stream()
               .filter(locked -> locked.range().equals(region))
               .mapToLong(RegionWatermark::resolvedTs)
               .reduce(watermark.closedTs(), Math::min);
-      claims.add(new Claim(watermark, region, resolvedTs, watermark.predecessors()));
+      guarantees.add(new RegionGuarantee(watermark, region, resolvedTs, watermark.predecessors()));
     }
     for (FinalWatermark released : watermark.releasedRegions()) {
-      claims.add(
-          new Claim(watermark, released.range(), released.resolvedTs(), released.predecessors()));
+      guarantees.add(
+          new RegionGuarantee(
+              watermark, released.range(), released.resolvedTs(), released.predecessors()));
     }
-    return claims;
+    return guarantees;
   }
 
-  /** Returns whether a backup that relied on this claim could lack {@code logged}. */
+  /** Returns whether a backup that relied on this guarantee could lack {@code logged}. */
   boolean isViolatedBy(LoggedChange logged) {
     Change change = logged.change();
     return range.contains(change.key())

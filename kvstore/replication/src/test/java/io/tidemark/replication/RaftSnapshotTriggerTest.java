@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class SnapshotTriggerTest {
+class RaftSnapshotTriggerTest {
   private static final int THRESHOLD_BYTES = 100 << 10;
 
   @Test
   void countsEmptyEntriesAndStartsOverAfterEachSnapshot() {
-    var trigger = new SnapshotTrigger(THRESHOLD_BYTES, () -> false);
+    var trigger = new RaftSnapshotTrigger(THRESHOLD_BYTES, () -> false);
 
     assertThat(countEntriesUntilSnapshot(trigger)).isBetween(75, 125);
     trigger.finishSnapshot();
@@ -19,12 +19,12 @@ class SnapshotTriggerTest {
 
   @Test
   void defersForALaggingFollowerUpToALimit() {
-    var trigger = new SnapshotTrigger(THRESHOLD_BYTES, () -> true);
+    var trigger = new RaftSnapshotTrigger(THRESHOLD_BYTES, () -> true);
 
     assertThat(countEntriesUntilSnapshot(trigger)).isBetween(64 * 75, 64 * 125);
   }
 
-  private static int countEntriesUntilSnapshot(SnapshotTrigger trigger) {
+  private static int countEntriesUntilSnapshot(RaftSnapshotTrigger trigger) {
     int entryCount = 1;
     while (!trigger.recordEntry(0)) {
       entryCount++;

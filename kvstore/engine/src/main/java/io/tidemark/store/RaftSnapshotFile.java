@@ -12,11 +12,11 @@ import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 
 /** The file of a Raft snapshot that holds a {@link GroupSnapshot}, followed by its CRC32C. */
-final class SnapshotFile {
+final class RaftSnapshotFile {
   private static final int FORMAT_VERSION = 1;
   private static final String FILE_NAME = "state.pb";
 
-  private SnapshotFile() {}
+  private RaftSnapshotFile() {}
 
   /** Returns the state of an empty group. */
   static GroupSnapshot.Builder createSnapshot(GroupId group) {

@@ -24,16 +24,16 @@ import org.slf4j.LoggerFactory;
  * Gives SOFAJRaft snapshots whose files are checked at a start, on both ends of a transfer and in
  * the background. The files and the transfer protocol are compatible with SOFAJRaft's own storage.
  */
-public final class CheckedSnapshotStorage implements SnapshotStorage {
-  private static final Logger logger = LoggerFactory.getLogger(CheckedSnapshotStorage.class);
+public final class CheckedRaftSnapshotStorage implements SnapshotStorage {
+  private static final Logger logger = LoggerFactory.getLogger(CheckedRaftSnapshotStorage.class);
 
-  private final SnapshotContext context;
+  private final RaftSnapshotContext context;
   private final PeerCaller caller;
   private final Executor executor;
   private @Nullable PeriodicTask scrubTask;
 
   /** {@code damageListener} learns of the damage that is found after the recovery. */
-  public CheckedSnapshotStorage(
+  public CheckedRaftSnapshotStorage(
       Path directory,
       Endpoint localEndpoint,
       EmbeddedChecksums embeddedChecksums,
@@ -42,8 +42,8 @@ public final class CheckedSnapshotStorage implements SnapshotStorage {
       Executor executor) {
     var checker = new FileChecker(embeddedChecksums);
     context =
-        new SnapshotContext(
-            new SnapshotDirectory(directory, checker),
+        new RaftSnapshotContext(
+            new RaftSnapshotDirectory(directory, checker),
             checker,
             localEndpoint.toString(),
             damageListener);
@@ -68,7 +68,7 @@ public final class CheckedSnapshotStorage implements SnapshotStorage {
         PeriodicTask.start(
             Thread.ofPlatform().name("snapshot-scrubber").daemon(),
             schedule.getStepInterval(),
-            new SnapshotScrubber(context, schedule)::runStep);
+            new RaftSnapshotScrubber(context, schedule)::runStep);
   }
 
   @Override
@@ -91,7 +91,7 @@ public final class CheckedSnapshotStorage implements SnapshotStorage {
     return context
         .directory()
         .retainCurrent()
-        .map(snapshot -> new StoredSnapshotReader(context, snapshot))
+        .map(snapshot -> new StoredRaftSnapshotReader(context, snapshot))
         .orElse(null);
   }
 
@@ -99,7 +99,7 @@ public final class CheckedSnapshotStorage implements SnapshotStorage {
   public SnapshotCopier startToCopyFrom(String uri, SnapshotCopierOptions options) {
     var timeout = Duration.ofMillis(options.getNodeOptions().getRpcDefaultTimeout());
     var download =
-        new SnapshotDownload(context, new RemoteSnapshot(caller, uri, timeout), executor);
+        new RaftSnapshotDownload(context, new RemoteRaftSnapshot(caller, uri, timeout), executor);
     download.start();
     return download;
   }

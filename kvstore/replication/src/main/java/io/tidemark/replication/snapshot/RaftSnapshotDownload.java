@@ -34,12 +34,12 @@ import org.slf4j.LoggerFactory;
  * restart, and files that the local snapshot has are linked. So if the leader truncates its log
  * during a long download, the next snapshot costs only the files that have changed.
  */
-final class SnapshotDownload extends SnapshotCopier {
-  private static final Logger logger = LoggerFactory.getLogger(SnapshotDownload.class);
+final class RaftSnapshotDownload extends SnapshotCopier {
+  private static final Logger logger = LoggerFactory.getLogger(RaftSnapshotDownload.class);
   private static final String PARTIAL_SUFFIX = ".partial";
 
-  private final SnapshotContext context;
-  private final RemoteSnapshot remote;
+  private final RaftSnapshotContext context;
+  private final RemoteRaftSnapshot remote;
   private final Executor executor;
 
   /** Each node has different files, and a former leader is likely to lead again. */
@@ -48,7 +48,7 @@ final class SnapshotDownload extends SnapshotCopier {
   private final CountDownLatch completion = new CountDownLatch(1);
   private volatile @Nullable SnapshotReader reader;
 
-  SnapshotDownload(SnapshotContext context, RemoteSnapshot remote, Executor executor) {
+  RaftSnapshotDownload(RaftSnapshotContext context, RemoteRaftSnapshot remote, Executor executor) {
     this.context = context;
     this.remote = remote;
     this.executor = executor;
@@ -81,10 +81,11 @@ final class SnapshotDownload extends SnapshotCopier {
   }
 
   private void runAttempt() {
-    Optional<StoredSnapshot> local = context.directory().retainCurrent();
+    Optional<StoredRaftSnapshot> local = context.directory().retainCurrent();
     try {
       copySnapshot(local);
-      reader = new StoredSnapshotReader(context, context.directory().retainCurrent().orElseThrow());
+      reader =
+          new StoredRaftSnapshotReader(context, context.directory().retainCurrent().orElseThrow());
     } catch (IOException e) {
       setError(RaftError.EIO, "cannot store a snapshot: %s", e); // This code stops the replica.
       freeDiskSpace();
@@ -92,12 +93,12 @@ final class SnapshotDownload extends SnapshotCopier {
       logger.info("The download into {} will be resumed: {}", stagingDirectory, e.toString());
       setError(RaftError.EAGAIN, "%s", e);
     } finally {
-      local.ifPresent(StoredSnapshot::releaseSnapshot);
+      local.ifPresent(StoredRaftSnapshot::releaseSnapshot);
       completion.countDown();
     }
   }
 
-  private void copySnapshot(Optional<StoredSnapshot> local) throws IOException {
+  private void copySnapshot(Optional<StoredRaftSnapshot> local) throws IOException {
     LocalSnapshotPbMeta listing = remote.readListing();
     context.directory().discardAssembly();
     deleteUnlistedFiles(listing);
@@ -164,7 +165,7 @@ final class SnapshotDownload extends SnapshotCopier {
   }
 
   private static Optional<Path> findLocalCopy(
-      Optional<StoredSnapshot> local, LocalSnapshotPbMeta.File file) {
+      Optional<StoredRaftSnapshot> local, LocalSnapshotPbMeta.File file) {
     return local
         .filter(
             snapshot ->

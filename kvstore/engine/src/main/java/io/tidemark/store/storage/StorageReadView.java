@@ -1,7 +1,7 @@
 package io.tidemark.store.storage;
 
 /** An immutable view of the tables. Any thread may close it, once. */
-public interface StorageSnapshot extends StorageReader, AutoCloseable {
+public interface StorageReadView extends StorageReader, AutoCloseable {
   @Override
   void close();
 }

@@ -11,31 +11,31 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the files of the current snapshot in turn, to find damage in data that nothing reads. */
-final class SnapshotScrubber {
-  private final SnapshotContext context;
+final class RaftSnapshotScrubber {
+  private final RaftSnapshotContext context;
   private final ScrubSchedule schedule;
   private @Nullable String lastName;
 
   /** Negative after a file that was larger than the budget of a step. */
   private long budgetBytes;
 
-  SnapshotScrubber(SnapshotContext context, ScrubSchedule schedule) {
+  RaftSnapshotScrubber(RaftSnapshotContext context, ScrubSchedule schedule) {
     this.context = context;
     this.schedule = schedule;
   }
 
   void runStep() throws IOException {
-    Optional<StoredSnapshot> snapshot = context.directory().retainCurrent();
+    Optional<StoredRaftSnapshot> snapshot = context.directory().retainCurrent();
     try {
       if (snapshot.isPresent() && !snapshot.get().getFiles().isEmpty()) {
         verifyNextFiles(snapshot.get());
       }
     } finally {
-      snapshot.ifPresent(StoredSnapshot::releaseSnapshot);
+      snapshot.ifPresent(StoredRaftSnapshot::releaseSnapshot);
     }
   }
 
-  private void verifyNextFiles(StoredSnapshot snapshot) throws IOException {
+  private void verifyNextFiles(StoredRaftSnapshot snapshot) throws IOException {
     NavigableMap<String, LocalSnapshotPbMeta.File> files =
         ImmutableSortedMap.copyOf(snapshot.getFiles());
     if (lastName == null) {
@@ -58,7 +58,7 @@ final class SnapshotScrubber {
   }
 
   /** Returns 0 for a missing file, which its check then reports. */
-  private static long getSize(StoredSnapshot snapshot, String name) {
+  private static long getSize(StoredRaftSnapshot snapshot, String name) {
     return snapshot.getDirectory().resolve(name).toFile().length();
   }
 }

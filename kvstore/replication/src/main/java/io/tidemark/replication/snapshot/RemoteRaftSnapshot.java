@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Reads the snapshot that a leader offers. Whatever goes wrong on the leader or the network throws
  * {@link UnavailableException}. One thread reads, and any thread may cancel.
  */
-final class RemoteSnapshot {
+final class RemoteRaftSnapshot {
   private static final int CHUNK_BYTES = 1 << 20;
 
   private final PeerCaller caller;
@@ -33,7 +33,7 @@ final class RemoteSnapshot {
   private boolean isCanceled;
 
   /** {@code uri} has the form {@code remote://NODE:PORT/READER_ID}. */
-  RemoteSnapshot(PeerCaller caller, String uri, Duration timeout) {
+  RemoteRaftSnapshot(PeerCaller caller, String uri, Duration timeout) {
     this.caller = caller;
     this.timeout = timeout;
     URI parsedUri = URI.create(uri);

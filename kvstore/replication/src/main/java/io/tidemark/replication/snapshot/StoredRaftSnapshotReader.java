@@ -15,14 +15,14 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Holds a reference to a snapshot while it is loaded, or sent to a follower. Thread-safe. */
-final class StoredSnapshotReader extends SnapshotReader {
-  private final SnapshotContext context;
-  private final StoredSnapshot snapshot;
+final class StoredRaftSnapshotReader extends SnapshotReader {
+  private final RaftSnapshotContext context;
+  private final StoredRaftSnapshot snapshot;
   private long fileReaderId;
   private boolean isClosed;
 
   /** Takes over one reference to {@code snapshot}. */
-  StoredSnapshotReader(SnapshotContext context, StoredSnapshot snapshot) {
+  StoredRaftSnapshotReader(RaftSnapshotContext context, StoredRaftSnapshot snapshot) {
     this.context = context;
     this.snapshot = snapshot;
   }

@@ -10,14 +10,15 @@ import java.util.function.Consumer;
  *
  * @param localAddress this replica's endpoint in SOFAJRaft
  */
-record SnapshotContext(
-    SnapshotDirectory directory,
+record RaftSnapshotContext(
+    RaftSnapshotDirectory directory,
     FileChecker checker,
     String localAddress,
     Consumer<Throwable> damageListener) {
 
   /** Checks every byte of {@code file}. Damage is both reported and thrown. */
-  void verifyStoredFile(StoredSnapshot snapshot, LocalSnapshotPbMeta.File file) throws IOException {
+  void verifyStoredFile(StoredRaftSnapshot snapshot, LocalSnapshotPbMeta.File file)
+      throws IOException {
     try {
       checker.verifyFile(file, snapshot.getDirectory().resolve(file.getName()));
     } catch (IOException e) {

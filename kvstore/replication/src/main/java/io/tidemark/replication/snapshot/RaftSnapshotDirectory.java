@@ -24,12 +24,12 @@ import org.jspecify.annotations.Nullable;
  * is being assembled, and the files of unfinished downloads. Thread-safe, but SOFAJRaft assembles
  * one snapshot at a time.
  */
-final class SnapshotDirectory {
+final class RaftSnapshotDirectory {
   private final Path path;
   private final FileChecker checker;
-  private @Nullable StoredSnapshot current;
+  private @Nullable StoredRaftSnapshot current;
 
-  SnapshotDirectory(Path path, FileChecker checker) {
+  RaftSnapshotDirectory(Path path, FileChecker checker) {
     this.path = path;
     this.checker = checker;
   }
@@ -40,26 +40,26 @@ final class SnapshotDirectory {
     List<Path> directories =
         MoreFiles.listFiles(path).stream()
             .filter(child -> parseIndex(child) > 0)
-            .sorted(comparingLong(SnapshotDirectory::parseIndex))
+            .sorted(comparingLong(RaftSnapshotDirectory::parseIndex))
             .toList();
     if (directories.isEmpty()) {
       return 0;
     }
     Path newest = directories.getLast();
-    LocalSnapshotPbMeta listing = StoredSnapshot.readListing(newest);
+    LocalSnapshotPbMeta listing = StoredRaftSnapshot.readListing(newest);
     for (LocalSnapshotPbMeta.File file : listing.getFilesList()) {
       checker.verifyListedChecksum(file, newest.resolve(file.getName()));
     }
     for (Path older : directories.subList(0, directories.size() - 1)) {
       LocalFiles.deleteTree(older);
     }
-    current = new StoredSnapshot(newest, listing);
+    current = new StoredRaftSnapshot(newest, listing);
     return current.getIndex();
   }
 
   /** Returns the current snapshot, which the caller must release. */
-  synchronized Optional<StoredSnapshot> retainCurrent() {
-    return Optional.ofNullable(current).map(StoredSnapshot::retainSnapshot);
+  synchronized Optional<StoredRaftSnapshot> retainCurrent() {
+    return Optional.ofNullable(current).map(StoredRaftSnapshot::retainSnapshot);
   }
 
   Path getDownloadPath() {
@@ -78,7 +78,7 @@ final class SnapshotDirectory {
 
   /** Makes the assembled files the current snapshot, durably, and then releases the old one. */
   void commitAssembly(SnapshotMeta position) throws IOException {
-    Optional<StoredSnapshot> previous = retainCurrent();
+    Optional<StoredRaftSnapshot> previous = retainCurrent();
     try {
       if (previous.filter(old -> old.getIndex() >= position.getLastIncludedIndex()).isPresent()) {
         discardAssembly();
@@ -87,21 +87,21 @@ final class SnapshotDirectory {
       LocalSnapshotPbMeta listing = syncAndListFiles(previous).setMeta(position).build();
       MessageFiles.writeMessage(
           getAssemblyPath().resolve(Snapshot.JRAFT_SNAPSHOT_META_FILE), listing);
-      Path directory = path.resolve(StoredSnapshot.getDirectoryName(position));
+      Path directory = path.resolve(StoredRaftSnapshot.getDirectoryName(position));
       Files.move(getAssemblyPath(), directory, ATOMIC_MOVE);
       LocalFiles.syncPath(path);
       synchronized (this) {
-        current = new StoredSnapshot(directory, listing);
+        current = new StoredRaftSnapshot(directory, listing);
       }
-      previous.ifPresent(StoredSnapshot::releaseSnapshot);
+      previous.ifPresent(StoredRaftSnapshot::releaseSnapshot);
       LocalFiles.deleteTree(getDownloadPath());
     } finally {
-      previous.ifPresent(StoredSnapshot::releaseSnapshot);
+      previous.ifPresent(StoredRaftSnapshot::releaseSnapshot);
     }
   }
 
   /** A file with other hard links is durable already, and another sync would cost a disk flush. */
-  private LocalSnapshotPbMeta.Builder syncAndListFiles(Optional<StoredSnapshot> previous)
+  private LocalSnapshotPbMeta.Builder syncAndListFiles(Optional<StoredRaftSnapshot> previous)
       throws IOException {
     LocalSnapshotPbMeta.Builder listing = LocalSnapshotPbMeta.newBuilder();
     Files.walkFileTree(
@@ -128,7 +128,7 @@ final class SnapshotDirectory {
   }
 
   /** A file keeps the checksum of its first snapshot, so that later damage stays detectable. */
-  private LocalSnapshotPbMeta.File describeFile(Path file, Optional<StoredSnapshot> previous)
+  private LocalSnapshotPbMeta.File describeFile(Path file, Optional<StoredRaftSnapshot> previous)
       throws IOException {
     String name = getAssemblyPath().relativize(file).toString();
     LocalSnapshotPbMeta.File listed = previous.map(old -> old.getFiles().get(name)).orElse(null);

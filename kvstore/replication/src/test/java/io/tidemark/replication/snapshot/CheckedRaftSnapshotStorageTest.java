@@ -39,7 +39,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** In these snapshots, a file named *.table is intact if all of its bytes are zero. */
-class CheckedSnapshotStorageTest implements EmbeddedChecksums {
+class CheckedRaftSnapshotStorageTest implements EmbeddedChecksums {
   private static final int TABLE_BYTES = 5 << 19;
   private static final String LISTING = "__raft_snapshot_meta";
 
@@ -90,7 +90,7 @@ class CheckedSnapshotStorageTest implements EmbeddedChecksums {
 
   @Test
   void syncsNewFilesAndDirectoriesBeforeItRenamesTheSnapshot() throws IOException {
-    CheckedSnapshotStorage storage = openStorage("a");
+    CheckedRaftSnapshotStorage storage = openStorage("a");
 
     assertThat(recordSyncs(directory.resolve("a"), () -> saveSnapshot(storage, 5, "nested/state")))
         .containsExactly(
@@ -99,9 +99,9 @@ class CheckedSnapshotStorageTest implements EmbeddedChecksums {
 
   @Test
   void syncsEachDownloadedFile() throws IOException {
-    CheckedSnapshotStorage leader = openStorage("a");
+    CheckedRaftSnapshotStorage leader = openStorage("a");
     saveSnapshot(leader, 5, "state", "1.table");
-    CheckedSnapshotStorage follower = openStorage("b");
+    CheckedRaftSnapshotStorage follower = openStorage("b");
 
     assertThat(recordSyncs(directory.resolve("b"), () -> downloadSnapshot(leader, follower)))
         .map(path -> path.replaceAll("[0-9a-f]{32}", "FILE"))
@@ -117,8 +117,8 @@ class CheckedSnapshotStorageTest implements EmbeddedChecksums {
   @ParameterizedTest
   @ValueSource(strings = {"state", "1.table"})
   void senderReportsItsDamageAndTheReceiverKeepsItsSnapshot(String name) throws IOException {
-    CheckedSnapshotStorage leader = openStorage("a");
-    CheckedSnapshotStorage follower = openStorage("b");
+    CheckedRaftSnapshotStorage leader = openStorage("a");
+    CheckedRaftSnapshotStorage follower = openStorage("b");
     saveSnapshot(follower, 2, "old");
     saveSnapshot(leader, 5, "state", "1.table");
     flipBit(directory.resolve("a/snapshot_5").resolve(name), 3);
@@ -132,8 +132,8 @@ class CheckedSnapshotStorageTest implements EmbeddedChecksums {
   @ParameterizedTest
   @ValueSource(strings = {"state", "1.table"})
   void receiverDiscardsAFileThatWasDamagedInTransit(String name) throws IOException {
-    CheckedSnapshotStorage leader = openStorage("a");
-    CheckedSnapshotStorage follower = openStorage("b");
+    CheckedRaftSnapshotStorage leader = openStorage("a");
+    CheckedRaftSnapshotStorage follower = openStorage("b");
     saveSnapshot(leader, 5, name);
     network = data -> ByteString.copyFromUtf8("x").concat(data.substring(1));
 
@@ -147,7 +147,7 @@ class CheckedSnapshotStorageTest implements EmbeddedChecksums {
 
   @Test
   void resumesAcrossDisconnectionsRestartsAndOtherLeaders() throws IOException {
-    List<CheckedSnapshotStorage> leaders = List.of(openStorage("a"), openStorage("c"));
+    List<CheckedRaftSnapshotStorage> leaders = List.of(openStorage("a"), openStorage("c"));
     saveSnapshot(leaders.getFirst(), 5, "1.table", "2.table");
     saveSnapshot(leaders.getLast(), 6, "3.table", "4.table");
 
@@ -166,8 +166,8 @@ class CheckedSnapshotStorageTest implements EmbeddedChecksums {
 
   @Test
   void downloadsOnlyTheChangedFilesOfTheNextSnapshot() throws IOException {
-    CheckedSnapshotStorage leader = openStorage("a");
-    CheckedSnapshotStorage follower = openStorage("b");
+    CheckedRaftSnapshotStorage leader = openStorage("a");
+    CheckedRaftSnapshotStorage follower = openStorage("b");
     saveSnapshot(leader, 5, "1.table", "2.table");
     assertThat(downloadSnapshot(leader, follower)).isEqualTo(RaftError.SUCCESS);
     saveSnapshot(leader, 9, "2.table", "3.table");
@@ -181,7 +181,7 @@ class CheckedSnapshotStorageTest implements EmbeddedChecksums {
 
   @Test
   void keepsAReplacedSnapshotUntilItsReaderIsClosed() throws IOException {
-    CheckedSnapshotStorage storage = openStorage("a");
+    CheckedRaftSnapshotStorage storage = openStorage("a");
     saveSnapshot(storage, 5, "state");
 
     try (var _ = storage.open()) {
@@ -195,7 +195,7 @@ class CheckedSnapshotStorageTest implements EmbeddedChecksums {
   void scrubberFindsDamageInAFileThatNothingReads() throws IOException {
     saveSnapshot(openStorage("a"), 5, "1.table", "2.table", "3.table");
     flipBit(directory.resolve("a/snapshot_5/2.table"), 3);
-    CheckedSnapshotStorage storage = openStorage("a");
+    CheckedRaftSnapshotStorage storage = openStorage("a");
 
     storage.startScrubbing(new ScrubSchedule(Duration.ofMillis(100)));
 
@@ -222,9 +222,9 @@ class CheckedSnapshotStorageTest implements EmbeddedChecksums {
     assertThatThrownBy(() -> openStorage("a")).hasMessageContaining("last_included_index=5");
   }
 
-  private CheckedSnapshotStorage openStorage(String node) throws IOException {
+  private CheckedRaftSnapshotStorage openStorage(String node) throws IOException {
     var storage =
-        new CheckedSnapshotStorage(
+        new CheckedRaftSnapshotStorage(
             Files.createDirectories(directory.resolve(node)),
             new Endpoint(node, 1),
             this,

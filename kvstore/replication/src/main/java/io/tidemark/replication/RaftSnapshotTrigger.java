@@ -4,7 +4,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 
 /** Decides from the size of the applied log when a snapshot is due. Used by the apply thread. */
-final class SnapshotTrigger {
+final class RaftSnapshotTrigger {
   /** The replay cost of an entry apart from its data. It makes an idle group truncate its log. */
   private static final int ENTRY_OVERHEAD_BYTES = 1024;
 
@@ -20,7 +20,7 @@ final class SnapshotTrigger {
   private long logBytes;
   private volatile boolean isSaving;
 
-  SnapshotTrigger(long meanThresholdBytes, BooleanSupplier hasLaggingFollower) {
+  RaftSnapshotTrigger(long meanThresholdBytes, BooleanSupplier hasLaggingFollower) {
     this.meanThresholdBytes = meanThresholdBytes;
     this.hasLaggingFollower = hasLaggingFollower;
     startInterval();
