@@ -110,6 +110,10 @@ The first version kept the limits of 50% and 65%, and counted every 10 s. In a t
 memory: the estimate's excess had been part of the margin. The limits are now 45% and 55%, and the interval is 2 s. A count takes 3% of the
 owner's CPU time at 6 million regions.
 
+Ranking tasks by their own counts suspended the oldest of several equal tasks in two test runs: it had received the reports of a series of splits
+before the others. A tolerance would not help, because the regions can double within one flush interval. Tasks with the same ranges now share the
+largest of their counts for the ranking, so age decides between them.
+
 ## What remains
 
 - A subscription still counts as a measured 16 KiB, which omits its list of segments.

@@ -3,7 +3,6 @@ package io.tidemark.coordinator.heap;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.base.Functions;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
@@ -19,6 +18,7 @@ import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskIntent;
 import io.tidemark.metadata.task.TaskRecord;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -97,11 +97,16 @@ public final class HeapBudget {
       Set<IncarnationId> suspendedTasks) {
     Map<TaskRecord, Long> bytesByTask =
         Maps.toMap(registry.tasks(), task -> countTaskBytes(task, countedBytes, suspendedTasks));
+    // Tasks with the same ranges are equally large. Their counts differ only while one of them has
+    // not yet received the reports of recent splits.
+    Map<KeyRanges, Long> bytesByRanges = new HashMap<>();
+    bytesByTask.forEach(
+        (task, bytes) -> bytesByRanges.merge(task.spec().ranges(), bytes, Math::max));
     Comparator<TaskRecord> preference =
         Comparator.comparing((TaskRecord task) -> !task.isLive())
             .thenComparing(task -> task.intent() != TaskIntent.RUN)
             .thenComparing(task -> suspendedTasks.contains(task.getIncarnation()))
-            .thenComparing(Functions.forMap(bytesByTask));
+            .thenComparing(task -> requireNonNull(bytesByRanges.get(task.spec().ranges())));
     Set<IncarnationId> selectedTasks = new HashSet<>();
     long usedBytes = 0;
     for (TaskRecord task : ImmutableList.sortedCopyOf(preference, registry.tasks())) {

@@ -61,8 +61,21 @@ class HeapBudgetTest {
   }
 
   @Test
-  void countedBytesOverrideTheSampleInBothDirections() {
+  void suspendsTheNewestOfEqualTasksAlthoughItsCountLags() {
     RegistryState registry = createRegistry(nCopies(2, KeyRanges.ALL));
+    var newestTask = new IncarnationId("task-1");
+    Map<IncarnationId, Long> counts =
+        Map.of(new IncarnationId("task-0"), 2L << 30, newestTask, 1L << 30);
+
+    assertThat(createBudget(3, 1000, 10).selectSuspendedTasks(registry, counts, Set.of()))
+        .containsExactly(newestTask);
+  }
+
+  @Test
+  void countedBytesOverrideTheSampleInBothDirections() {
+    // Both tasks contain every sampled region.
+    RegistryState registry =
+        createRegistry(List.of(KeyRanges.ALL, KeyRanges.of(KeyRange.ofUtf8("", "9"))));
     var firstTask = new IncarnationId("task-0");
     var secondTask = new IncarnationId("task-1");
     Map<IncarnationId, Long> smallCounts = Map.of(firstTask, 1L << 30, secondTask, 1L << 30);
