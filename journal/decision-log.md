@@ -36,6 +36,19 @@ cannot be stored, and `backup.stored_locks=false` uses them for everything.
   has stored locks. Otherwise damage elsewhere would fail reads that used to succeed.
 - **The second pass of a proof reads only footers.** It could have used a report whose lock frame was damaged, so it skips those.
 
+## The model
+The design was first modelled with locks that never expire. Expiry changes what a read joins and what compaction may drop, so
+`stored-locks.pml` models the protocol as built. It holds for five timestamps, in 702,195 states. Each of these changes gives a wrong restore:
+
+- A late record gates only until its commit timestamp.
+- An open lock is not stored again when it expires.
+- A lock exactly at the watermark is not stored.
+- The primary may commit at or below its group's closed timestamp.
+- Coverage omits the primary's key.
+- Compaction drops unexpired locks, or does not join them.
+
+The first two are the clauses that expiry adds. The model was written after the code, and found no defect in it.
+
 ## Costs
 A read checks the checksum of every lock and decision frame, and decodes only those near T. To count a joined record and its late
 record once, it keeps 8 bytes for each record of the last 15 s: 48 MB at 400,000 writes a second, by arithmetic.
