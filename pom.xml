@@ -27,6 +27,7 @@
     <module>backup/sidecar</module>
     <module>backup/coordinator</module>
     <module>backup/restore</module>
+    <module>backup/compactor</module>
     <module>kvstore/protocol</module>
     <module>kvstore/client</module>
     <module>kvstore/replication</module>

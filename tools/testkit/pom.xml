@@ -19,7 +19,7 @@
     </dependency>
     <dependency>
       <groupId>io.tidemark</groupId>
-      <artifactId>tidemark-restore</artifactId>
+      <artifactId>tidemark-compactor</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

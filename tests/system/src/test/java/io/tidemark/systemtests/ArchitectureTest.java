@@ -30,7 +30,8 @@ class ArchitectureTest {
   static final ArchRule BACKUP_IS_INDEPENDENT_OF_STORE =
       noClasses()
           .that()
-          .resideInAnyPackage("io.tidemark.(coverage|archive|agent|sidecar|coordinator|restore)..")
+          .resideInAnyPackage(
+              "io.tidemark.(coverage|archive|agent|sidecar|coordinator|restore|compactor)..")
           .should()
           .dependOnClassesThat()
           .resideInAnyPackage("io.tidemark.(store|node|replication|placement)..");
@@ -40,7 +41,7 @@ class ArchitectureTest {
       noClasses()
           .that()
           .resideInAnyPackage(
-              "io.tidemark.(coverage|archive|agent|sidecar|coordinator|restore)..",
+              "io.tidemark.(coverage|archive|agent|sidecar|coordinator|restore|compactor)..",
               "io.tidemark.metadata.(task|timeline)..")
           .should()
           .callMethod(ClusterConfig.class, "store")

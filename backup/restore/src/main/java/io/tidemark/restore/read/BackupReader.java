@@ -60,7 +60,7 @@ public final class BackupReader {
         Math.max(MIN_SLICE_BYTES, resources.memoryBytes() * SLICE_BYTES_PER_MEMORY_BYTE));
   }
 
-  BackupReader(Backup backup, SortResources resources, long sliceBytes) {
+  public BackupReader(Backup backup, SortResources resources, long sliceBytes) {
     this.backup = backup;
     this.sliceBytes = sliceBytes;
     this.resources = resources;

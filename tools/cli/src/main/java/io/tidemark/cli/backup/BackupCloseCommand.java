@@ -10,7 +10,7 @@ import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.restore.catalog.BackupCatalog;
-import io.tidemark.restore.maintenance.IncarnationEnd;
+import io.tidemark.restore.window.IncarnationEnd;
 import io.tidemark.runtime.text.Durations;
 import io.tidemark.runtime.text.JsonTimestamp;
 import java.time.Duration;

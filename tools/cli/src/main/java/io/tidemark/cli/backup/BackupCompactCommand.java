@@ -2,8 +2,8 @@ package io.tidemark.cli.backup;
 
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.compactor.BackupMaintainer;
 import io.tidemark.restore.catalog.Backup;
-import io.tidemark.restore.maintenance.BackupMaintainer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

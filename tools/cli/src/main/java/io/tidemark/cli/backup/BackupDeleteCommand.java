@@ -7,7 +7,7 @@ import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.restore.catalog.Usage;
-import io.tidemark.restore.maintenance.IncarnationEnd;
+import io.tidemark.restore.window.IncarnationEnd;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -3,8 +3,8 @@ package io.tidemark.cli.backup;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.cli.command.BaseCommand;
+import io.tidemark.compactor.BackupMaintainer;
 import io.tidemark.restore.catalog.Backup;
-import io.tidemark.restore.maintenance.BackupMaintainer;
 import java.util.function.UnaryOperator;
 import picocli.CommandLine.Mixin;
 

@@ -1,9 +1,9 @@
 package io.tidemark.cli.backup;
 
 import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.restore.maintenance.BackupCopier;
-import io.tidemark.restore.maintenance.BackupMaintainer;
-import io.tidemark.restore.maintenance.MaintenanceSchedule;
+import io.tidemark.compactor.BackupCopier;
+import io.tidemark.compactor.BackupMaintainer;
+import io.tidemark.compactor.MaintenanceSchedule;
 import io.tidemark.runtime.config.MaintenanceConfig;
 import java.time.Duration;
 import java.time.InstantSource;

@@ -1,6 +1,6 @@
 package io.tidemark.cli.server;
 
-import io.tidemark.restore.maintenance.CompactorServer;
+import io.tidemark.compactor.CompactorServer;
 import io.tidemark.runtime.ServerContext;
 import picocli.CommandLine.Command;
 

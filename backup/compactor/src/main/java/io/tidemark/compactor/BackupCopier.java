@@ -1,0 +1,244 @@
+package io.tidemark.compactor;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.CheckpointCodec;
+import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.proto.CompactedLogEntry;
+import io.tidemark.archive.proto.Window;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.StoredObject;
+import io.tidemark.archive.window.StoredWindow;
+import io.tidemark.archive.window.VerificationPosition;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.Usage;
+import io.tidemark.restore.scan.ScanTotals;
+import io.tidemark.restore.sort.SortResources;
+import io.tidemark.restore.verify.BackupVerifier;
+import io.tidemark.restore.verify.VerificationRequest;
+import io.tidemark.restore.window.BackupWrites;
+import io.tidemark.restore.window.Pins;
+import io.tidemark.restore.window.WindowTransitions;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * Keeps a second copy of a backup, which is restorable to its own checkpoint at every moment.
+ *
+ * <p>A round reads the source's window and checkpoint, copies the objects that they need, and
+ * verifies those in the destination. Then it writes the window and last the checkpoint: the earlier
+ * window may need segments that the source has deleted, but the later one serves both checkpoints.
+ * All progress is in the destination, so any number of rounds may be killed or run concurrently.
+ *
+ * @param retention replaces the copy's retention, which starts as that of the task
+ */
+public record BackupCopier(
+    ObjectStore destination,
+    Optional<Duration> retention,
+    MaintenanceSchedule schedule,
+    SortResources resources) {
+  /** The copy after a round, and what the round has uploaded. */
+  public record Result(Backup copy, Usage copied) {}
+
+  private static final byte[] MARKER_CONTENT =
+      "{\"format_version\":1}".getBytes(StandardCharsets.UTF_8);
+
+  /** Runs one round. Throws {@link UnavailableException} if a concurrent round has overtaken it. */
+  public Result copyBackup(ObjectStore sourceStore, BackupLayout layout, Encryption encryption) {
+    var copied = new AtomicReference<>(new Usage(0, 0));
+    Backup copy = copyIncarnation(sourceStore, layout, encryption, copied);
+    return new Result(copy, requireNonNull(copied.get()));
+  }
+
+  private Backup copyIncarnation(
+      ObjectStore sourceStore,
+      BackupLayout layout,
+      Encryption encryption,
+      AtomicReference<Usage> copied) {
+    // Read before the source, so that a lower checkpoint there is never the effect of a race.
+    StoredObject stored =
+        destination
+            .getObject(layout.getCheckpointName())
+            .orElseGet(() -> createCopy(Backup.open(sourceStore, layout, encryption)));
+    if (!destination.containsObject(layout.getCopyMarkerName())) {
+      throw new InvalidInputException(
+          "the destination holds the original of incarnation %s, not a copy; choose another --destination"
+              .formatted(layout.incarnation()));
+    }
+    return Backup.open(sourceStore, layout, encryption)
+        .readWithCurrentWindow(source -> extendCopy(source, stored, copied));
+  }
+
+  /** Copies the ancestors that {@code child} reads, and pins its base in the parent's copy. */
+  private void copyAncestors(Backup child, AtomicReference<Usage> copied) {
+    Backup parentCopy =
+        new BackupCopier(destination, Optional.empty(), schedule, resources)
+            .copyIncarnation(
+                child.store(), child.openParent().layout(), child.encryption(), copied);
+    Pins.addPin(parentCopy, child.layout().incarnation(), child.getParentLink().restoredTs());
+  }
+
+  /** Applies the copy's retention, and deletes what the copy's own window has replaced. */
+  public void maintainCopy(BackupLayout layout, Encryption encryption) {
+    Backup copy = Backup.open(destination, layout, encryption);
+    // Between a round's two writes, retention could pass the checkpoint.
+    if (copy.getCompactedTs() <= copy.getCheckpointTs()) {
+      var _ =
+          schedule.runDeletionStep(
+              schedule.runThinningStep(MaintenanceSchedule.applyRetention(copy)));
+    }
+  }
+
+  /** Readers report a copy with an unpublished checkpoint as incomplete. */
+  private StoredObject createCopy(Backup source) {
+    BackupLayout layout = source.layout();
+    if (destination.containsObject(layout.getWindowName())) {
+      throw new DamagedObjectException(layout.getCheckpointName(), "is missing in the destination");
+    }
+    destination.putImmutable(layout.getCopyMarkerName(), MARKER_CONTENT);
+    new CheckpointStore(destination, layout).createCheckpoint(source.checkpoint().task());
+    return destination.getObject(layout.getCheckpointName()).orElseThrow();
+  }
+
+  private Backup extendCopy(Backup source, StoredObject stored, AtomicReference<Usage> copied) {
+    BackupLayout layout = source.layout();
+    Checkpoint previous =
+        CheckpointCodec.decodeCheckpoint(layout.getCheckpointName(), stored.content());
+    Checkpoint next = CopyTransitions.advanceCheckpoint(previous, source.checkpoint(), retention);
+    Optional<Window> current = readAlignedWindow(source, previous);
+    Window window =
+        current
+            .map(base -> CopyTransitions.extendWindow(base, source.window()))
+            .orElseGet(() -> CopyTransitions.createWindow(source.window()));
+    CopyTransitions.checkContinuity(window, source.window());
+    if (current.isEmpty() && source.dependsOnParent()) {
+      copyAncestors(source, copied);
+    }
+    Backup staged =
+        new Backup(destination, layout, source.encryption(), next, window).pinWindow(window);
+    var objects = new ObjectCopier(source, staged, copied);
+    if (!current.equals(Optional.of(window))
+        || !next.findCheckpointTs().equals(previous.findCheckpointTs())) {
+      copyObjects(source, staged, objects, current, previous.getFloorTs());
+      publishWindow(staged);
+    }
+    objects.copyRecords();
+    if (!next.equals(previous)) {
+      publishCheckpoint(layout, next, stored.etag());
+    }
+    return BackupWrites.reopenBackup(staged);
+  }
+
+  /**
+   * Reads the copy's window. If a command has compacted the copy up to the middle of one of the
+   * source's logs, it first compacts the rest of that log's times, so that the next one can follow.
+   */
+  private Optional<Window> readAlignedWindow(Backup source, Checkpoint previous) {
+    BackupLayout layout = source.layout();
+    Optional<Window> window =
+        StoredWindow.readWindow(destination, layout).map(StoredWindow::window);
+    if (previous.publication().isEmpty()) {
+      return window;
+    }
+    var copy =
+        new Backup(
+            destination,
+            layout,
+            source.encryption(),
+            previous,
+            window.orElseThrow(
+                () ->
+                    new DamagedObjectException(
+                        layout.getWindowName(),
+                        "is missing in the destination; " + StoredWindow.REPAIR_ADVICE)));
+    return source.window().getCompactedLogsList().stream()
+        .filter(log -> log.getAfterTs() < copy.getCompactedTs())
+        .map(CompactedLogEntry::getUntilTs)
+        .filter(untilTs -> copy.getCompactedTs() < untilTs && untilTs <= copy.getCheckpointTs())
+        .findFirst()
+        .map(untilTs -> schedule.maintainer().compactLog(copy, untilTs).window())
+        .or(() -> window);
+  }
+
+  /** Copies what {@code staged} needs beyond {@code current}, and reads all of it back. */
+  private void copyObjects(
+      Backup source,
+      Backup staged,
+      ObjectCopier objects,
+      Optional<Window> current,
+      long previousCheckpointTs) {
+    long snapshotTs = current.map(WindowTransitions::getNewestSnapshotTs).orElse(0L);
+    long compactedTs = current.map(CopyTransitions::getCompactedTs).orElse(0L);
+    List<CompactedLogEntry> logs = staged.window().getCompactedLogsList();
+    Backup logOwner = staged.getCompactedTs() > compactedTs ? source : staged;
+    // Segments go first, because the source deletes them soonest.
+    objects.copySegments(
+        logs.isEmpty() ? "" : logOwner.readReplayState(logs.getLast()).getLastSegment());
+    staged.window().getSnapshotsList().stream()
+        .filter(snapshot -> snapshot.getSnapshotTs() > snapshotTs)
+        .forEach(objects::copySnapshot);
+    logs.stream().filter(log -> log.getUntilTs() > compactedTs).forEach(objects::copyLog);
+
+    // A new log brings a new replay state, from which the segments after it must be proven again.
+    long provenTs =
+        staged.getCompactedTs() > compactedTs ? staged.getCompactedTs() : previousCheckpointTs;
+    var segments = new VerificationPosition(Long.MAX_VALUE, provenTs, "", 0);
+    try {
+      verifyCopy(staged, segments, staged.getCheckpointTs());
+    } catch (DamagedBackupException _) {
+      // An upload can land under a name that compaction has passed.
+      objects.copySegments("");
+      verifyCopy(staged, segments, staged.getCheckpointTs());
+    }
+    verifyCopy(
+        staged,
+        new VerificationPosition(snapshotTs, compactedTs, "", 0),
+        Math.max(staged.getEarliestTs(), staged.getCompactedTs()));
+  }
+
+  private void verifyCopy(Backup staged, VerificationPosition position, long toTs) {
+    try {
+      new BackupVerifier(VerificationRequest.FULL.withToTs(toTs), resources)
+          .verifyBackup(staged, position, ScanTotals.EMPTY, _ -> {});
+    } catch (DamagedBackupException e) {
+      throw new DamagedBackupException(
+          "the copy keeps its checkpoint, because the copied objects do not prove %s: %s"
+              .formatted(Timestamps.format(toTs), e.getMessage()),
+          e);
+    }
+  }
+
+  /** The copy's maintenance may have changed the window during the round. */
+  private void publishWindow(Backup staged) {
+    Optional<StoredWindow> stored = StoredWindow.readWindow(destination, staged.layout());
+    Optional<Window> current = stored.map(StoredWindow::window);
+    Window next =
+        current
+            .map(window -> CopyTransitions.extendWindow(window, staged.window()))
+            .orElse(staged.window());
+    if (CopyTransitions.getCompactedTs(next) < staged.getCompactedTs()) {
+      throw new UnavailableException("the copy's window was changed concurrently");
+    }
+    if (!current.equals(Optional.of(next))) {
+      BackupWrites.writeWindow(staged, next, stored.map(StoredWindow::etag));
+    }
+  }
+
+  private void publishCheckpoint(BackupLayout layout, Checkpoint next, String expectedEtag) {
+    String name = layout.getCheckpointName();
+    BackupWrites.checkAccepted(
+        name,
+        destination.replaceObject(name, CheckpointCodec.encodeCheckpoint(next), expectedEtag));
+  }
+}

@@ -1,0 +1,252 @@
+package io.tidemark.compactor;
+
+import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Timestamps;
+import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.proto.Retirement;
+import io.tidemark.archive.proto.SnapshotEntry;
+import io.tidemark.archive.proto.Window;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.StoredDirectory;
+import io.tidemark.restore.catalog.Usage;
+import io.tidemark.restore.sort.SortResources;
+import io.tidemark.restore.window.BackupWrites;
+import io.tidemark.restore.window.Pins;
+import io.tidemark.restore.window.WindowTransitions;
+import io.tidemark.runtime.config.MaintenanceConfig;
+import io.tidemark.runtime.text.Durations;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/**
+ * The maintenance operations, which an operator or the {@link MaintenanceSchedule} requests. Each
+ * method that changes the window returns the resulting backup. Thread-safe.
+ */
+public final class BackupMaintainer {
+  /**
+   * What a truncation would do.
+   *
+   * @param earliestTs the earliest restorable time afterward
+   * @param buildsSnapshot whether it first has to build a snapshot at that time
+   * @param retiredSnapshotCount the number of snapshots that it retires
+   * @param retiredUntilTs the time up to which it retires the log
+   */
+  public record TruncationPlan(
+      long earliestTs, boolean buildsSnapshot, int retiredSnapshotCount, long retiredUntilTs) {}
+
+  private final MaintenanceConfig config;
+  private final InstantSource clock;
+  private final LogCompactor compactor;
+  private final FileOperations operations;
+
+  /**
+   * Creates a maintainer whose operations each buffer output files in up to a quarter of the heap.
+   */
+  public BackupMaintainer(MaintenanceConfig config, SortResources resources) {
+    this(config, resources, Runtime.getRuntime().maxMemory() / 4, InstantSource.system());
+  }
+
+  BackupMaintainer(
+      MaintenanceConfig config,
+      SortResources resources,
+      long fileBufferBytes,
+      InstantSource clock) {
+    this(config, new StoredFileOperations(resources, fileBufferBytes), clock);
+  }
+
+  public BackupMaintainer(
+      MaintenanceConfig config, FileOperations operations, InstantSource clock) {
+    this.config = config;
+    this.clock = clock;
+    this.operations = operations;
+    compactor = new LogCompactor(operations, config.compactionInterval());
+  }
+
+  /** Compacts the log up to the checkpoint of {@code backup}. */
+  public Backup compactLog(Backup backup) {
+    return compactLog(backup, backup.getCheckpointTs());
+  }
+
+  Backup compactLog(Backup backup, long untilTs) {
+    return compactor.compactLog(backup, untilTs);
+  }
+
+  /** Adds a snapshot at the compacted time, unless there is one. */
+  public Backup addSnapshot(Backup backup) {
+    return addSnapshot(backup, backup.getCompactedTs());
+  }
+
+  Backup addSnapshot(Backup backup, long snapshotTs) {
+    return SnapshotBuilder.addSnapshot(backup, snapshotTs, operations);
+  }
+
+  /**
+   * Describes the truncation of the times before {@code beforeTs}, without I/O.
+   *
+   * @throws InvalidInputException if it would pass the checkpoint or cut into the task's retention
+   */
+  public TruncationPlan planTruncation(Backup backup, long beforeTs) {
+    long earliestTs = Math.max(beforeTs, backup.getEarliestTs());
+    backup.checkTimestamp(earliestTs);
+    checkRetention(backup, beforeTs, "this machine's clock", clock);
+    WindowTransitions.checkUnpinned(backup.window().getPinsList(), beforeTs);
+    boolean buildsSnapshot =
+        beforeTs == earliestTs && beforeTs > WindowTransitions.getNewestSnapshotTs(backup.window());
+    long baseTs = buildsSnapshot ? earliestTs : backup.findSnapshot(earliestTs).getSnapshotTs();
+    long retiredCount =
+        backup.window().getSnapshotsList().stream()
+            .filter(snapshot -> snapshot.getSnapshotTs() < baseTs)
+            .count();
+    return new TruncationPlan(earliestTs, buildsSnapshot, (int) retiredCount, baseTs);
+  }
+
+  /**
+   * Carries out {@link #planTruncation}, if the storage's clock agrees that the retention allows
+   * it. {@link #collectGarbage} later deletes what it retires.
+   */
+  public Backup truncateWindow(Backup backup, long beforeTs) {
+    TruncationPlan plan = planTruncation(backup, beforeTs);
+    checkRetention(backup, beforeTs, "the storage's clock", () -> StorageClock.readTime(backup));
+    Backup prepared =
+        plan.buildsSnapshot()
+            ? addSnapshot(compactor.compactLog(backup, beforeTs), beforeTs)
+            : backup;
+    return raiseEarliestTs(prepared, plan.earliestTs());
+  }
+
+  /** Retires abandoned uploads, and deletes surplus objects and those past their grace period. */
+  @CanIgnoreReturnValue
+  public Usage collectGarbage(Backup backup) {
+    Usage retired =
+        deleteExpiredObjects(startGracePeriods(retireAbandonedDirectories(backup)), _ -> true);
+    Pins.releasePin(backup.store(), backup.checkpoint().task());
+    return retired.plus(deleteSurplusObjects(BackupWrites.reopenBackup(backup), Long.MIN_VALUE));
+  }
+
+  /** Throws, without changing anything, unless this process may delete objects of the backup. */
+  public static void checkDeleteAccess(Backup backup) {
+    backup.store().deleteObjects(List.of(backup.layout().generateProbeName()));
+  }
+
+  /** Adds one compacted log, normally of one compaction interval. */
+  Backup compactNextSpan(Backup backup) {
+    return compactor.compactNextSpan(backup, backup.getCheckpointTs());
+  }
+
+  static Backup raiseEarliestTs(Backup backup, long earliestTs) {
+    return BackupWrites.updateWindow(
+        backup, window -> WindowTransitions.raiseEarliestTs(window, earliestTs));
+  }
+
+  /**
+   * Retires the snapshots that {@code policy} finds redundant. Readers stop using them at once, so
+   * it first reads every byte of what then serves their times.
+   */
+  Backup thinSnapshots(Backup backup, SnapshotPolicy policy) {
+    if (backup.window().getSnapshotsCount() < 3) {
+      return backup;
+    }
+    return WindowSizes.recordSizes(backup, Long.MIN_VALUE)
+        .readWithCurrentWindow(
+            current -> {
+              List<SnapshotEntry> redundant = policy.listRedundantSnapshots(current.window());
+              if (redundant.isEmpty()) {
+                return current;
+              }
+              UnaryOperator<Window> transition =
+                  window ->
+                      WindowTransitions.thinSnapshots(
+                          window, policy::listRedundantSnapshots, redundant);
+              var check =
+                  new ReplacementCheck(
+                      current.withWindow(transition.apply(current.window())), operations);
+              redundant.forEach(snapshot -> check.checkState(snapshot.getSnapshotTs()));
+              return BackupWrites.updateWindow(current, transition);
+            });
+  }
+
+  /** Retires the logs and snapshots that a concurrent or interrupted run has left behind. */
+  static Backup retireAbandonedDirectories(Backup backup) {
+    return backup.readWithCurrentWindow(
+        current -> {
+          List<StoredDirectory> directories = StoredDirectory.listDirectories(current);
+          Set<String> names = Set.copyOf(Lists.transform(directories, StoredDirectory::name));
+          for (String name : WindowTransitions.listNamedDirectories(current.window())) {
+            if (!names.contains(name)) {
+              throw new DamagedObjectException(name, "is missing");
+            }
+          }
+          return BackupWrites.updateWindow(
+              current, window -> WindowTransitions.retireAbandonedDirectories(window, directories));
+        });
+  }
+
+  Backup startGracePeriods(Backup backup) {
+    return BackupWrites.updateWindow(
+        backup, window -> WindowTransitions.startGracePeriods(window, clock.instant()));
+  }
+
+  List<Retirement> listExpiredRetirements(Backup backup) {
+    return WindowTransitions.listExpiredRetirements(
+        backup.window(), clock.instant(), config.gracePeriod());
+  }
+
+  /**
+   * Deletes the objects of the expired retirements that {@code isSelected} accepts. A retirement
+   * stays in the window until its objects are gone, so an interrupted run resumes.
+   */
+  @CanIgnoreReturnValue
+  Usage deleteExpiredObjects(Backup backup, Predicate<Retirement> isSelected) {
+    // A concurrent run may delete a manifest that this one reads.
+    return backup.readWithCurrentWindow(
+        current -> {
+          List<Retirement> expired =
+              listExpiredRetirements(current).stream().filter(isSelected).toList();
+          Usage deleted =
+              new ObjectGarbageCollector(current, operations).deleteRetiredObjects(expired);
+          var _ =
+              BackupWrites.updateWindow(
+                  current,
+                  window -> WindowTransitions.removeRetirements(window, Set.copyOf(expired)));
+          return deleted;
+        });
+  }
+
+  /** Checks each snapshot from {@code fromTs} on, and deletes the objects that it does not use. */
+  @CanIgnoreReturnValue
+  Usage deleteSurplusObjects(Backup backup, long fromTs) {
+    return backup.readWithCurrentWindow(
+        current ->
+            Usage.sumAll(
+                current.window().getSnapshotsList().stream()
+                    .filter(snapshot -> snapshot.getSnapshotTs() >= fromTs)
+                    .map(new ObjectGarbageCollector(current, operations)::deleteSurplusObjects)));
+  }
+
+  private static void checkRetention(
+      Backup backup, long beforeTs, String clockName, InstantSource clock) {
+    Optional<Duration> retention = backup.checkpoint().task().retention();
+    if (retention.isEmpty() || beforeTs <= backup.getEarliestTs()) {
+      return;
+    }
+    Instant now = clock.instant();
+    if (Duration.between(Timestamps.toInstant(beforeTs), now).compareTo(retention.get()) < 0) {
+      throw new InvalidInputException(
+          "cannot truncate before %s: task '%s' has a retention of %s, which by %s keeps every time since %s"
+              .formatted(
+                  Timestamps.format(beforeTs),
+                  backup.layout().task(),
+                  Durations.formatDuration(retention.get()),
+                  clockName,
+                  now.minus(retention.get())));
+    }
+  }
+}

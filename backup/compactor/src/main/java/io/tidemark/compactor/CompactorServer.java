@@ -1,0 +1,175 @@
+package io.tidemark.compactor;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.election.Candidate;
+import io.tidemark.metadata.election.ElectionListener;
+import io.tidemark.metadata.election.Term;
+import io.tidemark.metadata.task.RegistryState;
+import io.tidemark.metadata.task.TaskIntent;
+import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.metadata.topology.Membership;
+import io.tidemark.metadata.zookeeper.DocumentDirectory;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.sort.SortResources;
+import io.tidemark.runtime.ServerContext;
+import io.tidemark.runtime.concurrent.PeriodicTask;
+import io.tidemark.runtime.config.MaintenanceConfig;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Maintains the backup of every registered task. All compactors share the work of a snapshot, and
+ * the elected one compacts logs and deletes objects. The election only avoids duplicate work:
+ * maintenance is safe with any number of concurrent writers.
+ *
+ * <p>Each {@link MaintenanceStep} has a thread, because one that reads or writes a whole snapshot
+ * takes hours.
+ */
+public final class CompactorServer implements ElectionListener {
+  private static final Logger logger = LoggerFactory.getLogger(CompactorServer.class);
+  private static final int POLLS_PER_COMPACTION_INTERVAL = 20;
+
+  private final TaskRegistry registry;
+  private final DocumentDirectory<TaskSpec> maintainedTasks;
+  private final MaintenanceSchedule schedule;
+  private final Duration pollInterval;
+
+  /** Used only by the election thread. */
+  private final List<PeriodicTask> termTasks = new ArrayList<>();
+
+  private CompactorServer(
+      MetadataClient metadata, MaintenanceConfig config, SortResources resources) {
+    registry = TaskRegistry.of(metadata);
+    maintainedTasks = TaskRegistry.of(metadata).getMaintainedTasks();
+    schedule =
+        new MaintenanceSchedule(
+            new BackupMaintainer(config, resources), config, InstantSource.system());
+    pollInterval = config.compactionInterval().dividedBy(POLLS_PER_COMPACTION_INTERVAL);
+  }
+
+  /**
+   * Starts a compactor that sorts in the data directory of {@code context} and keeps no state
+   * there.
+   */
+  public static AutoCloseable start(ServerContext context) {
+    MetadataClient metadata =
+        MetadataClient.connectServer(context.getConfig(), MetadataClient.DEFAULT_SESSION_TIMEOUT);
+    Membership.Registration registration = metadata.registerServer(context, MemberRole.COMPACTOR);
+    var server =
+        new CompactorServer(
+            metadata,
+            context.getConfig().maintenance(),
+            SortResources.forProcess(context.getDataDirectory()));
+    Candidate candidate =
+        metadata.getElection(MemberRole.COMPACTOR).joinElection(context.getName(), server);
+    PeriodicTask snapshotTask =
+        PeriodicTask.start(
+            "build-snapshots",
+            server.pollInterval,
+            () -> server.maintainBackups(MaintenanceStep.SNAPSHOT));
+    return () -> {
+      snapshotTask.close();
+      candidate.close();
+      registration.close();
+      metadata.close();
+    };
+  }
+
+  @Override
+  public void startTerm(Term term) {
+    termTasks.add(PeriodicTask.start("compact-logs", pollInterval, this::compactLogs));
+    termTasks.add(
+        PeriodicTask.start(
+            "delete-segments", pollInterval, () -> maintainBackups(MaintenanceStep.DELETION)));
+    termTasks.add(
+        PeriodicTask.start(
+            "delete-snapshots",
+            pollInterval,
+            () -> maintainBackups(MaintenanceStep.DIRECTORY_DELETION)));
+    termTasks.add(
+        PeriodicTask.start(
+            "thin-snapshots", pollInterval, () -> maintainBackups(MaintenanceStep.THINNING)));
+    termTasks.add(
+        PeriodicTask.start(
+            "verify-backups", pollInterval, () -> maintainBackups(MaintenanceStep.VERIFICATION)));
+    var cleaner = new RemovedTaskCleaner(schedule);
+    termTasks.add(
+        PeriodicTask.start(
+            "clean-up-removed-tasks", pollInterval, () -> cleanUpRemovedTasks(cleaner)));
+  }
+
+  @Override
+  public void endTerm(Term term) {
+    termTasks.forEach(PeriodicTask::close);
+    termTasks.clear();
+    CompactorMetrics.removeTasks(_ -> true);
+  }
+
+  /**
+   * Gives each task one compacted log in turn, so that one task's backlog does not starve another.
+   */
+  private void compactLogs() {
+    List<Backup> backups;
+    do {
+      backups = maintainBackups(MaintenanceStep.LOG);
+      RegistryState state = registry.getCachedState();
+      CompactorMetrics.removeTasks(task -> state.findTask(task).isEmpty());
+    } while (backups.stream().anyMatch(schedule::isCompactionDue));
+  }
+
+  /** Keeps a copy of each task's settings, because the registry forgets a removed task at once. */
+  private void cleanUpRemovedTasks(RemovedTaskCleaner cleaner) {
+    Set<TaskSpec> maintained = Set.copyOf(maintainedTasks.readValues());
+    Set<TaskSpec> registered =
+        Set.copyOf(Lists.transform(registry.readState().tasks(), TaskRecord::spec));
+    for (TaskSpec added : Sets.difference(registered, maintained)) {
+      maintainedTasks.putValue(added.incarnation().value(), added);
+    }
+    for (TaskSpec removed : Sets.difference(maintained, registered)) {
+      if (cleaner.cleanUpTask(removed)) {
+        maintainedTasks.deleteValue(removed.incarnation().value());
+      }
+    }
+  }
+
+  /**
+   * Applies {@code step} to every published backup, and returns the results of those that succeed.
+   */
+  @CanIgnoreReturnValue
+  private List<Backup> maintainBackups(MaintenanceStep step) {
+    return registry.readState().tasks().stream()
+        .filter(task -> task.intent() != TaskIntent.REMOVE)
+        .flatMap(task -> maintainBackup(task.spec(), step).stream())
+        .toList();
+  }
+
+  private Optional<Backup> maintainBackup(TaskSpec spec, MaintenanceStep step) {
+    try {
+      return TaskBackups.runStep(spec, schedule, step);
+    } catch (RuntimeException e) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw e;
+      }
+      CompactorMetrics.FAILURES.inc();
+      logger
+          .atWarn()
+          .setCause(e instanceof TidemarkException ? null : e)
+          .log(
+              "Maintenance of task {} failed and will be retried: {}", spec.name(), e.getMessage());
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package io.tidemark.compactor;
+
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.Timestamps;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.TaskDescriptor;
+import io.tidemark.archive.proto.CompactedLogEntry;
+import io.tidemark.archive.proto.SnapshotEntry;
+import io.tidemark.archive.proto.Window;
+import io.tidemark.restore.window.WindowTransitions;
+import java.time.Duration;
+import java.util.Optional;
+
+/** The pure functions that decide what a copy takes from its source. They only ever add to it. */
+final class CopyTransitions {
+  private CopyTransitions() {}
+
+  /** Returns the first window of a copy: what {@code source} uses, without what it deletes. */
+  static Window createWindow(Window source) {
+    return Window.newBuilder()
+        .setEarliestTs(source.getEarliestTs())
+        .addAllSnapshots(source.getSnapshotsList())
+        .addAllCompactedLogs(source.getCompactedLogsList())
+        .build();
+  }
+
+  /** Appends the logs of {@code source} that continue {@code copy}, and their newer snapshots. */
+  static Window extendWindow(Window copy, Window source) {
+    Window next = copy;
+    for (CompactedLogEntry log : source.getCompactedLogsList()) {
+      if (log.getAfterTs() == getCompactedTs(next)) {
+        next = WindowTransitions.addCompactedLog(next, log);
+      }
+    }
+    for (SnapshotEntry snapshot : source.getSnapshotsList()) {
+      if (snapshot.getSnapshotTs() <= getCompactedTs(next)) {
+        next = WindowTransitions.addSnapshot(next, snapshot);
+      }
+    }
+    return next;
+  }
+
+  /**
+   * Throws {@link DamagedBackupException} if {@code source} has expired what {@code copy} lacks.
+   */
+  static void checkContinuity(Window copy, Window source) {
+    if (source.getCompactedLogsCount() > 0
+        && source.getCompactedLogs(0).getAfterTs() > getCompactedTs(copy)) {
+      throw new DamagedBackupException(
+          "the source no longer has its log from %s to %s, so this copy cannot continue; it stays restorable. Start another copy with a new --destination"
+              .formatted(
+                  Timestamps.format(getCompactedTs(copy)),
+                  Timestamps.format(source.getCompactedLogs(0).getAfterTs())));
+    }
+  }
+
+  static long getCompactedTs(Window window) {
+    return window.getCompactedLogsCount() == 0
+        ? window.getSnapshots(0).getSnapshotTs()
+        : window.getCompactedLogsList().getLast().getUntilTs();
+  }
+
+  /**
+   * Returns the checkpoint that replaces {@code copy}.
+   *
+   * @param retention empty to keep that of the copy
+   * @throws DamagedBackupException if {@code source} is not a later version of the same checkpoint
+   */
+  static Checkpoint advanceCheckpoint(
+      Checkpoint copy, Checkpoint source, Optional<Duration> retention) {
+    TaskDescriptor task = copy.task();
+    if (source.getFloorTs() < copy.getFloorTs()) {
+      throw new DamagedBackupException(
+          "the source's checkpoint %s is lower than the copy's %s; the copy is unchanged"
+              .formatted(
+                  Timestamps.format(source.getFloorTs()), Timestamps.format(copy.getFloorTs())));
+    }
+    if (!source.task().withRetention(task.retention()).equals(task)) {
+      throw new DamagedBackupException(
+          "the source's checkpoint describes %s, but the copy is of %s; the copy is unchanged"
+              .formatted(source.task(), task));
+    }
+    // At the same time only the state changes, so the copy keeps the publication that it verified.
+    Checkpoint published =
+        source.findCheckpointTs().equals(copy.findCheckpointTs()) ? copy : source;
+    Checkpoint newest = source.revision() > copy.revision() ? source : published;
+    return new Checkpoint(
+        task.withRetention(retention.or(task::retention)),
+        newest.revision(),
+        newest.owner(),
+        newest.lifecycle(),
+        published.publication(),
+        published.streams());
+  }
+}

@@ -1,0 +1,130 @@
+package io.tidemark.compactor;
+
+import io.tidemark.api.Timestamps;
+import io.tidemark.archive.format.BlockFileWriter;
+import io.tidemark.archive.proto.CompactedLogEntry;
+import io.tidemark.archive.proto.CompactedManifest;
+import io.tidemark.archive.proto.FileFooter;
+import io.tidemark.archive.proto.FileReference;
+import io.tidemark.archive.proto.ReplayState;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.Usage;
+import io.tidemark.restore.window.BackupWrites;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Rewrites segments as compacted logs: a few large, key-partitioned files that keep every version.
+ */
+final class LogCompactor {
+  private static final Logger logger = LoggerFactory.getLogger(LogCompactor.class);
+  private static final int MAX_INLINE_STATE_BYTES = 16 << 10;
+
+  private final FileOperations operations;
+  private final Duration logSpan;
+
+  /** {@code logSpan} is the time that one compacted log normally covers. */
+  LogCompactor(FileOperations operations, Duration logSpan) {
+    this.operations = operations;
+    this.logSpan = logSpan;
+  }
+
+  /**
+   * Compacts at least up to {@code untilTs}, which is in the window. Returns the resulting backup.
+   */
+  Backup compactLog(Backup backup, long untilTs) {
+
+    Backup current = backup;
+    while (current.getCompactedTs() < untilTs) {
+      current = compactNextSpan(current, untilTs);
+    }
+    return current;
+  }
+
+  /**
+   * Adds one log that ends at or before {@code limitTs}, unless a concurrent run adds one first.
+   */
+  Backup compactNextSpan(Backup backup, long limitTs) {
+    // A concurrent run may delete this run's inputs or outputs.
+    return backup.readWithCurrentWindow(
+        current ->
+            current.getCompactedTs() > backup.getCompactedTs()
+                ? current
+                : addLog(current, limitTs));
+  }
+
+  private Backup addLog(Backup backup, long limitTs) {
+    long afterTs = backup.getCompactedTs();
+    long untilTs = chooseUntilTs(backup, limitTs);
+    String directory = backup.layout().generateCompactedLogDirectory(afterTs, untilTs);
+    var entry =
+        CompactedLogEntry.newBuilder()
+            .setAfterTs(afterTs)
+            .setUntilTs(untilTs)
+            .setManifestName(directory + "manifest");
+    List<FileReference> files = writeLog(backup, entry, directory);
+    logger.info(
+        "Compacted task {} up to {}: {} records in {} files",
+        backup.layout().task(),
+        Timestamps.format(untilTs),
+        files.stream().mapToLong(file -> file.getRecords().getRecordCount()).sum(),
+        files.size());
+    return BackupWrites.addCompactedLog(
+        backup, entry.setSizeBytes(Usage.sumStoredBytes(files)).build());
+  }
+
+  /** Stores the log, records the ID of its manifest in {@code entry}, and returns its files. */
+  private List<FileReference> writeLog(
+      Backup backup, CompactedLogEntry.Builder entry, String directory) {
+    FileOperations.LogContent content =
+        operations.writeLogFiles(backup, entry.getUntilTs(), directory);
+    var manifest =
+        CompactedManifest.newBuilder()
+            .setAfterTs(entry.getAfterTs())
+            .setUntilTs(entry.getUntilTs())
+            .addAllFiles(content.files());
+    addReplayState(backup, manifest, content.replayState(), directory);
+    var footer = FileFooter.newBuilder().setCompactedManifest(manifest);
+    BlockFileWriter writer = BackupWrites.createWriter(backup);
+    FileReference stored =
+        BackupWrites.uploadFile(
+            backup,
+            entry.getManifestName(),
+            manifest.hasReplayStateFile()
+                ? writer.sealFile(footer, BlockFileWriter.EXTENDED_VERSION)
+                : writer.sealFile(footer));
+    entry.setManifestFileId(stored.getFileId());
+    return manifest.getFilesList();
+  }
+
+  /** A large state gets its own object, which only a read past the last log needs. */
+  private static void addReplayState(
+      Backup backup, CompactedManifest.Builder manifest, ReplayState state, String directory) {
+    if (state.getSerializedSize() <= MAX_INLINE_STATE_BYTES
+        || !BackupWrites.permitsExtendedVersion(state)) {
+      manifest.setReplayState(state.toByteString());
+    } else {
+      manifest.setReplayStateFile(
+          BackupWrites.uploadFile(
+              backup,
+              directory + "replay-state",
+              BackupWrites.createWriter(backup)
+                  .sealFile(FileFooter.newBuilder().setReplayState(state.toByteString()))));
+    }
+  }
+
+  /**
+   * The next log covers one span, or all that the proof of the previous one had to read. So the
+   * segments of an outage, which each hold records of many spans, are read twice and not once for
+   * each span.
+   */
+  private long chooseUntilTs(Backup backup, long limitTs) {
+    List<CompactedLogEntry> logs = backup.window().getCompactedLogsList();
+    long spanEndTs = Timestamps.plus(backup.getCompactedTs(), logSpan);
+    return spanEndTs >= limitTs || logs.isEmpty()
+        ? Math.min(spanEndTs, limitTs)
+        : Math.clamp(backup.readReplayState(logs.getLast()).getScannedTs(), spanEndTs, limitTs);
+  }
+}

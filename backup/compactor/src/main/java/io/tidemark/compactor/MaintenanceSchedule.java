@@ -1,0 +1,169 @@
+package io.tidemark.compactor;
+
+import com.google.common.collect.Comparators;
+import com.google.common.primitives.Longs;
+import io.tidemark.api.Timestamps;
+import io.tidemark.archive.proto.CompactedLogEntry;
+import io.tidemark.archive.proto.Retirement;
+import io.tidemark.archive.proto.SnapshotEntry;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.verify.ContinuousVerification;
+import io.tidemark.restore.window.BackupWrites;
+import io.tidemark.restore.window.Pins;
+import io.tidemark.restore.window.WindowTransitions;
+import io.tidemark.runtime.config.MaintenanceConfig;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Decides which operations of a {@link BackupMaintainer} are due, from the state in storage. Each
+ * step returns the resulting backup, and may run concurrently with the others.
+ */
+public record MaintenanceSchedule(
+    BackupMaintainer maintainer, MaintenanceConfig config, InstantSource clock) {
+  /** Returns whether a compaction interval with a publish has passed since the compacted time. */
+  public boolean isCompactionDue(Backup backup) {
+    long dueTs = Timestamps.plus(backup.getCompactedTs(), config.compactionInterval());
+    return backup.getCompactedTs() < backup.getCheckpointTs()
+        && !clock.instant().isBefore(Timestamps.toInstant(dueTs));
+  }
+
+  /** Adds one compacted log if it is due, and then applies the task's retention. */
+  public Backup runLogStep(Backup backup) {
+    return applyRetention(isCompactionDue(backup) ? maintainer.compactNextSpan(backup) : backup);
+  }
+
+  /** Deletes the segments whose grace period has ended, and retires abandoned uploads. */
+  public Backup runSegmentDeletionStep(Backup backup) {
+    return BackupMaintainer.retireAbandonedDirectories(
+        deleteExpiredObjects(backup, Retirement::hasSegmentsUntilTs));
+  }
+
+  /**
+   * Deletes the snapshots and logs whose grace period has ended. It can take hours, because it
+   * reads the snapshot that replaces them.
+   */
+  public Backup runDirectoryDeletionStep(Backup backup) {
+    Backup current = deleteExpiredObjects(backup, Retirement::hasDirectory);
+    if (!current.dependsOnParent()) {
+      Pins.releasePin(current.store(), current.checkpoint().task());
+    }
+    return current;
+  }
+
+  /** Runs both kinds of deletion. */
+  Backup runDeletionStep(Backup backup) {
+    return runSegmentDeletionStep(runDirectoryDeletionStep(backup));
+  }
+
+  /** Retires the snapshots that are redundant. */
+  public Backup runThinningStep(Backup backup) {
+    return maintainer.thinSnapshots(backup, createPolicy(backup));
+  }
+
+  /** Reads the objects that are new, and once in each snapshot interval lists all of them. */
+  Backup runVerificationStep(Backup backup) {
+    new ContinuousVerification(backup, clock.instant()).verifyBackup(config.snapshotInterval());
+    return backup;
+  }
+
+  private Backup deleteExpiredObjects(Backup backup, Predicate<Retirement> isSelected) {
+    Backup current = maintainer.startGracePeriods(backup);
+    if (maintainer.listExpiredRetirements(current).stream().noneMatch(isSelected)) {
+      return current;
+    }
+    maintainer.deleteExpiredObjects(current, isSelected);
+    return BackupWrites.reopenBackup(current);
+  }
+
+  /** Adds a snapshot if one is due, and deletes the objects that it does not use. */
+  public Backup runSnapshotStep(Backup backup) {
+    if (backup.window().getCompactedLogsCount() == 0) {
+      return backup;
+    }
+    Backup sized =
+        WindowSizes.recordSizes(backup, WindowTransitions.getNewestSnapshotTs(backup.window()));
+    Backup current =
+        findDueSnapshotTs(sized)
+            .map(snapshotTs -> maintainer.addSnapshot(sized, snapshotTs))
+            .orElse(sized);
+    // The parts of the newest snapshot are deleted last, so a failed cleanup is repeated.
+    long newestTs = WindowTransitions.getNewestSnapshotTs(current.window());
+    if (backup
+        .store()
+        .listObjects(backup.layout().getSnapshotPartDirectory(newestTs))
+        .anyMatch(object -> backup.layout().isSnapshotObjectName(newestTs, object.name()))) {
+      List<SnapshotEntry> snapshots = current.window().getSnapshotsList();
+      // A slow builder can have added objects to the previous snapshot after its cleanup.
+      maintainer.deleteSurplusObjects(
+          current, snapshots.get(Math.max(0, snapshots.size() - 2)).getSnapshotTs());
+    }
+    return current;
+  }
+
+  private Optional<Long> findDueSnapshotTs(Backup backup) {
+    NavigableSet<Long> dueTimes = createPolicy(backup).listDueTimes(backup.window());
+    if (dueTimes.isEmpty()) {
+      return Optional.empty();
+    }
+    // An interrupted build resumes even if a later time has become due, or it might never finish.
+    return backup.store().listDirectories(backup.layout().getSnapshotRootDirectory()).stream()
+        .map(Longs::tryParse)
+        .filter(Objects::nonNull)
+        .filter(startedTs -> dueTimes.first() <= startedTs && startedTs <= dueTimes.last())
+        .max(Long::compare)
+        .or(() -> Optional.of(dueTimes.last()));
+  }
+
+  private SnapshotPolicy createPolicy(Backup backup) {
+    // Retention can free storage only up to a snapshot.
+    return new SnapshotPolicy(
+        Comparators.min(
+            config.snapshotInterval(), findRetention(backup).orElse(config.snapshotInterval())));
+  }
+
+  /**
+   * Gives up a time only if two independent clocks have each measured the retention since then: the
+   * timestamps up to the compacted time, and the storage's modification times from the log that
+   * holds that time to the newest log. So neither a stalled task nor a jump of one clock, in either
+   * direction, shortens the window.
+   */
+  static Backup applyRetention(Backup backup) {
+    Optional<Duration> retention = findRetention(backup);
+    if (retention.isEmpty()
+        || retention.get().compareTo(measureCompactedLog(backup, backup.getEarliestTs())) > 0) {
+      return backup;
+    }
+    long limitTs = Timestamps.minus(backup.getCompactedTs(), retention.get());
+    long agedTs = backup.readWithCurrentWindow(current -> findAgedTs(current, retention.get()));
+    return BackupMaintainer.raiseEarliestTs(backup, Math.min(limitTs, agedTs));
+  }
+
+  /** Returns the time up to which the logs have been in storage for {@code retention}. */
+  private static long findAgedTs(Backup backup, Duration retention) {
+    List<CompactedLogEntry> logs = backup.window().getCompactedLogsList();
+    Function<CompactedLogEntry, Instant> readWriteTime =
+        log -> StorageClock.readWriteTime(backup.store(), log.getManifestName());
+    Instant limitTime = readWriteTime.apply(logs.getLast()).minus(retention);
+    return logs.stream()
+        .filter(log -> log.getUntilTs() > backup.getEarliestTs())
+        .takeWhile(log -> !readWriteTime.apply(log).isAfter(limitTime))
+        .map(CompactedLogEntry::getUntilTs)
+        .reduce(backup.getEarliestTs(), Math::max);
+  }
+
+  private static Duration measureCompactedLog(Backup backup, long afterTs) {
+    return Duration.ofMillis(Timestamps.toMillis(backup.getCompactedTs() - afterTs));
+  }
+
+  private static Optional<Duration> findRetention(Backup backup) {
+    return backup.checkpoint().task().retention();
+  }
+}

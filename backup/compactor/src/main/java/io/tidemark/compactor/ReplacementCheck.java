@@ -1,0 +1,89 @@
+package io.tidemark.compactor;
+
+import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.proto.CompactedLogEntry;
+import io.tidemark.archive.proto.CompactedManifest;
+import io.tidemark.archive.proto.FileReference;
+import io.tidemark.archive.proto.SnapshotEntry;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.Inventory;
+import io.tidemark.restore.catalog.StoredDirectory;
+import java.util.HashSet;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * Reads every byte of the snapshots and logs that replace other objects, before those are deleted.
+ * Each method throws {@link DamagedObjectException} on damage, and skips what this instance has
+ * read already. Not thread-safe.
+ */
+final class ReplacementCheck {
+  private static final int PARALLEL_FILE_READS = 16;
+
+  private final Backup backup;
+  private final FileOperations operations;
+  private final NavigableMap<Long, CompactedLogEntry> logsByUntilTs = new TreeMap<>();
+  private final Set<String> checkedManifests = new HashSet<>();
+
+  ReplacementCheck(Backup backup, FileOperations operations) {
+    this.operations = operations;
+    this.backup = backup;
+    backup.window().getCompactedLogsList().forEach(log -> logsByUntilTs.put(log.getUntilTs(), log));
+  }
+
+  /** Checks what serves the times of {@code retired}, or the next ones if those are given up. */
+  void checkReplacements(StoredDirectory retired) {
+    SnapshotEntry oldest = backup.window().getSnapshots(0);
+    if (retired.afterTs() < oldest.getSnapshotTs()) {
+      checkSnapshot(oldest);
+    } else if (retired.kind() == StoredDirectory.Kind.SNAPSHOT) {
+      checkState(retired.afterTs());
+    }
+    if (retired.kind() == StoredDirectory.Kind.COMPACTED_LOG) {
+      checkLogs(retired.afterTs(), retired.untilTs());
+    }
+  }
+
+  /** Checks the snapshot and the logs that a restore to {@code timestamp} reads. */
+  void checkState(long timestamp) {
+    SnapshotEntry base = backup.findSnapshot(timestamp);
+    checkSnapshot(base);
+    checkLogs(base.getSnapshotTs(), timestamp);
+  }
+
+  /** Checks the logs that can hold a version with {@code afterTs < commitTs <= untilTs}. */
+  void checkLogs(long afterTs, long untilTs) {
+    for (CompactedLogEntry log : logsByUntilTs.tailMap(afterTs, false).values()) {
+      if (log.getAfterTs() >= untilTs) {
+        return;
+      }
+      if (checkedManifests.add(log.getManifestName())) {
+        Inventory.checkLog(backup, log);
+        CompactedManifest manifest = backup.readCompactedManifest(log);
+        readFiles(manifest.getFilesList().stream());
+        if (manifest.hasReplayStateFile()) {
+          var _ = backup.openFile(manifest.getReplayStateFile());
+        }
+      }
+    }
+  }
+
+  private void checkSnapshot(SnapshotEntry snapshot) {
+    if (checkedManifests.add(snapshot.getManifestName())) {
+      Inventory.checkSnapshot(backup, snapshot);
+      readFiles(backup.readSnapshotManifest(snapshot).streamFiles());
+    }
+  }
+
+  private void readFiles(Stream<FileReference> files) {
+    files.gather(Gatherers.mapConcurrent(PARALLEL_FILE_READS, this::readFile)).forEach(_ -> {});
+  }
+
+  private FileReference readFile(FileReference file) {
+    operations.checkFile(backup, file);
+    return file;
+  }
+}

@@ -1,0 +1,77 @@
+package io.tidemark.compactor;
+
+import io.tidemark.api.KeyRange;
+import io.tidemark.archive.format.BlockFileReader;
+import io.tidemark.archive.format.BlockFileWriter;
+import io.tidemark.archive.format.SealedFile;
+import io.tidemark.archive.proto.CompactedFooter;
+import io.tidemark.archive.proto.FileFooter;
+import io.tidemark.archive.proto.FileReference;
+import io.tidemark.archive.proto.ReplayState;
+import io.tidemark.archive.proto.SnapshotEntry;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.read.BackupReader;
+import io.tidemark.restore.sort.RecordCursor;
+import io.tidemark.restore.sort.SortResources;
+import java.util.UUID;
+
+/** Reads and writes the files in a backup's storage. */
+final class StoredFileOperations implements FileOperations {
+  /** About 4 MiB. */
+  private static final int BLOCKS_PER_REQUEST = 64;
+
+  private record CompactedFileKind(String directory) implements SortedFileWriter.FileKind {
+    @Override
+    public boolean advanceCursor(RecordCursor cursor) {
+      return cursor.advanceRecord();
+    }
+
+    @Override
+    public SealedFile sealFile(BlockFileWriter writer, KeyRange range) {
+      return writer.sealFile(
+          FileFooter.newBuilder().setCompacted(CompactedFooter.getDefaultInstance()));
+    }
+
+    @Override
+    public String generateName() {
+      return directory + UUID.randomUUID() + ".compacted";
+    }
+  }
+
+  private final SortResources resources;
+  private final SortedFileWriter fileWriter;
+  private final SnapshotBuilder snapshotBuilder;
+
+  /** Each operation buffers its output files in up to {@code fileBufferBytes} of heap. */
+  StoredFileOperations(SortResources resources, long fileBufferBytes) {
+    this.resources = resources;
+    fileWriter = new SortedFileWriter(fileBufferBytes, resources.threadCount());
+    snapshotBuilder = new SnapshotBuilder(resources, fileWriter);
+  }
+
+  @Override
+  public LogContent writeLogFiles(Backup backup, long untilTs, String directory) {
+    try (var runs =
+        new SortedRunUploader(backup, resources, fileWriter, new CompactedFileKind(directory))) {
+      ReplayState state =
+          new BackupReader(backup, resources).scanUncompactedLog(untilTs, runs::addSequence);
+      return new LogContent(runs.finishUpload(), state);
+    }
+  }
+
+  @Override
+  public SnapshotEntry writeSnapshot(Backup backup, long snapshotTs) {
+    return snapshotBuilder.writeSnapshot(backup, snapshotTs);
+  }
+
+  @Override
+  public void checkFile(Backup backup, FileReference file) {
+    BlockFileReader reader = backup.openFile(file);
+    int blockCount = reader.getFooter().getBlocksCount();
+    for (int index = 0; index < blockCount; index += BLOCKS_PER_REQUEST) {
+      reader
+          .readBlocks(index, Math.min(blockCount, index + BLOCKS_PER_REQUEST))
+          .forEachRemaining(_ -> {});
+    }
+  }
+}

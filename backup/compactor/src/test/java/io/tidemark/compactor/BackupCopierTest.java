@@ -1,0 +1,296 @@
+package io.tidemark.compactor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.Keysets;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectSummary;
+import io.tidemark.archive.storage.WriteResult;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.BackupCatalog;
+import io.tidemark.restore.sort.SortResources;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** Compares a copy with the history of its source, under kills, compaction and damage. */
+class BackupCopierTest extends MaintenanceFixture {
+  private static final class ProcessKilledException extends RuntimeException {}
+
+  private InMemoryObjectStore destination = new InMemoryObjectStore();
+  private Encryption encryption = Encryption.NONE;
+
+  @Test
+  void killAfterAnyWriteLeavesAnExactCopyThatARerunCompletes() {
+    var remainingWrites = new AtomicInteger();
+    int killIndex = 0;
+    do {
+      destination = new InMemoryObjectStore();
+      source = new AgentWrittenBackup(new InMemoryObjectStore(), encryption, Optional.empty());
+      remainingWrites.set(killIndex++);
+      ObjectStore faulty =
+          Reflection.newProxy(
+              ObjectStore.class,
+              (_, method, arguments) -> {
+                if ((method.getReturnType() == WriteResult.class
+                        || method.getName().equals("putImmutable"))
+                    && remainingWrites.getAndDecrement() <= 0) {
+                  throw new ProcessKilledException();
+                }
+                return method.invoke(destination, arguments);
+              });
+      try {
+        for (int round = 0; round < 2; round++) {
+          // The source deletes segments that the copy has never seen.
+          source.runWorkload(3, 2);
+          compactWithSnapshot();
+          source.runWorkload(2, 2);
+          var _ = copyBackup(source.store, faulty, Optional.empty());
+        }
+      } catch (ProcessKilledException _) {
+        if (isCopyPublished()) {
+          source.assertWindowIsExact(openCopy());
+        }
+      }
+      assertCopyCatchesUp();
+    } while (remainingWrites.get() < 0);
+    assertThat(killIndex).isGreaterThan(15);
+  }
+
+  @Test
+  void compactionAtAnyReadOfTheSourceIsHarmless() {
+    var remainingReads = new AtomicInteger();
+    int faultIndex = 0;
+    do {
+      destination = new InMemoryObjectStore();
+      source = new AgentWrittenBackup(new InMemoryObjectStore(), encryption, Optional.empty());
+      source.runWorkload(4, 2);
+      remainingReads.set(faultIndex++);
+      var observed =
+          new ObservedObjectStore(
+              source.store,
+              _ -> {
+                if (remainingReads.getAndDecrement() == 0) {
+                  source.runWorkload(2, 2);
+                  compactWithSnapshot();
+                }
+              });
+      source.assertWindowIsExact(copyBackup(observed, destination, Optional.empty()).copy());
+    } while (remainingReads.get() < 0);
+    assertThat(faultIndex).isGreaterThan(10);
+  }
+
+  @Test
+  void roundCopiesOnlyWhatIsNew() {
+    source.runWorkload(6, 2);
+    compactWithSnapshot();
+    assertCopyCatchesUp();
+    assertThat(copyBackup().copied().objectCount()).isZero();
+
+    source.flushGroups(source.lowGroup, source.highGroup);
+
+    assertThat(copyBackup().copied().objectCount()).isEqualTo(2);
+  }
+
+  @Test
+  void truncationOfTheSourceIsNotMirrored() {
+    source.runWorkload(6, 2);
+    assertCopyCatchesUp();
+    compactLog();
+    assertCopyCatchesUp();
+    BackupMaintainer maintainer = createMaintainer();
+    maintainer.collectGarbage(maintainer.truncateWindow(source.openBackup(), getTimestamp(6)));
+    source.runWorkload(2, 2);
+
+    assertCopyCatchesUp();
+
+    assertThat(source.openBackup().getEarliestTs()).isEqualTo(getTimestamp(6));
+    assertThat(openCopy().getEarliestTs()).isEqualTo(AgentWrittenBackup.START_TS);
+  }
+
+  @Test
+  void copyBehindTheSourcesRetentionStopsAndStaysExact() {
+    source.runWorkload(2, 2);
+    assertCopyCatchesUp();
+    for (int round = 0; round < 2; round++) {
+      source.runWorkload(3, 2);
+      compactWithSnapshot();
+    }
+    BackupMaintainer maintainer = createMaintainer();
+    maintainer.collectGarbage(maintainer.truncateWindow(source.openBackup(), getTimestamp(8)));
+
+    assertThatThrownBy(this::copyBackup).hasMessageContaining("new --destination");
+
+    source.assertWindowIsExact(openCopy());
+  }
+
+  @Test
+  void copyExpiresByItsOwnRetention() {
+    destination.clock = source::getNow;
+    for (int round = 0; round < 6; round++) {
+      source.runWorkload(5, 2);
+      compactWithSnapshot();
+      var _ =
+          copyBackup(
+              store, destination, Optional.of(Duration.ofSeconds(10)).filter(_ -> isFirstRound()));
+      assertCopyCatchesUp();
+    }
+
+    assertThat(openCopy().getEarliestTs()).isBetween(getTimestamp(20), getTimestamp(21) - 1);
+    assertThat(
+            destination.listObjects(
+                source.layout.getSnapshotDirectory(AgentWrittenBackup.START_TS)))
+        .isEmpty();
+    assertThat(source.openBackup().getEarliestTs()).isEqualTo(AgentWrittenBackup.START_TS);
+  }
+
+  @Test
+  void lowerCheckpointIsNotMirrored() {
+    source.runWorkload(2, 2);
+    byte[] lower = readObject(source.layout.getCheckpointName());
+    source.runWorkload(2, 2);
+    assertCopyCatchesUp();
+    overwriteObject(source.layout.getCheckpointName(), lower);
+
+    assertThatThrownBy(this::copyBackup)
+        .isInstanceOf(DamagedBackupException.class)
+        .hasMessageContaining("is lower than the copy's");
+
+    assertThat(openCopy().getCheckpointTs()).isBetween(getTimestamp(4), getTimestamp(5) - 1);
+  }
+
+  @Test
+  void damagedSegmentStallsTheCopyUntilTheSourceIsRepaired() {
+    source.runWorkload(2, 2);
+    assertCopyCatchesUp();
+    String copiedName = source.listNames(source.layout.getLogDirectory()).getFirst();
+    overwriteObject(copiedName, new byte[100]);
+    source.runWorkload(2, 2);
+    String newName = source.listNames(source.layout.getLogDirectory()).getLast();
+    byte[] intact = readObject(newName);
+    byte[] damaged = intact.clone();
+    damaged[0] ^= 1;
+    overwriteObject(newName, damaged);
+
+    assertThatThrownBy(this::copyBackup).isInstanceOf(DamagedBackupException.class);
+    assertThat(openCopy().getCheckpointTs()).isBetween(getTimestamp(2), getTimestamp(3) - 1);
+    source.assertWindowIsExact(openCopy());
+
+    overwriteObject(newName, intact);
+    assertCopyCatchesUp();
+  }
+
+  @Test
+  void copyThatWasCompactedItselfContinues() {
+    source.runWorkload(3, 2);
+    assertCopyCatchesUp();
+    var _ = createMaintainer().compactLog(openCopy());
+    source.runWorkload(4, 2);
+    assertCopyCatchesUp();
+    source.runWorkload(6, 2);
+    compactWithSnapshot();
+
+    assertCopyCatchesUp();
+
+    assertThat(openCopy().getCompactedTs()).isEqualTo(source.openBackup().getCompactedTs());
+  }
+
+  @Test
+  void pausedRoundCannotLowerTheCheckpoint() {
+    source.runWorkload(2, 2);
+    assertCopyCatchesUp();
+    source.runWorkload(2, 2);
+    var isPaused = new AtomicBoolean();
+    var paused =
+        new ObservedObjectStore(
+            destination,
+            name -> {
+              if (name.endsWith(".segment") && !isPaused.getAndSet(true)) {
+                source.runWorkload(2, 2);
+                var _ = copyBackup();
+              }
+            });
+
+    assertThatThrownBy(() -> copyBackup(store, paused, Optional.empty()))
+        .isInstanceOf(UnavailableException.class);
+
+    assertThat(openCopy().getCheckpointTs()).isBetween(getTimestamp(6), getTimestamp(7) - 1);
+    source.assertWindowIsExact(openCopy());
+  }
+
+  @Test
+  void originalIsRefusedAsADestination() {
+    source.runWorkload(2, 2);
+    assertCopyCatchesUp();
+    List<ObjectSummary> expected = store.listObjects("").toList();
+
+    assertThatThrownBy(() -> copyBackup(destination, store, Optional.of(Duration.ofSeconds(1))))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("holds the original");
+
+    assertThat(store.listObjects("")).containsExactlyElementsOf(expected);
+  }
+
+  @Test
+  void encryptedBackupIsCopied() {
+    Path keysetFile = directory.resolve("keyset.json");
+    Keysets.createKeyset(keysetFile);
+    encryption = Encryption.load(keysetFile);
+    source = new AgentWrittenBackup(store, encryption, Optional.empty());
+    source.runWorkload(6, 2);
+    compactWithSnapshot();
+    source.runWorkload(2, 2);
+
+    assertCopyCatchesUp();
+  }
+
+  private boolean isFirstRound() {
+    return !destination.containsObject(source.layout.getCheckpointName());
+  }
+
+  private boolean isCopyPublished() {
+    return !isFirstRound()
+        && new BackupCatalog(destination).readCheckpoint(source.layout).publication().isPresent();
+  }
+
+  private void compactWithSnapshot() {
+    BackupMaintainer maintainer = createMaintainer();
+    maintainer.collectGarbage(maintainer.addSnapshot(maintainer.compactLog(source.openBackup())));
+  }
+
+  private void assertCopyCatchesUp() {
+    assertThat(copyBackup().copy().getCheckpointTs())
+        .isEqualTo(source.openBackup().getCheckpointTs());
+    source.assertWindowIsExact(openCopy());
+    createCopier(destination, Optional.empty()).maintainCopy(source.layout, encryption);
+    source.assertWindowIsExact(openCopy());
+  }
+
+  private Backup openCopy() {
+    return Backup.open(destination, source.layout, encryption);
+  }
+
+  private BackupCopier.Result copyBackup() {
+    return copyBackup(source.store, destination, Optional.empty());
+  }
+
+  private BackupCopier.Result copyBackup(
+      ObjectStore from, ObjectStore to, Optional<Duration> retention) {
+    return createCopier(to, retention).copyBackup(from, source.layout, encryption);
+  }
+
+  private BackupCopier createCopier(ObjectStore to, Optional<Duration> retention) {
+    return new BackupCopier(
+        to, retention, createSchedule(Duration.ZERO), new SortResources(directory, 1 << 20, 1));
+  }
+}

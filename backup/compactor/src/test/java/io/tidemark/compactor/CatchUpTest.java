@@ -1,0 +1,129 @@
+package io.tidemark.compactor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.proto.CompactedLogEntry;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.compactor.AgentWrittenBackup.Upload;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.sort.SortResources;
+import io.tidemark.runtime.config.MaintenanceConfig;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** The cost of compaction is proportional to the log, however late its segments are. */
+class CatchUpTest extends MaintenanceFixture {
+  private static final int OUTAGE_SECONDS = 200;
+
+  private final Multiset<String> segmentReads = ConcurrentHashMultiset.create();
+
+  @Test
+  void readsTheLogOfAnOutageTwice() {
+    writeLogWithOutage(10);
+
+    Backup compacted = createMaintainer().compactLog(openCountedBackup());
+
+    assertThat(segmentReads.entrySet()).hasSize(OUTAGE_SECONDS + 1);
+    assertThat(segmentReads.size()).isLessThanOrEqualTo(2 * (OUTAGE_SECONDS + 1));
+    createMaintainer().collectGarbage(compacted);
+    assertThat(source.listNames(source.layout.getLogDirectory())).isEmpty();
+    source.assertWindowIsExact();
+  }
+
+  @Test
+  void longLogIsWrittenAsSeveralSortedRuns() {
+    writeLogWithOutage(10_000);
+    BackupMaintainer maintainer = createMaintainerWithRunsOfOneMebibyte();
+
+    Backup compacted = maintainer.compactLog(source.openBackup());
+
+    CompactedLogEntry log = compacted.window().getCompactedLogsList().getLast();
+    assertThat(compacted.readCompactedManifest(log).getFilesList())
+        .map(file -> file.getRecords().getFirstKey().toStringUtf8())
+        .satisfies(keys -> assertThat(keys).isNotEqualTo(keys.stream().sorted().toList()));
+    maintainer.collectGarbage(compacted);
+    source.assertWindowIsExact();
+    maintainer.collectGarbage(maintainer.addSnapshot(compacted));
+    source.assertWindowIsExact();
+  }
+
+  @Test
+  void longLogThatCannotBeProvenLeavesNoRuns() {
+    writeLogWithOutage(10_000);
+    BackupMaintainer maintainer = createMaintainerWithRunsOfOneMebibyte();
+    Backup firstSpan = maintainer.compactNextSpan(source.openBackup());
+    overwriteObject(source.listNames(source.layout.getLogDirectory()).get(150), null);
+    List<String> names = source.listNames("");
+
+    assertThatThrownBy(() -> maintainer.compactLog(firstSpan))
+        .isInstanceOf(DamagedBackupException.class);
+    assertThat(source.listNames("")).isEqualTo(names);
+  }
+
+  @Test
+  void segmentThatIsListedAfterItsSuccessorCausesNoScanFromTheStart() {
+    source.runWorkload(5, 1);
+    var _ = createMaintainer().compactLog(source.openBackup());
+    List<String> compactedSegments = source.listNames(source.layout.getLogDirectory());
+    source.advanceTime(Duration.ofSeconds(1));
+    source.lowGroup.commitWrite("a");
+    Upload parent = source.lowGroup.sealSegment();
+    source.flushGroups(source.lowGroup);
+    source.advanceTime(Duration.ofSeconds(1));
+    var _ = source.storeCombined(List.of(parent, source.highGroup.sealSegment()));
+    source.runWorkload(1, 1);
+
+    var _ = createMaintainer().compactLog(openCountedBackup());
+
+    assertThat(segmentReads).isNotEmpty().doesNotContain(compactedSegments.getFirst());
+    source.assertWindowIsExact();
+  }
+
+  /** One node flushes every second, and the other only at the end. */
+  private void writeLogWithOutage(int valueBytes) {
+    var random = new Random(1);
+    for (int second = 0; second < OUTAGE_SECONDS; second++) {
+      byte[] value = new byte[valueBytes];
+      random.nextBytes(value);
+      source.lowGroup.commitWrite("a" + random.nextInt(50));
+      source.highGroup.commitWrite("n" + random.nextInt(50), ByteString.copyFrom(value));
+      source.advanceTime(Duration.ofSeconds(1));
+      source.finishUpload(source.highGroup.sealSegment());
+    }
+    source.finishUpload(source.lowGroup.sealSegment());
+    source.publishCheckpoint(source.lowGroup, source.highGroup);
+  }
+
+  private BackupMaintainer createMaintainerWithRunsOfOneMebibyte() {
+    return source
+        .createSchedule(
+            new MaintenanceConfig(INTERVAL, Duration.ofDays(1), Duration.ZERO),
+            new SortResources(directory, 512 << 10, 2),
+            4 << 10)
+        .maintainer();
+  }
+
+  private Backup openCountedBackup() {
+    ObjectStore countingStore =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("getRange")
+                  && BackupLayout.isSegmentName((String) arguments[0])) {
+                segmentReads.add((String) arguments[0]);
+              }
+              return method.invoke(store, arguments);
+            });
+    return Backup.open(countingStore, source.layout, Encryption.NONE);
+  }
+}

@@ -1,0 +1,215 @@
+package io.tidemark.compactor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.Keysets;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.BackupCatalog;
+import io.tidemark.restore.catalog.DeletedBackupException;
+import io.tidemark.restore.catalog.Descendants;
+import io.tidemark.restore.catalog.IncarnationSelector;
+import io.tidemark.restore.read.BackupReader;
+import io.tidemark.restore.sort.SortResources;
+import io.tidemark.restore.verify.BackupVerifier;
+import io.tidemark.restore.verify.VerificationRequest;
+import io.tidemark.restore.window.IncarnationEnd;
+import io.tidemark.restore.window.Pins;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Compares chains of incarnations with their history, under maintenance, copies and damage. */
+class ContinuedBackupTest extends MaintenanceFixture {
+  private static final Duration RETENTION = Duration.ofSeconds(20);
+
+  /** Bit N of {@code compactionMask} selects whether generation N compacts its log. */
+  @ParameterizedTest
+  @CsvSource({"0,false", "1,true", "2,false", "3,true", "4,true", "5,false", "6,true", "7,false"})
+  void threeGenerationsAndTheirCopyAreExact(int compactionMask, boolean isEncrypted) {
+    Path keysetFile = directory.resolve("keyset.json");
+    Keysets.createKeyset(keysetFile);
+    Encryption encryption = isEncrypted ? Encryption.load(keysetFile) : Encryption.NONE;
+    source = new AgentWrittenBackup(new InMemoryObjectStore(), encryption, Optional.empty());
+    for (int generation = 0; generation < 3; generation++) {
+      source.runWorkload(4, 5);
+      long restoredTs = source.openBackup().getCheckpointTs();
+      source.runWorkload(3, 5); // The child must not contain these writes.
+      if ((compactionMask >> generation & 1) == 1) {
+        compactLog();
+      }
+      source.assertWindowIsExact();
+      if (generation < 2) {
+        source = source.continueBackup(restoredTs);
+      }
+    }
+
+    var destination = new InMemoryObjectStore();
+    var copier =
+        new BackupCopier(
+            destination,
+            Optional.empty(),
+            createSchedule(Duration.ZERO),
+            new SortResources(directory, 1 << 20, 1));
+    Backup copy = copier.copyBackup(source.store, source.layout, encryption).copy();
+    source.assertWindowIsExact(copy);
+    assertThat(copy.openParent().window().getPinsList()).hasSize(1);
+    assertThat(copy.openParent().openParent().window().getPinsList()).hasSize(1);
+
+    source.assertWindowIsExact(
+        createMaintainer().addSnapshot(createMaintainer().compactLog(source.openBackup())));
+    source.assertWindowIsExact(copier.copyBackup(source.store, source.layout, encryption).copy());
+  }
+
+  @Test
+  void childIncludesACommittedLockOfItsParent() {
+    source.runWorkload(2, 2);
+    source.lowGroup.commitPrimary(
+        "a", source.highGroup.lockKey("z", ByteString.copyFromUtf8("secondary")));
+    source.runWorkload(1, 2);
+    startChild();
+    source.assertWindowIsExact();
+    source.assertWindowIsExact(
+        createMaintainer().addSnapshot(createMaintainer().compactLog(source.openBackup())));
+  }
+
+  @Test
+  void retentionOfTheParentStopsAtThePin() {
+    source = new AgentWrittenBackup(store, Encryption.NONE, Optional.of(RETENTION));
+    source.runWorkload(7, 2);
+    AgentWrittenBackup child = source.continueBackup(getTimestamp(7));
+    child.runWorkload(2, 2);
+    store.clock = source::getNow;
+
+    assertThat(runMaintenance(10).getEarliestTs()).isEqualTo(getTimestamp(7));
+    assertThatThrownBy(
+            () -> createMaintainer().truncateWindow(source.openBackup(), getTimestamp(8)))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining(child.layout.incarnation().value());
+    assertThatThrownBy(() -> source.continueBackup(getTimestamp(6)))
+        .hasMessageContaining("earliest restorable time has risen");
+    child.assertWindowIsExact();
+  }
+
+  @Test
+  void parentCanBeDeletedOnlyAfterTheChildsRetentionPassesItsBase() {
+    source = new AgentWrittenBackup(store, Encryption.NONE, Optional.of(RETENTION));
+    source.runWorkload(5, 5);
+    AgentWrittenBackup parent = source;
+    startChild();
+    var end = new IncarnationEnd(store, parent.layout);
+    assertThatThrownBy(end::deleteIncarnation).hasMessageContaining("end it first");
+    closeIncarnation(parent);
+    assertThatThrownBy(end::deleteIncarnation).hasMessageContaining("continues this backup");
+    parent.assertWindowIsExact();
+
+    assertThat(runMaintenance(8).dependsOnParent()).isFalse();
+    assertThat(parent.openBackup().window().getPinsList()).isEmpty();
+    assertThat(end.deleteIncarnation().objectCount()).isPositive();
+    assertThat(end.deleteIncarnation().objectCount()).isZero();
+    assertThat(parent.listNames(parent.layout.getRootDirectory()))
+        .containsExactly(parent.layout.getCheckpointName(), parent.layout.getWindowName());
+    assertThatThrownBy(parent::openBackup).isInstanceOf(DeletedBackupException.class);
+    source.assertWindowIsExact();
+  }
+
+  @Test
+  void pinAfterADeletionIsRefused() {
+    source.runWorkload(2, 2);
+    Backup stale = source.openBackup();
+    closeIncarnation(source);
+    new IncarnationEnd(store, source.layout).deleteIncarnation();
+    assertThatThrownBy(() -> Pins.addPin(stale, IncarnationId.generate(), getTimestamp(1)))
+        .isInstanceOf(DeletedBackupException.class);
+  }
+
+  @Test
+  void closingReleasesOnlyThePinOfAnUnpublishedChild() {
+    source.runWorkload(2, 2);
+    AgentWrittenBackup published = source.continueBackup(getTimestamp(2));
+    published.runWorkload(1, 2);
+    closeIncarnation(source.continueBackup(getTimestamp(1)));
+    closeIncarnation(published);
+    assertThat(source.openBackup().window().getPinsList())
+        .containsExactly(Descendants.createPin(published.layout.incarnation(), getTimestamp(2)));
+  }
+
+  @Test
+  void deletionIsRefusedIfTheWindowWithThePinIsLost() {
+    source.runWorkload(2, 2);
+    AgentWrittenBackup parent = source;
+    startChild();
+    closeIncarnation(parent);
+    overwriteObject(parent.layout.getWindowName(), null);
+    assertThatThrownBy(new IncarnationEnd(store, parent.layout)::deleteIncarnation)
+        .hasMessageContaining("continues this backup");
+    source.assertWindowIsExact();
+  }
+
+  @Test
+  void missingSegmentOfTheParentIsDamageOfTheChild() {
+    source.runWorkload(3, 2);
+    String segmentName = source.listNames(source.layout.getLogDirectory()).getFirst();
+    startChild();
+    overwriteObject(segmentName, null);
+    Backup child = source.openBackup();
+    var resources = new SortResources(directory, 1 << 20, 1);
+    assertThatThrownBy(
+            () -> new BackupVerifier(VerificationRequest.FULL, resources).verifyBackup(child))
+        .isInstanceOf(DamagedBackupException.class);
+    assertThatThrownBy(
+            () ->
+                new BackupReader(child, resources)
+                    .proveState(child.getCheckpointTs(), KeyRanges.ALL))
+        .isInstanceOf(DamagedBackupException.class);
+  }
+
+  @Test
+  void selectorFollowsTheChainUnlessTheParentStillAdvances() {
+    source.runWorkload(3, 2);
+    AgentWrittenBackup parent = source;
+    startChild();
+    var selector = new IncarnationSelector(store, "memory", source.layout.task(), Optional.empty());
+    assertThat(selector.selectForTime(OptionalLong.empty())).isEqualTo(source.layout);
+    assertThat(selector.selectActive()).isEqualTo(source.layout);
+    assertThat(selector.selectForTime(OptionalLong.of(getTimestamp(2)))).isEqualTo(parent.layout);
+
+    parent.advanceTime(AgentWrittenBackup.RESTORE_DURATION);
+    parent.runWorkload(1, 1);
+    assertThatThrownBy(() -> selector.selectForTime(OptionalLong.empty()))
+        .hasMessageContaining("several incarnations");
+  }
+
+  /** Replaces {@code source} with a published child of its checkpoint. */
+  private void startChild() {
+    source = source.continueBackup(source.openBackup().getCheckpointTs());
+    source.runWorkload(5, 2);
+  }
+
+  private void closeIncarnation(AgentWrittenBackup backup) {
+    new IncarnationEnd(store, backup.layout)
+        .closeIncarnation(new BackupCatalog(store).readCheckpoint(backup.layout));
+  }
+
+  /** Each interval has writes, a compaction, a snapshot, retention and garbage collection. */
+  private Backup runMaintenance(int intervalCount) {
+    MaintenanceSchedule schedule = createSchedule(Duration.ZERO);
+    for (int index = 0; index < intervalCount; index++) {
+      source.runWorkload(5, 2);
+      var _ =
+          schedule.runDeletionStep(
+              schedule.maintainer().addSnapshot(schedule.runLogStep(source.openBackup())));
+    }
+    return source.openBackup();
+  }
+}

@@ -1,0 +1,53 @@
+package io.tidemark.compactor;
+
+import io.tidemark.api.Timestamps;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.restore.sort.SortResources;
+import io.tidemark.runtime.config.MaintenanceConfig;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A backup in memory, and maintenance that compacts it in logs of five seconds. */
+abstract class MaintenanceFixture {
+  static final Duration INTERVAL = Duration.ofSeconds(5);
+
+  @TempDir Path directory;
+  final InMemoryObjectStore store = new InMemoryObjectStore();
+  AgentWrittenBackup source = new AgentWrittenBackup(store, Encryption.NONE, Optional.empty());
+
+  static long getTimestamp(int second) {
+    return Timestamps.plus(AgentWrittenBackup.START_TS, Duration.ofSeconds(second));
+  }
+
+  final MaintenanceSchedule createSchedule(Duration gracePeriod) {
+    return source.createSchedule(
+        new MaintenanceConfig(INTERVAL, Duration.ofDays(1), gracePeriod),
+        new SortResources(directory, 512 << 10, 2),
+        256 << 10);
+  }
+
+  /** Returns a maintainer without a grace period. */
+  final BackupMaintainer createMaintainer() {
+    return createSchedule(Duration.ZERO).maintainer();
+  }
+
+  /** Compacts the log and deletes its segments. */
+  final void compactLog() {
+    createMaintainer().collectGarbage(createMaintainer().compactLog(source.openBackup()));
+  }
+
+  /** Stores {@code content} as {@code name}, or deletes that object if it is null. */
+  final void overwriteObject(String name, byte[] content) {
+    store.deleteObjects(List.of(name));
+    if (content != null) {
+      store.putImmutable(name, content);
+    }
+  }
+
+  final byte[] readObject(String name) {
+    return store.getObject(name).orElseThrow().content();
+  }
+}

@@ -1,0 +1,100 @@
+package io.tidemark.compactor;
+
+import static io.tidemark.compactor.AgentWrittenBackup.START_TS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.restore.catalog.Backup;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The simulated time is that of placement and the compactor. Storage has a clock of its own. */
+class RetentionTest extends MaintenanceFixture {
+  private static final Duration RETENTION = Duration.ofSeconds(20);
+  private static final Duration JUMP = Duration.ofMinutes(2);
+
+  private Duration storageOffset = Duration.ZERO;
+
+  @BeforeEach
+  void startTask() {
+    store.deleteObjects(source.listNames(""));
+    source = new AgentWrittenBackup(store, Encryption.NONE, Optional.of(RETENTION));
+    store.clock = () -> source.getNow().plus(storageOffset);
+  }
+
+  @Test
+  void retentionKeepsExactlyItsLengthIfTheClocksAgree() {
+    assertThat(runIntervals(9, Duration.ZERO).getEarliestTs()).isEqualTo(getTimestamp(25));
+    source.assertWindowIsExact();
+  }
+
+  /** With an offset of {@link #JUMP}, the cluster's clocks were behind and are then corrected. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 120})
+  void jumpOfTheClusterClocksGivesUpNoTimeEarly(long initialOffsetSeconds) {
+    storageOffset = Duration.ofSeconds(initialOffsetSeconds);
+    runIntervals(1, Duration.ZERO);
+    source.advanceTime(JUMP);
+    storageOffset = storageOffset.minus(JUMP);
+
+    assertThat(runIntervals(3, Duration.ZERO).getEarliestTs()).isEqualTo(START_TS);
+    assertThat(runIntervals(1, Duration.ZERO).getEarliestTs()).isEqualTo(getTimestamp(5));
+    source.assertWindowIsExact();
+  }
+
+  @Test
+  void jumpOfTheStorageClockGivesUpNoTimeEarly() {
+    runIntervals(4, Duration.ZERO);
+    storageOffset = JUMP;
+
+    assertThat(runIntervals(1, Duration.ZERO).getEarliestTs()).isEqualTo(getTimestamp(5));
+  }
+
+  @Test
+  void truncationNeedsTheAgreementOfTheStorageClock() {
+    source.runWorkload(3, 1);
+    source.advanceTime(JUMP);
+    storageOffset = JUMP.negated();
+    List<String> names = source.listNames("");
+
+    assertThatThrownBy(
+            () -> createMaintainer().truncateWindow(source.openBackup(), getTimestamp(2)))
+        .hasMessageContaining("by the storage's clock");
+    assertThat(source.listNames("")).isEqualTo(names);
+
+    storageOffset = Duration.ZERO;
+    assertThat(
+            createMaintainer().truncateWindow(source.openBackup(), getTimestamp(2)).getEarliestTs())
+        .isEqualTo(getTimestamp(2));
+  }
+
+  @Test
+  void segmentsAreDeletedAfterAGracePeriodThatIsLongerThanTheRetention() {
+    runIntervals(40, Duration.ofSeconds(100));
+
+    // Two segments a second, for the grace period and the newest one or two logs.
+    assertThat(source.listNames(source.layout.getLogDirectory())).hasSizeBetween(200, 220);
+    source.assertWindowIsExact();
+  }
+
+  @CanIgnoreReturnValue
+  private Backup runIntervals(int intervalCount, Duration gracePeriod) {
+    MaintenanceSchedule schedule = createSchedule(gracePeriod);
+    for (int index = 0; index < intervalCount; index++) {
+      source.runWorkload((int) INTERVAL.toSeconds(), 1);
+      Backup backup = source.openBackup();
+      while (schedule.isCompactionDue(backup)) {
+        backup = schedule.runLogStep(backup);
+      }
+      schedule.runSnapshotStep(schedule.runDeletionStep(backup));
+    }
+    return source.openBackup();
+  }
+}

@@ -1,0 +1,146 @@
+package io.tidemark.compactor;
+
+import static io.tidemark.compactor.AgentWrittenBackup.START_TS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.KeyRanges;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.proto.Window;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.BackupCatalog;
+import io.tidemark.restore.catalog.BackupLocation;
+import io.tidemark.restore.read.RecoveryPoint;
+import io.tidemark.restore.read.RecoveryTarget;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WindowRepairTest extends MaintenanceFixture {
+  private final String windowName = source.layout.getWindowName();
+
+  /** After 3 s the window has one log, and after 13 s three. */
+  @ParameterizedTest
+  @CsvSource({"3, missing", "3, damaged", "13, missing", "13, damaged"})
+  void lostWindowIsReportedReadAroundAndRebuilt(int secondCount, String defect) {
+    source.runWorkload(secondCount, 2);
+    compactLog();
+    source.runWorkload(1, 2);
+    Backup expected = source.openBackup();
+    overwriteObject(windowName, defect.equals("missing") ? null : new byte[253]);
+
+    assertThat(new BackupCatalog(store).summarizeBackup(source.layout).damage())
+        .contains(windowName, "backup repair");
+    assertThat(findLatestProvableTs()).isEqualTo(expected.getCheckpointTs());
+
+    WindowRepairer.Plan plan = planRepair().orElseThrow();
+    assertThat(plan.defect()).isEqualTo(defect);
+    assertThat(plan.repair().problems()).isEmpty();
+    WindowRepairer.applyRepair(plan);
+    assertThat(source.openBackup().window()).isEqualTo(expected.window());
+    assertThat(planRepair()).isEmpty();
+    compactLog();
+    source.assertWindowIsExact();
+  }
+
+  @Test
+  void rebuiltWindowOfATruncatedBackupStartsAtItsFirstSnapshot() {
+    source.runWorkload(18, 2);
+    compactLog();
+    createMaintainer()
+        .collectGarbage(createMaintainer().truncateWindow(source.openBackup(), getTimestamp(7)));
+    Window expected = createMaintainer().addSnapshot(source.openBackup()).window();
+    overwriteObject(windowName, null);
+
+    WindowRepairer.applyRepair(planRepair().orElseThrow());
+
+    assertThat(source.openBackup().window()).isEqualTo(expected);
+    source.assertWindowIsExact();
+  }
+
+  @Test
+  void firstCompactionThatWasKilledBeforeItsWindowIsNotDamage() {
+    source.runWorkload(3, 2);
+    createMaintainer().compactLog(source.openBackup());
+    overwriteObject(windowName, null);
+
+    assertThat(planRepair()).isEmpty();
+    source.assertWindowIsExact();
+  }
+
+  @Test
+  void overlappingLogOfAConcurrentRunIsNotSelected() {
+    source.runWorkload(3, 2);
+    createMaintainer().compactLog(source.openBackup());
+    overwriteObject(windowName, null);
+    source.runWorkload(9, 2);
+    Window expected = createMaintainer().compactLog(source.openBackup()).window();
+    overwriteObject(windowName, null);
+
+    assertThat(planRepair().orElseThrow().repair().backup().window().getCompactedLogsList())
+        .isEqualTo(expected.getCompactedLogsList());
+  }
+
+  @Test
+  void oldCopyOfTheWindowIsReplaced() {
+    source.runWorkload(3, 2);
+    compactLog();
+    byte[] oldWindow = readObject(windowName);
+    source.runWorkload(8, 2);
+    compactLog();
+    overwriteObject(windowName, oldWindow);
+
+    WindowRepairer.Plan plan = planRepair().orElseThrow();
+    assertThat(plan.defect()).isEqualTo("outdated");
+    WindowRepairer.applyRepair(plan);
+    source.assertWindowIsExact();
+  }
+
+  @Test
+  void gapIsReportedFailsReadsAcrossItAndCostsNoOtherObject() {
+    source.runWorkload(13, 2);
+    compactLog();
+    String manifestName = source.openBackup().window().getCompactedLogs(1).getManifestName();
+    byte[] manifest = readObject(manifestName);
+    store.deleteObjects(List.of(windowName, manifestName));
+
+    WindowRepairer.Plan plan = planRepair().orElseThrow();
+    assertThat(plan.repair().problems()).singleElement().asString().contains("no compacted log");
+    WindowRepairer.applyRepair(plan);
+    assertThat(source.openBackup().getEarliestTs()).isEqualTo(START_TS);
+    assertThatThrownBy(source::assertWindowIsExact).hasMessageContaining("names no log before");
+    assertThat(findLatestProvableTs()).isEqualTo(getTimestamp(5));
+    assertThat(createMaintainer().collectGarbage(source.openBackup()).objectCount()).isZero();
+
+    overwriteObject(manifestName, manifest);
+    WindowRepairer.applyRepair(planRepair().orElseThrow());
+    source.assertWindowIsExact();
+  }
+
+  @Test
+  void repairDoesNotReplaceAWindowThatChangedMeanwhile() {
+    source.runWorkload(8, 2);
+    compactLog();
+    overwriteObject(windowName, null);
+    WindowRepairer.Plan plan = planRepair().orElseThrow();
+    WindowRepairer.applyRepair(plan);
+
+    assertThatThrownBy(() -> WindowRepairer.applyRepair(plan))
+        .hasMessageContaining("changed concurrently");
+  }
+
+  private Optional<WindowRepairer.Plan> planRepair() {
+    return WindowRepairer.planRepair(store, source.layout, Encryption.NONE);
+  }
+
+  private long findLatestProvableTs() {
+    return RecoveryPoint.resolveTarget(
+            store,
+            new BackupLocation("file:///unused", source.layout, null),
+            new RecoveryTarget.LatestProvable(),
+            KeyRanges.ALL)
+        .timestamp();
+  }
+}

@@ -1,0 +1,192 @@
+package io.tidemark.restore.window;
+
+import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.format.BlockFileWriter;
+import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.format.Rereads;
+import io.tidemark.archive.format.SealedFile;
+import io.tidemark.archive.keys.WriteKeySelector;
+import io.tidemark.archive.proto.CompactedLogEntry;
+import io.tidemark.archive.proto.FileReference;
+import io.tidemark.archive.proto.ReplayState;
+import io.tidemark.archive.proto.SnapshotEntry;
+import io.tidemark.archive.proto.Window;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectSummary;
+import io.tidemark.archive.storage.WriteResult;
+import io.tidemark.archive.window.StoredWindow;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.DeletedBackupException;
+import io.tidemark.restore.catalog.Inventory;
+import io.tidemark.restore.catalog.Usage;
+import io.tidemark.runtime.concurrent.RetryPolicy;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The uploads, window updates and deletes that change a published backup. */
+public final class BackupWrites {
+  private static final int DELETE_BATCH_SIZE = 1000;
+  private static final int PARALLEL_DELETES = 4;
+  private static final int READ_BACK_BYTES = 4 << 20;
+  private static final int PARALLEL_READ_BACKS = 8;
+  private static final RetryPolicy RETRY_POLICY =
+      // Throttling by S3 can last tens of seconds.
+      RetryPolicy.ofBackoff(Duration.ofMillis(20), Duration.ofSeconds(2))
+          .withJitter(0.5, 1.5)
+          .withTimeout(Duration.ofMinutes(1));
+
+  private BackupWrites() {}
+
+  /**
+   * Returns whether a backup whose log has reached {@code state} may have objects of {@link
+   * BlockFileWriter#EXTENDED_VERSION}. A combined object shows that its cluster is fully upgraded,
+   * even to a command that has only the storage.
+   */
+  public static boolean permitsExtendedVersion(ReplayState state) {
+    return BackupLayout.isCombinedName(state.getLastSegment());
+  }
+
+  public static BlockFileWriter createWriter(Backup backup) {
+    return new WriteKeySelector(backup::store, backup.layout(), backup.encryption()).createWriter();
+  }
+
+  /**
+   * Stores {@code file} under a unique name and returns its manifest entry. The objects that it
+   * replaces will be deleted, so it is read back first.
+   */
+  @CanIgnoreReturnValue
+  public static FileReference uploadFile(Backup backup, String name, SealedFile file) {
+    uploadObject(backup, name, file.content());
+    return Rereads.readIntact(
+        () -> {
+          checkContent(backup.store(), name, file.content());
+          return file.metadata().toReference(name);
+        });
+  }
+
+  public static void uploadObject(Backup backup, String name, byte[] content) {
+    RETRY_POLICY.runWithRetries(() -> backup.store().putImmutable(name, content));
+  }
+
+  private static void checkContent(ObjectStore store, String name, byte[] expected) {
+    boolean isEqual =
+        IntStream.iterate(0, offset -> offset < expected.length, offset -> offset + READ_BACK_BYTES)
+            .boxed()
+            .gather(
+                Gatherers.mapConcurrent(
+                    PARALLEL_READ_BACKS, offset -> isRangeEqual(store, name, expected, offset)))
+            .reduce(true, Boolean::logicalAnd);
+    if (!isEqual) {
+      throw new DamagedObjectException(name, "differs from its upload");
+    }
+  }
+
+  private static boolean isRangeEqual(ObjectStore store, String name, byte[] expected, int offset) {
+    byte[] stored =
+        store
+            .getRange(name, offset, READ_BACK_BYTES)
+            .orElseThrow(() -> new DamagedObjectException(name, "is missing"));
+    int endOffset = Math.min(offset + READ_BACK_BYTES, expected.length);
+    return Arrays.equals(stored, 0, stored.length, expected, offset, endOffset);
+  }
+
+  /**
+   * Applies {@code transition} to the stored window atomically, and returns the resulting backup.
+   * After a rejection or an unknown outcome it reads the window back and decides again.
+   */
+  public static Backup updateWindow(Backup backup, UnaryOperator<Window> transition) {
+    applyTransition(backup, transition);
+    return reopenBackup(backup);
+  }
+
+  /** As {@link #updateWindow}, but does not open the result. */
+  public static void applyTransition(Backup backup, UnaryOperator<Window> transition) {
+    RETRY_POLICY.runWithRetries(() -> compareAndSetWindow(backup, transition));
+  }
+
+  /** Names {@code log} in the window, after finding its objects through the same store. */
+  public static Backup addCompactedLog(Backup backup, CompactedLogEntry log) {
+    Inventory.checkLog(backup, log);
+    return updateWindow(backup, window -> WindowTransitions.addCompactedLog(window, log));
+  }
+
+  /** Names {@code snapshot} in the window, after finding its objects through the same store. */
+  public static Backup addSnapshot(Backup backup, SnapshotEntry snapshot) {
+    Inventory.checkSnapshot(backup, snapshot);
+    return updateWindow(backup, window -> WindowTransitions.addSnapshot(window, snapshot));
+  }
+
+  /** Returns the same incarnation with its current checkpoint and window. */
+  public static Backup reopenBackup(Backup backup) {
+    return Backup.open(backup.store(), backup.layout(), backup.encryption());
+  }
+
+  private static void compareAndSetWindow(Backup backup, UnaryOperator<Window> transition) {
+    BackupLayout layout = backup.layout();
+    Optional<StoredWindow> stored = StoredWindow.readWindow(backup.store(), layout);
+    Window current =
+        stored
+            .map(StoredWindow::window)
+            .orElseGet(() -> Backup.createInitialWindow(layout, backup.checkpoint()));
+    if (current.getIsDeleted()) {
+      throw new DeletedBackupException(layout);
+    }
+    Window next = transition.apply(current);
+    if (next.equals(current)) {
+      return;
+    }
+    if (stored.isEmpty() && !current.equals(backup.window())) {
+      // A new window would omit the existing logs and snapshots.
+      throw new DamagedObjectException(
+          layout.getWindowName(), "has been deleted; " + StoredWindow.REPAIR_ADVICE);
+    }
+    writeWindow(backup, next, stored.map(StoredWindow::etag));
+  }
+
+  /**
+   * Makes one attempt to replace the window whose ETag is {@code etag}, or to create it if that is
+   * empty. Throws {@link UnavailableException} unless storage accepts the write.
+   */
+  public static void writeWindow(Backup backup, Window window, Optional<String> etag) {
+    String name = backup.layout().getWindowName();
+    byte[] content = StoredWindow.encodeWindow(backup.layout().incarnation(), window);
+    WriteResult result =
+        etag.isPresent()
+            ? backup.store().replaceObject(name, content, etag.get())
+            : backup.store().createObject(name, content);
+    checkAccepted(name, result);
+  }
+
+  /** Throws {@link UnavailableException} unless storage has accepted the write of {@code name}. */
+  public static void checkAccepted(String name, WriteResult result) {
+    switch (result) {
+      case WriteResult.Accepted _ -> {}
+      case WriteResult.Rejected _ ->
+          throw new UnavailableException(name + " was changed concurrently");
+      case WriteResult.Unknown(Exception cause) ->
+          throw new UnavailableException(
+              "update of %s has an unknown outcome: %s".formatted(name, cause.getMessage()), cause);
+    }
+  }
+
+  public static Usage deleteObjects(ObjectStore store, Stream<ObjectSummary> objects) {
+    return Usage.sumAll(
+        objects
+            .gather(Gatherers.windowFixed(DELETE_BATCH_SIZE))
+            .gather(Gatherers.mapConcurrent(PARALLEL_DELETES, batch -> deleteBatch(store, batch))));
+  }
+
+  private static Usage deleteBatch(ObjectStore store, List<ObjectSummary> batch) {
+    store.deleteObjects(Lists.transform(batch, ObjectSummary::name));
+    return Usage.sumAll(batch.stream().map(Usage::of));
+  }
+}

@@ -1,0 +1,83 @@
+package io.tidemark.restore.window;
+
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.TaskDescriptor;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.proto.Pin;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.window.StoredWindow;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.Descendants;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Adds and removes the pins with which continued incarnations keep their parents' data. */
+public final class Pins {
+  private static final Logger logger = LoggerFactory.getLogger(Pins.class);
+
+  private Pins() {}
+
+  /**
+   * Pins {@code restoredTs} in the window of {@code parent}. The checkpoint object of {@code child}
+   * must exist, because only that object can show that the pin is no longer needed.
+   *
+   * @throws InvalidInputException if the window has given up that time
+   */
+  public static void addPin(Backup parent, IncarnationId child, long restoredTs) {
+    Pin pin = Descendants.createPin(child, restoredTs);
+    BackupWrites.applyTransition(parent, window -> WindowTransitions.addPin(window, pin));
+  }
+
+  /**
+   * Removes the pin of {@code child} from its parent, if it has one that it can never need again.
+   */
+  public static void releasePin(ObjectStore store, TaskDescriptor child) {
+    try {
+      child
+          .parent()
+          .ifPresent(
+              link -> releasePins(store, new BackupLayout(child.name(), link.incarnation())));
+    } catch (DamagedBackupException e) {
+      // A repair of the parent's window keeps only the pins that are needed.
+      logger.warn(
+          "Cannot release the pin of incarnation {}: {}", child.incarnation(), e.getMessage());
+    }
+  }
+
+  /** Removes each pin of {@code parent} whose child can never need it again. */
+  public static void releasePins(ObjectStore store, BackupLayout parent) {
+    List<Pin> released =
+        listStoredPins(store, parent).stream()
+            .filter(pin -> !isNeeded(store, parent, pin))
+            .toList();
+    if (!released.isEmpty()) {
+      BackupWrites.applyTransition(
+          Backup.open(store, parent, Encryption.NONE),
+          window -> WindowTransitions.removePins(window, released));
+    }
+  }
+
+  /** Lists the needed pins, also those that a lost or outdated window of {@code parent} omits. */
+  public static List<Pin> listNeededPins(ObjectStore store, BackupLayout parent) {
+    return Stream.concat(
+            listStoredPins(store, parent).stream().filter(pin -> isNeeded(store, parent, pin)),
+            Descendants.listNeededPins(store, parent).stream())
+        .distinct()
+        .toList();
+  }
+
+  private static List<Pin> listStoredPins(ObjectStore store, BackupLayout parent) {
+    return StoredWindow.readWindow(store, parent)
+        .map(stored -> stored.window().getPinsList())
+        .orElse(List.of());
+  }
+
+  private static boolean isNeeded(ObjectStore store, BackupLayout parent, Pin pin) {
+    return Descendants.needsParent(
+        store, new BackupLayout(parent.task(), new IncarnationId(pin.getChild())));
+  }
+}
