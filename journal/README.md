@@ -108,6 +108,7 @@ The other entries follow by topic.
 - [The cost of a Raft entry](raft-cost.md)
 - [Hot keys: wait queues instead of retries](hot-keys.md)
 - [Admission: wait before the first read or lock](admission.md)
+- [Thrashing after a burst](thrashing.md)
 - [What a write costs one replica](store-write-cost.md)
 - [Bounding the memory of indexes and filters](index-memory.md)
 

@@ -13,6 +13,7 @@ record ClientContext(
     ClientConfig config,
     TimestampClient timestamps,
     RouteCache routes,
+    TransactionLimit transactionLimit,
     KvDispatcher dispatcher,
     LockResolver lockResolver,
     ReservationClient reservations,
@@ -25,12 +26,14 @@ record ClientContext(
     // Separate, so that a route lookup that times out does not divert timestamp requests.
     var timestamps = new TimestampClient(new PlacementClient(cluster, channels), config);
     var routes = new RouteCache(new PlacementClient(cluster, channels));
-    var dispatcher = new KvDispatcher(routes, channels, config);
+    var transactionLimit = new TransactionLimit();
+    var dispatcher = new KvDispatcher(routes, channels, config, transactionLimit);
     var background = new BackgroundTasks(config.lockTtl());
     return new ClientContext(
         config,
         timestamps,
         routes,
+        transactionLimit,
         dispatcher,
         new LockResolver(dispatcher, timestamps, routes),
         new ReservationClient(dispatcher),

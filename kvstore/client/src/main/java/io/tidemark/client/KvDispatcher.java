@@ -52,10 +52,16 @@ final class KvDispatcher implements AutoCloseable {
   private final ChannelPool channels;
   private final ClientConfig config;
   private final BatchInterval batchInterval;
+  private final TransactionLimit transactionLimit;
   private final Map<NodeAddress, NodeConnection> connectionsByNode = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
-  KvDispatcher(RouteCache routes, ChannelPool channels, ClientConfig config) {
+  KvDispatcher(
+      RouteCache routes,
+      ChannelPool channels,
+      ClientConfig config,
+      TransactionLimit transactionLimit) {
+    this.transactionLimit = transactionLimit;
     this.routes = routes;
     this.channels = channels;
     this.config = config;
@@ -75,20 +81,21 @@ final class KvDispatcher implements AutoCloseable {
   @CanIgnoreReturnValue
   KvResult executeAtGroup(
       GroupId firstGroup, Supplier<KvOperation.Builder> factory, Deadline deadline) {
-    var backoff = RetryPolicy.CLIENT_TRAFFIC.startLoop(deadline);
     GroupId group = firstGroup;
-    while (true) {
-      List<KvResult> results =
-          attemptOperations(
-              List.of(factory.get().setGroup(group.value())), LockHandler.NONE, deadline);
-      KvResult result = results.getFirst();
-      if (!result.hasError()) {
-        return result;
+    try (var retries = new RequestRetries(transactionLimit, deadline)) {
+      while (true) {
+        List<KvResult> results =
+            attemptOperations(
+                List.of(factory.get().setGroup(group.value())), LockHandler.NONE, deadline);
+        KvResult result = results.getFirst();
+        if (!result.hasError()) {
+          return result;
+        }
+        if (result.getError().getCode() == KvError.Code.WRONG_GROUP) {
+          group = routes.findGroup(Key.of(result.getError().getKey()), deadline);
+        }
+        retries.awaitRetry(results);
       }
-      if (result.getError().getCode() == KvError.Code.WRONG_GROUP) {
-        group = routes.findGroup(Key.of(result.getError().getKey()), deadline);
-      }
-      backoff.awaitRetry(describeFirstError(results).orElseThrow());
     }
   }
 
@@ -97,29 +104,30 @@ final class KvDispatcher implements AutoCloseable {
   List<Reply> executeRequest(
       KeyedRequest request, Collection<Key> keys, LockHandler lockHandler, Deadline deadline) {
     List<Reply> replies = new ArrayList<>();
-    var backoff = RetryPolicy.CLIENT_TRAFFIC.startLoop(deadline);
     List<Key> pendingKeys = List.copyOf(keys);
-    while (!pendingKeys.isEmpty()) {
-      List<List<Key>> partitions = new ArrayList<>();
-      List<KvOperation.Builder> operations = new ArrayList<>();
-      for (var entry : routes.groupKeys(pendingKeys, deadline).entrySet()) {
-        for (List<Key> partition : request.partitionKeys(entry.getValue())) {
-          partitions.add(partition);
-          operations.add(
-              request.operationFactory().apply(partition).setGroup(entry.getKey().value()));
+    try (var retries = new RequestRetries(transactionLimit, deadline)) {
+      while (!pendingKeys.isEmpty()) {
+        List<List<Key>> partitions = new ArrayList<>();
+        List<KvOperation.Builder> operations = new ArrayList<>();
+        for (var entry : routes.groupKeys(pendingKeys, deadline).entrySet()) {
+          for (List<Key> partition : request.partitionKeys(entry.getValue())) {
+            partitions.add(partition);
+            operations.add(
+                request.operationFactory().apply(partition).setGroup(entry.getKey().value()));
+          }
         }
-      }
-      List<KvResult> results = attemptOperations(operations, lockHandler, deadline);
-      pendingKeys = new ArrayList<>();
-      for (int index = 0; index < results.size(); index++) {
-        if (results.get(index).hasError()) {
-          pendingKeys.addAll(partitions.get(index));
-        } else {
-          replies.add(new Reply(partitions.get(index), results.get(index)));
+        List<KvResult> results = attemptOperations(operations, lockHandler, deadline);
+        pendingKeys = new ArrayList<>();
+        for (int index = 0; index < results.size(); index++) {
+          if (results.get(index).hasError()) {
+            pendingKeys.addAll(partitions.get(index));
+          } else {
+            replies.add(new Reply(partitions.get(index), results.get(index)));
+          }
         }
-      }
-      if (!pendingKeys.isEmpty()) {
-        backoff.awaitRetry(describeFirstError(results).orElseThrow());
+        if (!pendingKeys.isEmpty()) {
+          retries.awaitRetry(results);
+        }
       }
     }
     return replies;

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +38,10 @@ public final class Transaction implements AutoCloseable {
   private final boolean isFirstAttempt;
   private Snapshot snapshot;
   private boolean isStartTsFixed;
-  private boolean needsAdmission;
+
+  /** Null if the attempt is urgent, or if its caller has no retry loop. */
+  private final @Nullable TransactionAdmission admission;
+
   private final Stopwatch age = Stopwatch.createStarted();
   private final NavigableMap<Key, Mutation> mutations = new TreeMap<>();
   private long byteCount;
@@ -51,7 +55,10 @@ public final class Transaction implements AutoCloseable {
     this.priority = priority;
     this.snapshot = new Snapshot(context, startTs, priority);
     this.isFirstAttempt = priority.reservationId() == startTs;
-    this.needsAdmission = priority.reservationId() != 0 && !priority.isUrgent();
+    this.admission =
+        priority.reservationId() == 0 || priority.isUrgent()
+            ? null
+            : new TransactionAdmission(context, priority.reservationId(), this::renewStartTs);
   }
 
   public long getStartTs() {
@@ -74,8 +81,7 @@ public final class Transaction implements AutoCloseable {
     checkActive();
     List<Key> storedKeys = keys.stream().filter(key -> !mutations.containsKey(key)).toList();
     storedKeys.forEach(key -> Limits.checkKeySize(key.size()));
-    awaitAdmission(storedKeys);
-    Map<Key, ByteString> values = getSnapshot().getAll(storedKeys);
+    Map<Key, ByteString> values = runCall(storedKeys, () -> getSnapshot().getAll(storedKeys));
     for (Key key : keys) {
       Mutation mutation = mutations.get(key);
       if (mutation != null && mutation.hasValue()) {
@@ -112,10 +118,7 @@ public final class Transaction implements AutoCloseable {
     state = State.FINISHED; // Unless the prewrite succeeds.
     if (!mutations.isEmpty()) {
       checkContention();
-      awaitAdmission(mutations.keySet());
-      protocol = new TwoPhaseCommit(context, getStartTs(), age, mutations, priority);
-      long id = priority.reservationId() == 0 ? getStartTs() : priority.reservationId();
-      context.lockMemory().runPrewrite(mutations, byteCount, id, protocol::prewriteKeys);
+      protocol = runCall(mutations.keySet(), this::prewriteKeys);
     }
     state = State.PREPARED;
   }
@@ -134,7 +137,9 @@ public final class Transaction implements AutoCloseable {
       }
     }
     state = State.FINISHED;
-    return protocol == null ? new CommitResult.Committed(getStartTs()) : protocol.commitKeys();
+    return protocol == null
+        ? new CommitResult.Committed(getStartTs())
+        : runCall(List.of(), protocol::commitKeys);
   }
 
   /** Discards the writes and releases any locks. Does nothing after {@link #commit}. */
@@ -156,15 +161,38 @@ public final class Transaction implements AutoCloseable {
     return protocol != null && protocol.hasCommittedPrimary(key);
   }
 
-  /** Waits before the first operation. A start timestamp that nobody has seen is then renewed. */
-  private void awaitAdmission(Collection<Key> keys) {
-    if (needsAdmission && !keys.isEmpty()) {
-      needsAdmission = false;
-      TransactionAdmission.awaitAdmission(
-          context, keys, priority.reservationId(), this::renewStartTs);
+  private <T> T runCall(Collection<Key> keys, Supplier<T> call) {
+    if (admission == null) {
+      return call.get();
+    }
+    try {
+      admission.startCall(keys);
+      return call.get();
+    } finally {
+      admission.finishCall();
     }
   }
 
+  private TwoPhaseCommit prewriteKeys() {
+    var commit = new TwoPhaseCommit(context, getStartTs(), age, mutations, priority);
+    long id = priority.reservationId() == 0 ? getStartTs() : priority.reservationId();
+    try {
+      context.lockMemory().runPrewrite(mutations, byteCount, id, commit::prewriteKeys);
+    } catch (TransactionConflictException e) {
+      recordOutcome(/* hasConflicted= */ true);
+      throw e;
+    }
+    recordOutcome(/* hasConflicted= */ false);
+    return commit;
+  }
+
+  private void recordOutcome(boolean hasConflicted) {
+    if (admission != null) {
+      admission.recordOutcome(hasConflicted);
+    }
+  }
+
+  /** Renews a start timestamp that has aged in a queue, if nobody has seen it. */
   private void renewStartTs() {
     if (!isStartTsFixed) {
       snapshot = new Snapshot(context, context.timestamps().fetchTimestamp(), priority);

@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.grpc.Deadline;
@@ -14,42 +15,88 @@ import java.util.Optional;
 import java.util.function.ToIntFunction;
 
 /**
- * Holds a transaction back while a node that it needs is saturated. It has read nothing and locked
- * nothing yet, so its wait causes no conflict and no work, and other nodes' transactions pass it.
- * See journal/admission.md.
+ * Holds one attempt of a transaction back while the client is at its {@link TransactionLimit}, or
+ * while a node that it needs is saturated. It has read nothing and locked nothing yet, so its wait
+ * causes no conflict and no work, and other nodes' transactions pass it. See journal/admission.md.
+ * Not thread-safe.
  */
 final class TransactionAdmission {
   private static final int MAX_SAMPLED_KEYS = 128;
 
-  private TransactionAdmission() {}
+  private final ClientContext context;
+  private final TransactionLimit limit;
+  private final long transactionId;
+  private final Runnable afterWait;
+
+  /** Runs while the attempt counts toward the limit. */
+  private final Stopwatch callTime = Stopwatch.createUnstarted();
+
+  private boolean isAdmitted;
 
   /**
-   * Returns when the leaders of {@code keys} have room.
+   * Creates the admission of an attempt.
    *
    * @param transactionId unique; smaller IDs are admitted first
    * @param afterWait runs at the end of a wait, while the transaction still has its slot
+   */
+  TransactionAdmission(ClientContext context, long transactionId, Runnable afterWait) {
+    this.context = context;
+    this.limit = context.transactionLimit();
+    this.transactionId = transactionId;
+    this.afterWait = afterWait;
+  }
+
+  /**
+   * Counts the attempt as running. Its first call on any keys waits for admission. Call {@link
+   * #finishCall} in any case.
+   *
    * @throws UnavailableException at the operation timeout
    */
-  static void awaitAdmission(
-      ClientContext context, Collection<Key> keys, long transactionId, Runnable afterWait) {
+  void startCall(Collection<Key> keys) {
+    if (isAdmitted || keys.isEmpty()) {
+      startRunning();
+    } else {
+      awaitAdmission(Lists.newArrayList(Iterables.limit(keys, MAX_SAMPLED_KEYS)));
+      isAdmitted = true;
+    }
+  }
+
+  void finishCall() {
+    if (callTime.isRunning()) {
+      callTime.stop();
+      limit.freeSlot();
+    }
+  }
+
+  /** Reports the outcome of the attempt's prewrites. */
+  void recordOutcome(boolean hasConflicted) {
+    limit.recordAttempt(callTime.elapsed(), hasConflicted);
+  }
+
+  private void awaitAdmission(List<Key> keys) {
     Deadline deadline = context.createOperationDeadline();
-    List<Key> sample = Lists.newArrayList(Iterables.limit(keys, MAX_SAMPLED_KEYS));
+    boolean hasWaited = awaitClientSlot(deadline);
     Optional<NodeConnection> next =
         findBusiest(
-            context.dispatcher().listConnections(sample, deadline),
+            context.dispatcher().listConnections(keys, deadline),
             connection -> connection.getAdmissionQueue().estimateQueueLength());
+    if (next.isEmpty() && hasWaited) {
+      afterWait.run();
+    }
     while (next.isPresent()) {
+      finishCall();
       NodeConnection connection = next.get();
       try {
-        boolean isAdmitted = awaitSlot(context, connection, transactionId, deadline);
+        boolean hasSlot = awaitNodeSlot(connection, deadline);
         // Under load every window is full, so only a backlog beyond it is worth another wait.
-        var others = new ArrayList<>(context.dispatcher().listConnections(sample, deadline));
+        var others = new ArrayList<>(context.dispatcher().listConnections(keys, deadline));
         boolean isStillLeader = others.removeIf(connection::equals);
-        if (isAdmitted || !isStillLeader || isUnresponsive(context, connection)) {
-          others.removeIf(other -> isUnresponsive(context, other));
+        if (hasSlot || !isStillLeader || isUnresponsive(connection)) {
+          others.removeIf(this::isUnresponsive);
           next = findBusiest(others, NodeConnection::countBacklogWindows);
         }
         if (next.isEmpty()) {
+          var _ = awaitClientSlot(deadline);
           afterWait.run();
         }
       } finally {
@@ -58,22 +105,43 @@ final class TransactionAdmission {
     }
   }
 
+  /** Starts to run within the client's limit, and returns whether that took a wait. */
+  private boolean awaitClientSlot(Deadline deadline) {
+    AdmissionQueue queue = limit.getQueue();
+    if (queue.estimateQueueLength() == 0) {
+      startRunning();
+      return false;
+    }
+    try {
+      if (Deadlines.awaitResult(queue.enterQueue(transactionId), deadline).isEmpty()) {
+        throw createTimeoutException();
+      }
+      startRunning();
+      return true;
+    } finally {
+      queue.leaveQueue(transactionId);
+    }
+  }
+
+  private void startRunning() {
+    limit.takeSlot();
+    callTime.start();
+  }
+
   /** Returns false after the attempt timeout, because the leader may have changed. */
-  private static boolean awaitSlot(
-      ClientContext context, NodeConnection connection, long transactionId, Deadline deadline) {
+  private boolean awaitNodeSlot(NodeConnection connection, Deadline deadline) {
     Deadline nextCheck = Deadlines.createDeadline(context.config().attemptTimeout());
     Optional<Boolean> admission =
         Deadlines.awaitResult(
             connection.getAdmissionQueue().enterQueue(transactionId), deadline.minimum(nextCheck));
     if (deadline.isExpired()) {
-      throw new UnavailableException(
-          "timed out: OVERLOADED the transaction waited for client.operation_timeout to start");
+      throw createTimeoutException();
     }
     return admission.isPresent();
   }
 
   /** The dispatcher finds the successor of a silent leader only for a transaction that runs. */
-  private static boolean isUnresponsive(ClientContext context, NodeConnection connection) {
+  private boolean isUnresponsive(NodeConnection connection) {
     return !connection.hasAnsweredWithin(context.config().attemptTimeout());
   }
 
@@ -82,5 +150,10 @@ final class TransactionAdmission {
     return connections.stream()
         .filter(connection -> load.applyAsInt(connection) > 0)
         .max(Comparator.comparingInt(load));
+  }
+
+  private static UnavailableException createTimeoutException() {
+    return new UnavailableException(
+        "timed out: OVERLOADED the transaction waited for client.operation_timeout to start");
   }
 }

@@ -15,6 +15,8 @@ import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvRequestBatch;
 import io.tidemark.api.proto.KvResponseBatch;
 import io.tidemark.api.proto.KvResult;
+import io.tidemark.api.proto.ListGroupRoutesRequest;
+import io.tidemark.api.proto.ListGroupRoutesResponse;
 import io.tidemark.api.proto.ListRoutesRequest;
 import io.tidemark.api.proto.ListRoutesResponse;
 import io.tidemark.api.proto.NodeAddress;
@@ -142,6 +144,12 @@ final class FakeCluster implements AutoCloseable {
             long firstTs = nextTs.getAndAdd(request.getCount());
             return GetTimestampsResponse.newBuilder().setFirstTs(firstTs).build();
           });
+    }
+
+    @Override
+    public void listGroupRoutes(
+        ListGroupRoutesRequest request, StreamObserver<ListGroupRoutesResponse> observer) {
+      RpcErrors.respond(observer, ListGroupRoutesResponse::getDefaultInstance);
     }
 
     @Override
