@@ -12,6 +12,7 @@ import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.testkit.chaos.ChaosOptions;
 import io.tidemark.testkit.chaos.ChaosResult;
 import io.tidemark.testkit.chaos.ChaosRun;
+import io.tidemark.testkit.chaos.RoundScript;
 import io.tidemark.testkit.fault.FaultKind;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,7 +31,8 @@ import picocli.CommandLine.Option;
     },
     footer = {
       "  tidemark chaos --duration 10m --seed 7",
-      "  tidemark chaos --faults pause,storage-late-writes --directory ./run"
+      "  tidemark chaos --faults pause,storage-late-writes --directory ./run",
+      "  tidemark chaos --round hung-disk:metadata-leader:20s --round power-cut:node-2:5s"
     })
 public final class ChaosCommand extends BaseCommand {
   @Option(
@@ -44,8 +46,15 @@ public final class ChaosCommand extends BaseCommand {
       split = ",",
       paramLabel = "KIND",
       description =
-          "Default: all of ${COMPLETION-CANDIDATES}. The clock faults need faketime; the faults that limit a resource need prlimit.")
+          "Default: all of ${COMPLETION-CANDIDATES}. The clock faults need faketime, the faults that limit a resource need prlimit, and power cuts and hung disks need gcc.")
   private List<FaultKind> faultKinds = List.of(FaultKind.values());
+
+  @Option(
+      names = "--round",
+      paramLabel = "KIND:TARGET:DURATION",
+      description =
+          "Inject this fault instead of random ones. Repeatable; join simultaneous faults with +. TARGET is a process, or ROLE-leader or ROLE-standby of metadata, placement or coordinator.")
+  private List<String> rounds = List.of();
 
   @Option(
       names = "--nodes",
@@ -129,6 +138,7 @@ public final class ChaosCommand extends BaseCommand {
             writesPerSecond,
             churnPerMinute,
             faultKinds,
+            rounds.stream().map(RoundScript::parseScript).toList(),
             encrypted,
             duration,
             seed.getSeed());

@@ -6,12 +6,14 @@ import io.tidemark.testkit.fault.FaultKind;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The parameters of a fault run.
  *
  * @param directory receives the cluster, its logs and the recording
- * @param duration the time after which no further round of faults starts
+ * @param scripts the rounds to run; if there is none, rounds are drawn from {@code faultKinds}
+ * @param duration the time after which no further round is drawn
  * @param seed decides the faults and the workload, but not the scheduling of the processes
  */
 public record ChaosOptions(
@@ -20,6 +22,7 @@ public record ChaosOptions(
     int writesPerSecond,
     int churnPerMinute,
     List<FaultKind> faultKinds,
+    List<RoundScript> scripts,
     boolean encrypted,
     Duration duration,
     long seed) {
@@ -36,4 +39,14 @@ public record ChaosOptions(
           "30s",
           "maintenance.grace_period",
           "15s");
+
+  boolean needsDiskLibrary() {
+    Stream<FaultKind> kinds =
+        scripts.isEmpty()
+            ? faultKinds.stream()
+            : scripts.stream()
+                .flatMap(script -> script.steps().stream())
+                .map(RoundScript.Step::kind);
+    return kinds.anyMatch(FaultKind::needsDiskLibrary);
+  }
 }

@@ -18,7 +18,9 @@ public record ChaosResult(
   /**
    * Simultaneous faults and their effect.
    *
+   * @param commitsPerSecond the rate of payments while the faults lasted
    * @param recoverySeconds from the end of the last fault until lag and commits were normal
    */
-  public record Round(List<Fault> faults, double maxLagSeconds, double recoverySeconds) {}
+  public record Round(
+      List<Fault> faults, double commitsPerSecond, double maxLagSeconds, double recoverySeconds) {}
 }

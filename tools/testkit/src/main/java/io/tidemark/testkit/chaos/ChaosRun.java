@@ -20,6 +20,7 @@ import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.testkit.chaos.ChaosResult.Round;
 import io.tidemark.testkit.checker.Findings;
 import io.tidemark.testkit.checker.HistoryChecker;
+import io.tidemark.testkit.fault.DiskFaults;
 import io.tidemark.testkit.fault.Fault;
 import io.tidemark.testkit.fault.FaultCluster;
 import io.tidemark.testkit.fault.FaultInjector;
@@ -68,6 +69,11 @@ public final class ChaosRun {
   /** The checkpoint must advance during each of these, if it is the only fault. */
   private static final Set<FaultKind> PARTIAL_FAULTS =
       EnumSet.of(
+          FaultKind.POWER_CUT,
+          FaultKind.HUNG_DISK,
+          FaultKind.NO_MEMORY,
+          FaultKind.WRONG_CERTIFICATE,
+          FaultKind.ISOLATE_FROM_PEERS,
           FaultKind.CUT_LINKS,
           FaultKind.CUT_FROM_NODES,
           FaultKind.CUT_FROM_SOME_NODES,
@@ -130,6 +136,9 @@ public final class ChaosRun {
     var churn =
         new ChurnWorkload(
             config, new ChurnOptions(options.churnPerMinute(), maxDuration, options.seed()));
+    if (options.needsDiskLibrary()) {
+      DiskFaults.preloadLibrary(cluster);
+    }
     cluster.startCluster();
     try (var recorder = new Recorder(recording, cluster.getStorageUrl());
         var client = TidemarkClient.connect(config);
@@ -182,38 +191,69 @@ public final class ChaosRun {
   private void runRounds(FaultCluster faultCluster, RecoveryMonitor monitor, LedgerWorkload ledger)
       throws InterruptedException, ExecutionException {
     LocalCluster cluster = faultCluster.cluster();
-    var planner = new FaultPlanner(options.faultKinds(), cluster.listProcesses(), random);
-    Instant endTime = Instant.now().plus(options.duration());
     // The first round has no faults: it waits for the first checkpoint.
-    for (List<Fault> faults = List.of();
-        Instant.now().isBefore(endTime) && findings.getViolations().isEmpty();
-        faults = planner.planRound()) {
-      progress.accept(Instant.now() + " " + faults);
-      injectFaults(faultCluster, faults);
-      var stopwatch = Stopwatch.createStarted();
+    Instant endTime = Instant.now().plus(options.duration());
+    boolean hasRecovered = runRound(faultCluster, List.of(), monitor, ledger);
+    var leaders = new Leaders(cluster);
+    for (RoundScript script : options.scripts()) {
+      hasRecovered =
+          hasRecovered
+              && runRound(
+                  faultCluster,
+                  script.createFaults(leaders::resolveTarget, random),
+                  monitor,
+                  ledger);
+    }
+    var planner = new FaultPlanner(options.faultKinds(), cluster.listProcesses(), random);
+    while (options.scripts().isEmpty()
+        && Instant.now().isBefore(endTime)
+        && findings.getViolations().isEmpty()) {
+      var _ = runRound(faultCluster, planner.planRound(), monitor, ledger);
+    }
+  }
+
+  /** Returns whether the cluster has recovered from {@code faults}. */
+  private boolean runRound(
+      FaultCluster faultCluster, List<Fault> faults, RecoveryMonitor monitor, LedgerWorkload ledger)
+      throws InterruptedException, ExecutionException {
+    progress.accept(Instant.now() + " " + faults);
+    long initialCommitCount = ledger.getCommittedCount();
+    var stopwatch = Stopwatch.createStarted();
+    injectFaults(faultCluster, faults);
+    double commitsPerSecond =
+        (ledger.getCommittedCount() - initialCommitCount)
+            * 1e3
+            / Math.max(1, stopwatch.elapsed().toMillis());
+    stopwatch.reset().start();
+    boolean hasRecovered = monitor.waitUntilRecovered(ledger::getCommittedCount);
+    findings.checkCondition(
+        BOUNDED_LAG,
+        hasRecovered,
+        "no recovery within %s after %s",
+        RecoveryMonitor.RECOVERY_TIMEOUT,
+        faults);
+    var round =
+        new Round(
+            faults,
+            commitsPerSecond,
+            monitor.takeMaxLagSeconds(),
+            stopwatch.elapsed().toMillis() / 1e3);
+    rounds.add(round);
+    if (faults.size() == 1 && PARTIAL_FAULTS.contains(faults.getFirst().kind())) {
       findings.checkCondition(
           BOUNDED_LAG,
-          monitor.waitUntilRecovered(ledger::getCommittedCount),
-          "no recovery within %s after %s",
-          RecoveryMonitor.RECOVERY_TIMEOUT,
-          faults);
-      var round =
-          new Round(faults, monitor.takeMaxLagSeconds(), stopwatch.elapsed().toMillis() / 1e3);
-      rounds.add(round);
-      if (faults.size() == 1 && PARTIAL_FAULTS.contains(faults.getFirst().kind())) {
-        findings.checkCondition(
-            BOUNDED_LAG,
-            round.maxLagSeconds() <= MAX_PARTIAL_FAULT_LAG_SECONDS,
-            "a lag of %s s under %s; the limit is %s s",
-            round.maxLagSeconds(),
-            faults,
-            MAX_PARTIAL_FAULT_LAG_SECONDS);
-      }
-      progress.accept(
-          "  maximum lag %.1f s, recovery %.1f s"
-              .formatted(round.maxLagSeconds(), round.recoverySeconds()));
-      cluster.listProcesses().forEach(process -> cluster.waitUntilHealthy(process.name()));
+          round.maxLagSeconds() <= MAX_PARTIAL_FAULT_LAG_SECONDS,
+          "a lag of %s s under %s; the limit is %s s",
+          round.maxLagSeconds(),
+          faults,
+          MAX_PARTIAL_FAULT_LAG_SECONDS);
     }
+    progress.accept(
+        "  %.0f commits/s, maximum lag %.1f s, recovery %.1f s"
+            .formatted(commitsPerSecond, round.maxLagSeconds(), round.recoverySeconds()));
+    LocalCluster cluster = faultCluster.cluster();
+    cluster.listProcesses().forEach(process -> cluster.waitUntilHealthy(process.name()));
+    return hasRecovered;
   }
 
   private void injectFaults(FaultCluster faultCluster, List<Fault> faults)

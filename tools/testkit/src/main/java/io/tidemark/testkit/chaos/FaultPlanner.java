@@ -1,5 +1,6 @@
 package io.tidemark.testkit.chaos;
 
+import static io.tidemark.launcher.plan.ProcessRole.COMPACTOR;
 import static io.tidemark.launcher.plan.ProcessRole.COORDINATOR;
 import static io.tidemark.launcher.plan.ProcessRole.METADATA;
 import static io.tidemark.launcher.plan.ProcessRole.NODE;
@@ -59,23 +60,34 @@ final class FaultPlanner {
 
   private static boolean canTarget(FaultKind kind, ProcessRole role) {
     return switch (kind) {
-      case KILL, PAUSE, KILL_CLUSTER, ROLLING_RESTART, RANDOM_PARTITION -> true;
+      case KILL, PAUSE, KILL_CLUSTER, POWER_CUT_CLUSTER, ROLLING_RESTART, RANDOM_PARTITION -> true;
       // The guarantees assume that the object store keeps what it acknowledged.
-      case EMPTY_DISK, OLD_DISK, CLOCK_SKEW, NO_THREADS, NO_FILE_DESCRIPTORS ->
+      case POWER_CUT, HUNG_DISK, EMPTY_DISK, OLD_DISK, FULL_DISK, READ_ONLY_DISK ->
+          role != OBJECT_STORE;
+      case CLOCK_SKEW,
+          CLOCK_OFF_BY_AN_HOUR,
+          NO_THREADS,
+          NO_FILE_DESCRIPTORS,
+          NO_MEMORY,
+          WRONG_SETTINGS,
+          WRONG_CERTIFICATE,
+          ISOLATE,
+          ONE_WAY_PARTITION,
+          CUT_LINKS,
+          DROP_LARGE_PACKETS,
+          DROP_LARGE_PACKETS_ON_LINKS ->
           role != OBJECT_STORE;
       case DEAD_NODE_AND_RESTART, DEAD_NODE_AND_CRASH -> role == NODE;
-      case FULL_DISK, READ_ONLY_DISK -> role == NODE || role == METADATA;
-      case METADATA_ROLLBACK, METADATA_BIT_FLIP -> role == METADATA;
-      case NEW_PORT, CLONE, CLONE_DURING_PAUSE, FOREIGN_PROCESS, ISOLATE, ONE_WAY_PARTITION ->
+      case ISOLATE_FROM_PEERS -> role == NODE || role == METADATA;
+      case METADATA_ROLLBACK, METADATA_BIT_FLIP, METADATA_PARTITION -> role == METADATA;
+      case NEW_PORT, CLONE, CLONE_DURING_PAUSE, FOREIGN_PROCESS ->
           role != OBJECT_STORE && role != METADATA;
       case CUT_FROM_CLIENTS -> role == PLACEMENT || role == NODE;
       case CUT_FROM_NODES, CUT_FROM_SOME_NODES, ISOLATE_EXCEPT_METADATA ->
           role == PLACEMENT || role == COORDINATOR;
-      case CLOCK_OFF_BY_AN_HOUR -> role == PLACEMENT;
-      case CUT_LINKS, DROP_LARGE_PACKETS, DROP_LARGE_PACKETS_ON_LINKS -> role == NODE;
+      case WRONG_LOCATION -> role == NODE || role == COORDINATOR || role == COMPACTOR;
       case SWAPPED_PORTS, FLIPPED_BIT -> role == NODE;
-      case ISOLATE_FROM_PEERS, SILENT_STREAM, NODE_WRONG_LOCATION, NODE_UPLOADS_BLOCKED ->
-          role == NODE;
+      case SILENT_STREAM, NODE_UPLOADS_BLOCKED -> role == NODE;
       case STORAGE_SLOW,
           STORAGE_DOWN,
           STORAGE_ERRORS,

@@ -20,7 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A local cluster whose processes reach storage, ZooKeeper and each other through proxies in this
- * JVM. ZooKeeper servers connect to each other directly, and so do clients by default.
+ * JVM. Clients connect directly by default.
  *
  * @param cloneNamesByPort the RPC ports of the clones that faults have started
  */
@@ -46,7 +46,9 @@ public record FaultCluster(
                         cloneNamesByPort.get(port), () -> findListener(cluster, port))),
             cloneNamesByPort);
     for (ProcessSpec process : cluster.listProcesses()) {
-      if (process.role() != ProcessRole.OBJECT_STORE && process.role() != ProcessRole.METADATA) {
+      if (process.role() == ProcessRole.METADATA) {
+        cluster.updateProcess(process.name(), faultCluster::routePeersThroughProxy);
+      } else if (process.role() != ProcessRole.OBJECT_STORE) {
         cluster.updateProcess(process.name(), faultCluster::routeThroughProxies);
       }
     }
@@ -77,12 +79,30 @@ public record FaultCluster(
     return () -> ProxySelector.setDefault(previous);
   }
 
+  /** Returns the quorum port of a metadata server. Its election port is the next one. */
+  public static int getQuorumPort(ProcessSpec server) {
+    return server.port() + 2;
+  }
+
   private static String findListener(LocalCluster cluster, int port) {
     return cluster.listProcesses().stream()
-        .filter(process -> process.port() == port)
+        .filter(
+            process ->
+                process.port() == port
+                    || (process.role() == ProcessRole.METADATA
+                        && (port == getQuorumPort(process) || port == getQuorumPort(process) + 1)))
         .findFirst()
         .orElseThrow()
         .name();
+  }
+
+  /** A forwarder would not do, because ZooKeeper's servers tell each other their own addresses. */
+  private ProcessSpec routePeersThroughProxy(ProcessSpec server) {
+    return server.withJvmOptions(
+        List.of(
+            "-DsocksProxyHost=127.0.0.1",
+            "-DsocksProxyPort=" + network.openSocksProxy(server.name()),
+            "-DsocksNonProxyHosts="));
   }
 
   private ProcessSpec routeThroughProxies(ProcessSpec process) {

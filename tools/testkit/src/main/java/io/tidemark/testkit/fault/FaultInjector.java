@@ -30,11 +30,15 @@ public record FaultInjector(FaultCluster faultCluster, Fault fault) {
     var processFaults = new ProcessFaults(faultCluster.cluster(), fault.duration());
     var identityFaults = new IdentityFaults(faultCluster, fault.duration());
     var metadataFaults = new MetadataFaults(faultCluster.cluster(), fault.duration());
+    var diskFaults = new DiskFaults(faultCluster.cluster(), fault.duration());
+    var configFaults = new ConfigFaults(faultCluster.cluster(), fault.duration());
     var random = new Random(fault.seed());
     String target = fault.target();
     switch (fault.kind()) {
       case KILL -> processFaults.killProcess(target);
       case PAUSE -> processFaults.pauseProcess(target);
+      case POWER_CUT -> diskFaults.cutPower(target, random);
+      case HUNG_DISK -> diskFaults.hangSyncs(target);
       case EMPTY_DISK -> processFaults.restartWithEmptyDisk(target);
       case OLD_DISK -> processFaults.restartWithOldDisk(target);
       case FULL_DISK -> processFaults.fillDisk(target);
@@ -52,11 +56,15 @@ public record FaultInjector(FaultCluster faultCluster, Fault fault) {
           processFaults.skewClock(target, random.nextBoolean() ? 3600 : -3600);
       case NO_FILE_DESCRIPTORS -> processFaults.exhaustFileDescriptors(target);
       case NO_THREADS -> processFaults.exhaustThreads(target);
+      case NO_MEMORY -> configFaults.shrinkHeap(target, random);
       case READ_ONLY_DISK -> processFaults.makeDiskReadOnly(target);
       case FOREIGN_PROCESS -> identityFaults.startForeignProcess(target);
+      case WRONG_SETTINGS -> configFaults.overrideSettings(target, random);
+      case WRONG_CERTIFICATE -> configFaults.replaceCertificate(target);
       case METADATA_ROLLBACK -> metadataFaults.rollBackQuorum(target);
       case METADATA_BIT_FLIP -> metadataFaults.flipLogBit(target, random);
       case KILL_CLUSTER -> processFaults.killCluster();
+      case POWER_CUT_CLUSTER -> diskFaults.cutClusterPower(random);
       case ROLLING_RESTART -> processFaults.restartEachProcess();
       case DEAD_NODE_AND_RESTART -> processFaults.restartPeerOfDeadNode(target, random);
       case DEAD_NODE_AND_CRASH -> processFaults.crashPeerOfDeadNode(target, random);
@@ -66,8 +74,7 @@ public record FaultInjector(FaultCluster faultCluster, Fault fault) {
           blockTraffic(
               (sender, receiver) ->
                   sender.equals(target) != receiver.equals(target)
-                      && hasRole(sender, ProcessRole.NODE)
-                      && hasRole(receiver, ProcessRole.NODE));
+                      && getRole(sender) == getRole(receiver));
       case ONE_WAY_PARTITION -> {
         boolean outbound = random.nextBoolean();
         blockTraffic((sender, receiver) -> target.equals(outbound ? sender : receiver));
@@ -80,6 +87,10 @@ public record FaultInjector(FaultCluster faultCluster, Fault fault) {
                 .collect(toSet());
         blockTraffic((sender, receiver) -> side.contains(sender) != side.contains(receiver));
       }
+      case METADATA_PARTITION ->
+          blockTraffic(
+              (sender, receiver) ->
+                  hasRole(sender, ProcessRole.METADATA) && hasRole(receiver, ProcessRole.METADATA));
       case SILENT_STREAM ->
           blockTraffic(
               (sender, receiver) ->
@@ -128,7 +139,7 @@ public record FaultInjector(FaultCluster faultCluster, Fault fault) {
       case STORAGE_SHORT_PAGES ->
           failRequests(
               StorageRequest::isList, _ -> new StorageFault.ShortPage(random.nextInt(1, 4)));
-      case NODE_WRONG_LOCATION ->
+      case WRONG_LOCATION ->
           failRequests(
               request -> request.source().equals(target), _ -> new StorageFault.WrongLocation());
       case NODE_UPLOADS_BLOCKED ->
@@ -138,7 +149,11 @@ public record FaultInjector(FaultCluster faultCluster, Fault fault) {
   }
 
   private boolean hasRole(String name, ProcessRole role) {
-    return faultCluster.cluster().getProcess(name).role() == role;
+    return getRole(name) == role;
+  }
+
+  private ProcessRole getRole(String name) {
+    return faultCluster.cluster().getProcess(name).role();
   }
 
   /**
@@ -151,11 +166,16 @@ public record FaultInjector(FaultCluster faultCluster, Fault fault) {
             && peerFilter.test(sender.equals(target) ? receiver : sender);
   }
 
-  /** Chooses each direction between {@code target} and another process with probability 1/3. */
+  /**
+   * Chooses each direction between {@code target} and another process with probability 1/3. A
+   * metadata server keeps its links to the other roles.
+   */
   private BiPredicate<String, String> chooseLinks(String target, Random random) {
+    boolean isMetadata = hasRole(target, ProcessRole.METADATA);
     Set<List<String>> links =
         faultCluster.cluster().listProcesses().stream()
-            .filter(peer -> peer.role() != ProcessRole.METADATA && !peer.name().equals(target))
+            .filter(peer -> (peer.role() == ProcessRole.METADATA) == isMetadata)
+            .filter(peer -> !peer.name().equals(target))
             .flatMap(peer -> Stream.of(List.of(target, peer.name()), List.of(peer.name(), target)))
             .filter(_ -> random.nextInt(3) == 0)
             .collect(toSet());

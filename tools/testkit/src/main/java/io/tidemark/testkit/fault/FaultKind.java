@@ -2,11 +2,15 @@ package io.tidemark.testkit.fault;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.base.CaseFormat;
+import io.tidemark.api.InvalidInputException;
+import java.util.Arrays;
 
 /** The faults that {@link FaultInjector} can inject. */
 public enum FaultKind {
   KILL(Layer.PROCESS),
   PAUSE(Layer.PROCESS),
+  POWER_CUT(Layer.PROCESS),
+  HUNG_DISK(Layer.PROCESS),
   EMPTY_DISK(Layer.PROCESS),
   OLD_DISK(Layer.PROCESS),
   FULL_DISK(Layer.PROCESS),
@@ -19,11 +23,15 @@ public enum FaultKind {
   CLOCK_OFF_BY_AN_HOUR(Layer.PROCESS),
   NO_FILE_DESCRIPTORS(Layer.PROCESS),
   NO_THREADS(Layer.PROCESS),
+  NO_MEMORY(Layer.PROCESS),
   READ_ONLY_DISK(Layer.PROCESS),
   FOREIGN_PROCESS(Layer.PROCESS),
+  WRONG_SETTINGS(Layer.PROCESS),
+  WRONG_CERTIFICATE(Layer.PROCESS),
   METADATA_ROLLBACK(Layer.PROCESS),
   METADATA_BIT_FLIP(Layer.PROCESS),
   KILL_CLUSTER(Layer.PROCESS),
+  POWER_CUT_CLUSTER(Layer.PROCESS),
   ROLLING_RESTART(Layer.PROCESS),
   DEAD_NODE_AND_RESTART(Layer.PROCESS),
   DEAD_NODE_AND_CRASH(Layer.PROCESS),
@@ -31,6 +39,7 @@ public enum FaultKind {
   ISOLATE_FROM_PEERS(Layer.NETWORK),
   ONE_WAY_PARTITION(Layer.NETWORK),
   RANDOM_PARTITION(Layer.NETWORK),
+  METADATA_PARTITION(Layer.NETWORK),
   SILENT_STREAM(Layer.NETWORK),
   CUT_LINKS(Layer.NETWORK),
   CUT_FROM_NODES(Layer.NETWORK),
@@ -45,7 +54,7 @@ public enum FaultKind {
   STORAGE_LOST_REPLIES(Layer.STORAGE),
   STORAGE_LATE_WRITES(Layer.STORAGE),
   STORAGE_SHORT_PAGES(Layer.STORAGE),
-  NODE_WRONG_LOCATION(Layer.STORAGE),
+  WRONG_LOCATION(Layer.STORAGE),
   NODE_UPLOADS_BLOCKED(Layer.STORAGE);
 
   /** What a fault acts on. Faults of different layers may be injected at the same time. */
@@ -59,6 +68,22 @@ public enum FaultKind {
 
   FaultKind(Layer layer) {
     this.layer = layer;
+  }
+
+  public static FaultKind parseKind(String text) {
+    return Arrays.stream(values())
+        .filter(kind -> kind.toString().equals(text))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new InvalidInputException(
+                    "unknown fault '%s'; expected one of %s"
+                        .formatted(text, Arrays.toString(values()))));
+  }
+
+  /** Returns whether {@link DiskFaults#preloadLibrary} must precede the cluster's start. */
+  public boolean needsDiskLibrary() {
+    return this == POWER_CUT || this == POWER_CUT_CLUSTER || this == HUNG_DISK;
   }
 
   public Layer getLayer() {

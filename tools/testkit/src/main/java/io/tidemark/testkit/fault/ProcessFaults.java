@@ -135,7 +135,9 @@ record ProcessFaults(LocalCluster cluster, Duration duration) {
             Map.of(
                 "LD_PRELOAD",
                 Programs.runProgram("faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD")
-                    .getOutputOrThrow(),
+                        .getOutputOrThrow()
+                    + ":"
+                    + process.environment().getOrDefault("LD_PRELOAD", ""),
                 "FAKETIME",
                 "%+d".formatted(skewSeconds),
                 "FAKETIME_DONT_FAKE_MONOTONIC",
@@ -194,7 +196,7 @@ record ProcessFaults(LocalCluster cluster, Duration duration) {
     return nodes.stream().map(ProcessSpec::name).filter(node -> !node.equals(name)).findFirst();
   }
 
-  private void restartProcess(ProcessSpec process) {
+  void restartProcess(ProcessSpec process) {
     cluster.killProcess(process.name());
     cluster.updateProcess(process.name(), _ -> process);
     cluster.startProcess(process.name());

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.net.HostAndPort;
 import java.io.BufferedReader;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
@@ -39,8 +40,8 @@ public final class NetworkProxy implements AutoCloseable {
     }
   }
 
-  private interface PortResolver {
-    int resolvePort(Socket connection) throws IOException;
+  private interface Connector {
+    Socket connectUpstream(Socket connection) throws IOException;
   }
 
   /** Creates a proxy. {@code processByPort} names the process that listens on a port. */
@@ -53,9 +54,14 @@ public final class NetworkProxy implements AutoCloseable {
     return openListener(source, NetworkProxy::acceptConnectRequest);
   }
 
+  /** Opens a SOCKS 5 proxy for the plain sockets of {@code source}, and returns its port. */
+  public int openSocksProxy(String source) {
+    return openListener(source, NetworkProxy::acceptSocksRequest);
+  }
+
   /** Opens a port through which {@code source} reaches {@code targetPort}, and returns it. */
   public int openForwarder(String source, int targetPort) {
-    return openListener(source, _ -> targetPort);
+    return openListener(source, _ -> connectLoopback(targetPort));
   }
 
   /** Blocks the bytes of every (sender, receiver) pair that {@code partition} matches. */
@@ -72,7 +78,7 @@ public final class NetworkProxy implements AutoCloseable {
     partitions.removeIf(existing -> existing.links().equals(partition));
   }
 
-  private int openListener(String source, PortResolver resolver) {
+  private int openListener(String source, Connector connector) {
     try {
       var listener = new ServerSocket(0, 1024, InetAddress.getLoopbackAddress());
       executor.submit(
@@ -80,7 +86,7 @@ public final class NetworkProxy implements AutoCloseable {
             try (listener) {
               while (true) {
                 Socket connection = listener.accept();
-                executor.submit(() -> relayConnection(source, connection, resolver));
+                executor.submit(() -> relayConnection(source, connection, connector));
               }
             }
           });
@@ -90,19 +96,34 @@ public final class NetworkProxy implements AutoCloseable {
     }
   }
 
-  private static int acceptConnectRequest(Socket connection) throws IOException {
+  private static Socket acceptConnectRequest(Socket connection) throws IOException {
     // The client sends nothing after its headers until it is answered, so buffering loses no bytes.
     var reader = new BufferedReader(new InputStreamReader(connection.getInputStream(), US_ASCII));
     String requestLine = reader.lines().takeWhile(line -> !line.isEmpty()).toList().getFirst();
     connection.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(US_ASCII));
-    return HostAndPort.fromString(requestLine.split(" ")[1]).getPort();
+    return connectLoopback(HostAndPort.fromString(requestLine.split(" ")[1]).getPort());
   }
 
-  private long relayConnection(String source, Socket connection, PortResolver resolver)
+  /** Replies only once it is connected, so that a closed port fails the client's connect call. */
+  private static Socket acceptSocksRequest(Socket connection) throws IOException {
+    var input = new DataInputStream(connection.getInputStream());
+    input.skipNBytes(1); // The version.
+    input.skipNBytes(input.readUnsignedByte()); // The authentication methods.
+    connection.getOutputStream().write(new byte[] {5, 0});
+    input.skipNBytes(8); // The version, the command, a reserved byte and a typed IPv4 address.
+    Socket upstream = connectLoopback(input.readUnsignedShort());
+    connection.getOutputStream().write(new byte[] {5, 0, 0, 1, 0, 0, 0, 0, 0, 0});
+    return upstream;
+  }
+
+  private static Socket connectLoopback(int port) throws IOException {
+    return new Socket(InetAddress.getLoopbackAddress(), port);
+  }
+
+  private long relayConnection(String source, Socket connection, Connector connector)
       throws IOException, InterruptedException {
     try (connection;
-        var upstream =
-            new Socket(InetAddress.getLoopbackAddress(), resolver.resolvePort(connection))) {
+        var upstream = connector.connectUpstream(connection)) {
       String target = processByPort.apply(upstream.getPort());
       executor.submit(() -> copyBytes(target, upstream, source, connection));
       return copyBytes(source, connection, target, upstream);
