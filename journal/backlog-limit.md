@@ -19,3 +19,15 @@ truncated. It also keeps a follower that replays an old log from failing anythin
 
 With no coordinator nothing raises the retention timestamp, so the changelog would grow even without a task. A node that
 is over the limit therefore raises it too. `BacklogLimitTest` runs with no coordinator and two tasks.
+
+## The limit belongs to the cluster
+Each node enforced its own `store.max_backlog_bytes`, so a small value on one machine failed a healthy task for good.
+
+| Option | Verdict |
+|---|---|
+| The node gives up its leaderships | It still holds the changelog as a follower, and a real backlog would move every group around. |
+| The task stores the limit when it starts | One coordinator's wrong value has the same effect, and the limit could not be raised during a stall. |
+| Spare a task that keeps up | The next pause of a few seconds would still end it. |
+| **Each node publishes its value in its member record, and all enforce the upper median** | Built. It needs no coordinator, and a wrong large value is outvoted too. |
+
+The disk reserve stays a matter of each node, so a backlog still cannot fill the smallest disk.

@@ -1,5 +1,6 @@
 package io.tidemark.storeadapter;
 
+import io.tidemark.storeadapter.retention.ClusterBacklogLimit;
 import com.google.common.io.Closer;
 import io.tidemark.agent.BackupAgent;
 import io.tidemark.api.restore.RestoreSink;
@@ -29,7 +30,7 @@ public final class NodeAdapter implements Closeable {
     this.context = context;
     this.metadata = metadata;
     var hooks = new RegistryHooks(TaskRegistry.of(metadata));
-    node = parts.register(Node.start(context, metadata, labels, hooks));
+    node = parts.register(Node.start(context, metadata, ClusterBacklogLimit.addLabel(labels, context.getConfig().store()), hooks));
     TaskRetention retention;
     try {
       retention =

@@ -161,7 +161,12 @@ public final class InProcessCluster implements BeforeAllCallback, AfterAllCallba
   }
 
   public void startNode(String name) throws IOException {
-    ServerContext context = openContext(name, config);
+    startNode(name, Map.of());
+  }
+
+  /** Starts a node whose configuration differs from the cluster's by {@code nodeOverrides}. */
+  public void startNode(String name, Map<String, String> nodeOverrides) throws IOException {
+    ServerContext context = openContext(name, config.withOverrides(nodeOverrides));
     MetadataClient nodeMetadata = MetadataClient.connect(config);
     nodes.put(
         name,

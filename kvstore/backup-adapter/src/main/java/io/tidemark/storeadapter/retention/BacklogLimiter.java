@@ -40,23 +40,26 @@ final class BacklogLimiter {
 
   private final String nodeName;
   private final StoreConfig config;
+  private final ClusterBacklogLimit clusterLimit;
   private final DiskReserve reserve;
   private final TaskRegistry registry;
   private final LongSupplier timestampSource;
-  private volatile long projectedLimitBytes;
+  private volatile long projectedLimitBytes = Long.MAX_VALUE;
+  private long loggedLimitBytes;
 
   BacklogLimiter(
       String nodeName,
       StoreConfig config,
+      ClusterBacklogLimit clusterLimit,
       DiskReserve reserve,
       TaskRegistry registry,
       LongSupplier timestampSource) {
     this.nodeName = nodeName;
     this.config = config;
+    this.clusterLimit = clusterLimit;
     this.reserve = reserve;
     this.registry = registry;
     this.timestampSource = timestampSource;
-    projectedLimitBytes = config.maxBacklogBytes();
   }
 
   long getProjectedLimitBytes() {
@@ -73,26 +76,45 @@ final class BacklogLimiter {
         logger.debug("Cannot measure the backlog of group {}: {}", group.getId(), e.getMessage());
       }
     }
-    recordLargestBacklog(backlogs.values());
-    backlogs.forEach(this::enforceConfiguredLimit);
+    long limitBytes = findLimitBytes(backlogs.values());
+    recordLargestBacklog(backlogs.values(), limitBytes);
+    backlogs.forEach((group, backlog) -> enforceClusterLimit(group, backlog, limitBytes));
     if (reserve.measureAvailableBytes() < 0) {
       protectReserve(backlogs.values());
     }
   }
 
-  private void recordLargestBacklog(Collection<Backlog> backlogs) {
+  /** A failure is final, so a limit that a backlog exceeds is read again without the cache. */
+  private long findLimitBytes(Collection<Backlog> backlogs) {
+    long cachedBytes = clusterLimit.getCachedLimitBytes();
+    long limitBytes =
+        backlogs.stream().anyMatch(backlog -> backlog.retainedBytes() > cachedBytes)
+            ? clusterLimit.readLimitBytes()
+            : cachedBytes;
+    if (limitBytes != config.maxBacklogBytes()
+        && limitBytes != loggedLimitBytes
+        && limitBytes != Long.MAX_VALUE) {
+      loggedLimitBytes = limitBytes;
+      logger.warn(
+          "store.max_backlog_bytes is {} on this node; the median of all nodes applies, which is {}",
+          config.maxBacklogBytes(),
+          limitBytes);
+    }
+    return limitBytes;
+  }
+
+  private void recordLargestBacklog(Collection<Backlog> backlogs, long clusterLimitBytes) {
     Backlog largest =
         backlogs.stream()
             .max(Comparator.comparingLong(Backlog::retainedBytes))
             .orElse(new Backlog(0, 0, 0, Map.of()));
     long limitBytes =
-        largest.projectLimitBytes(config.maxBacklogBytes(), reserve, Math.max(1, backlogs.size()));
+        largest.projectLimitBytes(clusterLimitBytes, reserve, Math.max(1, backlogs.size()));
     projectedLimitBytes = limitBytes;
     BACKLOG_RATIO.set((double) largest.retainedBytes() / limitBytes);
   }
 
-  private void enforceConfiguredLimit(HostedGroup group, Backlog backlog) {
-    long limitBytes = config.maxBacklogBytes();
+  private void enforceClusterLimit(HostedGroup group, Backlog backlog, long limitBytes) {
     if (backlog.retainedBytes() > limitBytes) {
       failTasks(
           task -> backlog.isHeldAboveLimitBy(task, limitBytes),

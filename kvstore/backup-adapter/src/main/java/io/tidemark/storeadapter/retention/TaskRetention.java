@@ -38,7 +38,8 @@ public final class TaskRetention implements AutoCloseable {
         new BacklogLimiter(
             context.getName(),
             context.getConfig().store(),
-            context.getDiskReserve(),
+            new ClusterBacklogLimit(metadata.getMembership()),
+ context.getDiskReserve(),
             registry,
             timestampSource);
     var taskCopy = new TaskRecordCopy(registry, context.getDataDirectory());

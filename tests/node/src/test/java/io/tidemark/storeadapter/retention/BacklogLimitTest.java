@@ -1,5 +1,11 @@
 package io.tidemark.storeadapter.retention;
 
+import io.tidemark.storeadapter.NodeAdapter;
+import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.metadata.topology.Member;
+import java.util.stream.Stream;
+import java.time.Duration;
+import java.io.IOException;
 import static io.tidemark.node.InProcessCluster.createValues;
 import static io.tidemark.node.InProcessCluster.waitUpToTimeout;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,6 +44,56 @@ class BacklogLimitTest {
     assertThat(registry.readState().findTask(stalled).orElseThrow().failureReason())
         .contains("group 1", "store.max_backlog_bytes", "100000 bytes");
     cluster.putValues(createValues("b/", 1, 10));
+    registry.setIntent(current, TaskIntent.REMOVE);
+  }
+
+  @Test
+  void smallLimitOfOneNodeFailsNoTask() throws IOException {
+    TaskRegistry registry = TaskRegistry.of(cluster.getMetadata());
+    cluster.stopNode("node-3");
+    cluster.startNode("node-3", Map.of("store.max_backlog_bytes", "1"));
+    IncarnationId task = cluster.registerTask().getIncarnation();
+    cluster.putValues(createValues("q/", 10, 1000));
+    NodeAdapter node = cluster.getAdapter("node-3");
+    waitUpToTimeout()
+        .ignoreExceptions()
+        .until(
+            () ->
+                Backlog.measureBacklog(node.getNode().getGroups().getGroup(new GroupId(3)))
+                        .retainedBytes()
+                    > 10_000);
+
+    // The limiter runs every 2 s.
+    waitUpToTimeout()
+        .during(Duration.ofSeconds(5))
+        .failFast(() -> !registry.readState().listLiveIncarnations().contains(task))
+        .until(() -> node.getFeed().estimateBacklogLimitBytes().orElseThrow() == 100_000);
+
+    registry.setIntent(task, TaskIntent.REMOVE);
+  }
+
+  @Test
+  void usesUpperMedianOfTheNodesLimits() {
+    assertThat(computeLimitBytes("1", "500", "500")).isEqualTo(500);
+    assertThat(computeLimitBytes("9000", "500", "500")).isEqualTo(500);
+    assertThat(computeLimitBytes("1", "500")).isEqualTo(500);
+    assertThat(computeLimitBytes("500")).isEqualTo(500);
+    assertThat(computeLimitBytes("1", "", "")).as("nodes of 0.4.0").isEqualTo(Long.MAX_VALUE);
+    assertThat(computeLimitBytes()).as("an empty cache").isEqualTo(Long.MAX_VALUE);
+  }
+
+  /** An empty value stands for a node without the label. */
+  private static long computeLimitBytes(String... values) {
+    return ClusterBacklogLimit.computeLimitBytes(
+        Stream.of(values)
+            .map(
+                value ->
+                    new Member(
+                        "node",
+                        MemberRole.NODE,
+                        "",
+                        value.isEmpty() ? Map.of() : Map.of("max_backlog_bytes", value)))
+            .toList());
   }
 
   @Test
