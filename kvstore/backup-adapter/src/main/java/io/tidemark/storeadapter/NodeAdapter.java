@@ -1,6 +1,5 @@
 package io.tidemark.storeadapter;
 
-import io.tidemark.storeadapter.retention.ClusterBacklogLimit;
 import com.google.common.io.Closer;
 import io.tidemark.agent.BackupAgent;
 import io.tidemark.api.restore.RestoreSink;
@@ -10,6 +9,7 @@ import io.tidemark.node.Node;
 import io.tidemark.restore.worker.RestoreWorkerService;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.rpc.Role;
+import io.tidemark.storeadapter.retention.ClusterBacklogLimit;
 import io.tidemark.storeadapter.retention.TaskRetention;
 import java.io.Closeable;
 import java.io.IOException;
@@ -30,7 +30,13 @@ public final class NodeAdapter implements Closeable {
     this.context = context;
     this.metadata = metadata;
     var hooks = new RegistryHooks(TaskRegistry.of(metadata));
-    node = parts.register(Node.start(context, metadata, ClusterBacklogLimit.addLabel(labels, context.getConfig().store()), hooks));
+    node =
+        parts.register(
+            Node.start(
+                context,
+                metadata,
+                ClusterBacklogLimit.addLabel(labels, context.getConfig().store()),
+                hooks));
     TaskRetention retention;
     try {
       retention =

@@ -102,7 +102,7 @@ class OwnerChangeIT {
 
   private void changeOwner(String owner, String successor) {
     var release = new CountDownLatch(1);
-    StorageRequest latePublish = holdNextPublish(owner, release);
+    StorageRequest latePublish = holdPublishes(owner, release);
     String hiddenNode = fixture.client.getAdmin().findRegion(Key.ofUtf8("a")).leader();
     BiPredicate<String, String> partition =
         (from, to) -> from.equals(hiddenNode) && to.equals(successor);
@@ -128,18 +128,24 @@ class OwnerChangeIT {
     fixture.waitForAdvance(layout);
   }
 
-  private StorageRequest holdNextPublish(String owner, CountDownLatch release) {
+  /** Holds a publish and its hedge until {@code release}, and returns the first request. */
+  private StorageRequest holdPublishes(String owner, CountDownLatch release) {
     var heldRequest = new AtomicReference<StorageRequest>();
     var rule =
         StorageRule.of(
-            request ->
-                request.source().equals(owner)
-                    && isCheckpointWrite(request)
-                    && heldRequest.compareAndSet(null, request),
+            request -> {
+              boolean isHeld =
+                  release.getCount() > 0
+                      && request.source().equals(owner)
+                      && isCheckpointWrite(request);
+              if (isHeld) {
+                heldRequest.compareAndSet(null, request);
+              }
+              return isHeld;
+            },
             new StorageFault.Hold(release));
     fixture.faults.storage().addRule(rule);
     waitUntil("a publish of " + owner, () -> heldRequest.get() != null);
-    fixture.faults.storage().removeRule(rule);
     return heldRequest.get();
   }
 

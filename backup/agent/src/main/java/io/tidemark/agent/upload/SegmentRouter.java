@@ -6,6 +6,7 @@ import io.tidemark.agent.metrics.AgentCounters;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.proto.AgentGrpc;
 import io.tidemark.api.proto.RelaySegmentRequest;
+import io.tidemark.archive.storage.RequestHedger;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.runtime.concurrent.Futures;
 import io.tidemark.runtime.config.BackupConfig;
@@ -134,7 +135,7 @@ public final class SegmentRouter {
     return Futures.awaitResult((prefersDirect ? attempts.getFirst() : attempts.getLast()).result());
   }
 
-  private String sendSegment(Route route, Upload upload) throws InterruptedException {
+  private String sendSegment(Route route, Upload upload) {
     Member relay = route.relay();
     if (relay == null) {
       uploader.attemptUpload(upload.directName(), upload.content().toByteArray(), upload.mode());

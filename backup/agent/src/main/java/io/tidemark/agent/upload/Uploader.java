@@ -12,6 +12,7 @@ import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.keys.WriteKeySelector;
 import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.RequestHedger;
 import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.BackupConfig;
@@ -117,19 +118,20 @@ public final class Uploader implements AutoCloseable {
   }
 
   /** Makes one attempt of {@link #uploadObject}, which does not count as a pending upload. */
-  void attemptUpload(String name, byte[] content, Mode mode) throws InterruptedException {
-    Runnable request =
+  void attemptUpload(String name, byte[] content, Mode mode) {
+    Supplier<Boolean> request =
         () -> {
           ObjectStore current = openStore();
           if (name.startsWith(getLayout().getLogDirectory())) {
             AgentCounters.LOG_PUTS.inc();
           }
           current.putImmutable(name, content);
+          return true;
         };
     if (mode == Mode.LOW_LATENCY && config.hedgedUploads()) {
-      hedger.sendRequest(request);
+      var _ = hedger.sendRequest(request, AgentCounters.HEDGED_UPLOADS::inc);
     } else {
-      request.run();
+      var _ = request.get();
     }
   }
 

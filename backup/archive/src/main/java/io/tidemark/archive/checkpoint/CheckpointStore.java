@@ -10,6 +10,8 @@ import io.tidemark.archive.storage.WriteResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +29,23 @@ public final class CheckpointStore {
 
   private final ObjectStore store;
   private final String objectName;
+  private final Function<Supplier<WriteResult>, WriteResult> writeSender;
   private @Nullable Version lastVersion;
 
   public CheckpointStore(ObjectStore store, BackupLayout layout) {
+    this(store, layout, Supplier::get);
+  }
+
+  /**
+   * {@code writeSender} may send a write several times, and return the result of any copy. All
+   * copies expect one ETag, which never repeats, so at most one lands. If the result is that of
+   * another copy, reading the object back shows that the transition is applied.
+   */
+  public CheckpointStore(
+      ObjectStore store,
+      BackupLayout layout,
+      Function<Supplier<WriteResult>, WriteResult> writeSender) {
+    this.writeSender = writeSender;
     this.store = store;
     this.objectName = layout.getCheckpointName();
   }
@@ -120,8 +136,9 @@ public final class CheckpointStore {
   /** Returns the failure, unless storage acknowledged the write. */
   private Optional<Exception> writeVersion(Checkpoint next, String expectedEtag) {
     lastVersion = null;
-    return switch (store.replaceObject(
-        objectName, CheckpointCodec.encodeCheckpoint(next), expectedEtag)) {
+    byte[] content = CheckpointCodec.encodeCheckpoint(next);
+    return switch (writeSender.apply(
+        () -> store.replaceObject(objectName, content, expectedEtag))) {
       case WriteResult.Accepted(String etag) -> {
         lastVersion = new Version(next, etag);
         yield Optional.empty();

@@ -41,12 +41,13 @@ class CheckpointStoreTest {
   private final Queue<Function<Supplier<WriteResult>, WriteResult>> faults = new ArrayDeque<>();
 
   private final List<Supplier<WriteResult>> delayedWrites = new ArrayList<>();
+  private ObjectStore store;
   private CheckpointStore ownerStore;
   private CheckpointStore directStore;
 
   @BeforeEach
   void claimCheckpoint(@TempDir Path directory) {
-    ObjectStore store = ObjectStores.open("file://" + directory);
+    store = ObjectStores.open("file://" + directory);
     ObjectStore faultyStore =
         Reflection.newProxy(
             ObjectStore.class,
@@ -82,6 +83,26 @@ class CheckpointStoreTest {
         });
 
     assertApplied(ownerStore.applyTransition(createPublish(OWNER, 200)));
+    assertThat(directStore.readCheckpoint())
+        .isEqualTo(applyTransitions(createClaim(OWNER), createPublish(OWNER, 200)));
+  }
+
+  @Test
+  void hedgedWriteLandsOnceAndIsRecognizedFromTheRejectedCopy() {
+    List<WriteResult> results = new ArrayList<>();
+    var hedgedStore =
+        new CheckpointStore(
+            store,
+            LAYOUT,
+            write -> {
+              results.add(write.get());
+              results.add(write.get());
+              return results.getLast();
+            });
+
+    assertApplied(hedgedStore.applyTransition(createPublish(OWNER, 200)));
+    assertThat(results)
+        .hasExactlyElementsOfTypes(WriteResult.Accepted.class, WriteResult.Rejected.class);
     assertThat(directStore.readCheckpoint())
         .isEqualTo(applyTransitions(createClaim(OWNER), createPublish(OWNER, 200)));
   }

@@ -13,6 +13,7 @@ import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.archive.checkpoint.RejectionReason;
 import io.tidemark.archive.checkpoint.Transition;
 import io.tidemark.archive.checkpoint.TransitionResult;
+import io.tidemark.archive.storage.RequestHedger;
 import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coordinator.decision.TaskEvent;
 import io.tidemark.metadata.election.Term;
@@ -38,7 +39,7 @@ final class CheckpointWriter {
   private static final Counter WRITES =
       Counter.builder()
           .name("tidemark_coordinator_checkpoint_writes_total")
-          .help("Claims, publishes and lifecycle changes, by outcome")
+          .help("Claims, publishes and lifecycle changes, by outcome, and hedges of them")
           .labelNames("outcome")
           .register();
 
@@ -48,7 +49,14 @@ final class CheckpointWriter {
 
   CheckpointWriter(Term term, Supplier<TaskStorage> storage) {
     this.term = term;
-    this.store = Suppliers.memoize(() -> storage.get().openCheckpointStore());
+    var hedger = new RequestHedger();
+    this.store =
+        Suppliers.memoize(
+            () ->
+                new CheckpointStore(
+                    storage.get().store(),
+                    storage.get().getLayout(),
+                    write -> hedger.sendRequest(write, () -> WRITES.labelValues("hedged").inc())));
   }
 
   /**

@@ -10,6 +10,7 @@ import io.tidemark.api.proto.UploadFeedback;
 import io.tidemark.api.store.RejoinVersion;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.Lifecycle;
+import io.tidemark.archive.storage.RequestHedger;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.LifecycleCheck;
 import io.tidemark.coordinator.context.TaskStorage;
@@ -56,6 +57,7 @@ final class EffectExecutor implements AutoCloseable {
   private final Consumer<TaskEvent> eventConsumer;
   private final Supplier<TaskStorage> storage;
   private final CheckpointWriter writer;
+  private final RequestHedger checkHedger = new RequestHedger();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final RateLimiter failureLogLimiter = RateLimiter.create(FAILURE_LOGS_PER_SECOND);
   private volatile @Nullable BaseSnapshotDriver snapshotDriver;
@@ -153,7 +155,8 @@ final class EffectExecutor implements AutoCloseable {
 
   private TaskEvent findObject(String name) {
     try (var _ = CHECK_SECONDS.startTimer()) {
-      return new TaskEvent.ObjectChecked(name, storage.get().containsObject(name));
+      return new TaskEvent.ObjectChecked(
+          name, checkHedger.sendRequest(() -> storage.get().containsObject(name), () -> {}));
     }
   }
 

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param groupsPerNode the number of groups that each node of a new cluster leads
  * @param maxRegionBytes the size above which a region is split
  * @param fileMoveBytes the size from which a region moves as SST files instead of rows
- * @param maxBacklogBytes the size of one group's changelog above which the task that holds it fails. The median of all nodes' values applies.
+ * @param maxBacklogBytes the size of one group's changelog above which the task that holds it
+ *     fails. The median of all nodes' values applies.
  * @param diskReserveBytes the free disk space that backlogs and restores leave to commits; null for
  *     a quarter of the disk, up to 4 GiB
  * @param lockPushAge the age from which a flush stores a lock, or else a leader asks for its floor

@@ -39,7 +39,7 @@ public final class TaskRetention implements AutoCloseable {
             context.getName(),
             context.getConfig().store(),
             new ClusterBacklogLimit(metadata.getMembership()),
- context.getDiskReserve(),
+            context.getDiskReserve(),
             registry,
             timestampSource);
     var taskCopy = new TaskRecordCopy(registry, context.getDataDirectory());

@@ -1,11 +1,5 @@
 package io.tidemark.storeadapter.retention;
 
-import io.tidemark.storeadapter.NodeAdapter;
-import io.tidemark.metadata.topology.MemberRole;
-import io.tidemark.metadata.topology.Member;
-import java.util.stream.Stream;
-import java.time.Duration;
-import java.io.IOException;
 import static io.tidemark.node.InProcessCluster.createValues;
 import static io.tidemark.node.InProcessCluster.waitUpToTimeout;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,10 +9,16 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.metadata.task.TaskIntent;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.metadata.topology.Member;
+import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.node.InProcessCluster;
 import io.tidemark.runtime.file.DiskReserve;
+import io.tidemark.storeadapter.NodeAdapter;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 

@@ -51,8 +51,8 @@ class DiskReserveTest {
         new BacklogLimiter(
             NODE,
             cluster.getConfig().store(),
-new ClusterBacklogLimit(cluster.getMetadata().getMembership()),
- new DiskReserve(16 * MEBIBYTE, () -> 15 * MEBIBYTE),
+            new ClusterBacklogLimit(cluster.getMetadata().getMembership()),
+            new DiskReserve(16 * MEBIBYTE, () -> 15 * MEBIBYTE),
             registry,
             cluster.getClient()::fetchTimestamp);
 

@@ -1,4 +1,4 @@
-package io.tidemark.agent.upload;
+package io.tidemark.archive.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -19,33 +20,41 @@ class RequestHedgerTest {
   private final CountDownLatch firstRequestRelease = new CountDownLatch(1);
 
   @Test
-  void secondRequestCompletesWhileTheFirstIsBlocked() throws InterruptedException {
-    hedger.sendRequest(
-        () -> {
-          if (requestCount.incrementAndGet() == 1) {
-            Uninterruptibles.awaitUninterruptibly(firstRequestRelease);
-          }
-        });
+  void secondRequestCompletesWhileTheFirstIsBlocked() {
+    var hedgeCount = new AtomicInteger();
+    int winner =
+        hedger.sendRequest(
+            () -> {
+              int number = requestCount.incrementAndGet();
+              if (number == 1) {
+                Uninterruptibles.awaitUninterruptibly(firstRequestRelease);
+              }
+              return number;
+            },
+            hedgeCount::incrementAndGet);
+    assertThat(winner).isEqualTo(2);
+    assertThat(hedgeCount).hasValue(1);
     firstRequestRelease.countDown();
     assertThat(requestCount).hasValue(2);
   }
 
   @Test
   void failureOfTheSecondRequestDoesNotWaitForTheFirst() {
-    Runnable request =
+    Supplier<Boolean> request =
         () -> {
           if (requestCount.incrementAndGet() == 1) {
             Uninterruptibles.awaitUninterruptibly(firstRequestRelease);
           }
           throw new UnavailableException("503");
         };
-    assertThatThrownBy(() -> hedger.sendRequest(request)).isInstanceOf(UnavailableException.class);
+    assertThatThrownBy(() -> hedger.sendRequest(request, () -> {}))
+        .isInstanceOf(UnavailableException.class);
     firstRequestRelease.countDown();
     assertThat(requestCount).hasValue(2);
   }
 
   @Test
-  void hedgesAboutSixPercentOfLogNormalLatencies() {
+  void hedgesAboutTenPercentOfLogNormalLatencies() {
     var random = new SplittableRandom(1);
     int hedgedCount = 0;
     for (int index = 0; index < 10_000; index++) {
@@ -53,6 +62,6 @@ class RequestHedgerTest {
       hedgedCount += latencyMillis > hedger.getDelayMillis() ? 1 : 0;
       hedger.recordLatency(Duration.ofMillis(latencyMillis));
     }
-    assertThat(hedgedCount).isBetween(450, 750);
+    assertThat(hedgedCount).isBetween(900, 1200);
   }
 }
