@@ -94,9 +94,7 @@ public record BackupCopier(
     Backup copy = Backup.open(destination, layout, encryption);
     // Between a round's two writes, retention could pass the checkpoint.
     if (copy.getCompactedTs() <= copy.getCheckpointTs()) {
-      var _ =
-          schedule.runDeletionStep(
-              schedule.runThinningStep(MaintenanceSchedule.applyRetention(copy)));
+      var _ = schedule.runDeletionStep(schedule.runThinningStep(schedule.applyRetention(copy)));
     }
   }
 

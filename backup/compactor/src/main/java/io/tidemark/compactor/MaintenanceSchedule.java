@@ -133,17 +133,41 @@ public record MaintenanceSchedule(
    * Gives up a time only if two independent clocks have each measured the retention since then: the
    * timestamps up to the compacted time, and the storage's modification times from the log that
    * holds that time to the newest log. So neither a stalled task nor a jump of one clock, in either
-   * direction, shortens the window.
+   * direction, shortens the window. The two can be one machine's clock, so a jump of both is not
+   * counted either.
    */
-  static Backup applyRetention(Backup backup) {
+  Backup applyRetention(Backup backup) {
     Optional<Duration> retention = findRetention(backup);
-    if (retention.isEmpty()
-        || retention.get().compareTo(measureCompactedLog(backup, backup.getEarliestTs())) > 0) {
+    long limitTs = retention.map(length -> findLimitTs(backup, length)).orElse(Long.MIN_VALUE);
+    if (retention.isEmpty() || limitTs < backup.getEarliestTs()) {
       return backup;
     }
-    long limitTs = Timestamps.minus(backup.getCompactedTs(), retention.get());
     long agedTs = backup.readWithCurrentWindow(current -> findAgedTs(current, retention.get()));
     return BackupMaintainer.raiseEarliestTs(backup, Math.min(limitTs, agedTs));
+  }
+
+  /**
+   * Returns the time that precedes the compacted time by {@code retention}. A log that spans more
+   * than twice both its predecessor and the compaction interval does not count: it holds an outage
+   * or a jump of the clocks, and nothing tells them apart.
+   */
+  private long findLimitTs(Backup backup, Duration retention) {
+    List<CompactedLogEntry> logs = backup.window().getCompactedLogsList();
+    long limitTs = Timestamps.minus(backup.getCompactedTs(), retention);
+    long intervalSpan = Timestamps.fromMillis(config.compactionInterval().toMillis());
+    for (int index = logs.size() - 1;
+        index > 0 && logs.get(index).getUntilTs() > limitTs;
+        index--) {
+      long span = measureSpan(logs.get(index));
+      if (span / 2 > Math.max(measureSpan(logs.get(index - 1)), intervalSpan)) {
+        limitTs -= span;
+      }
+    }
+    return limitTs;
+  }
+
+  private static long measureSpan(CompactedLogEntry log) {
+    return log.getUntilTs() - log.getAfterTs();
   }
 
   /** Returns the time up to which the logs have been in storage for {@code retention}. */
@@ -157,10 +181,6 @@ public record MaintenanceSchedule(
         .takeWhile(log -> !readWriteTime.apply(log).isAfter(limitTime))
         .map(CompactedLogEntry::getUntilTs)
         .reduce(backup.getEarliestTs(), Math::max);
-  }
-
-  private static Duration measureCompactedLog(Backup backup, long afterTs) {
-    return Duration.ofMillis(Timestamps.toMillis(backup.getCompactedTs() - afterTs));
   }
 
   private static Optional<Duration> findRetention(Backup backup) {

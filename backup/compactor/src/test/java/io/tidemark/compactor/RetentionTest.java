@@ -8,6 +8,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.restore.catalog.Backup;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,6 +48,25 @@ class RetentionTest extends MaintenanceFixture {
     assertThat(runIntervals(3, Duration.ZERO).getEarliestTs()).isEqualTo(START_TS);
     assertThat(runIntervals(1, Duration.ZERO).getEarliestTs()).isEqualTo(getTimestamp(5));
     source.assertWindowIsExact();
+  }
+
+  /** The cluster and the storage are on one machine, or share a time server. */
+  @Test
+  void jumpOfEveryClockGivesUpNoTimeEarly() {
+    runIntervals(1, Duration.ZERO);
+    source.advanceTime(JUMP);
+
+    assertThat(runIntervals(2, Duration.ZERO).getEarliestTs()).isEqualTo(START_TS);
+    assertThat(runIntervals(3, Duration.ZERO).getEarliestTs()).isGreaterThan(START_TS);
+    source.assertWindowIsExact();
+  }
+
+  @Test
+  void fastClusterClocksGiveUpNoTimeEarly() {
+    Instant start = source.getNow();
+    store.clock = () -> start.plus(Duration.between(start, source.getNow()).dividedBy(2));
+
+    assertThat(runIntervals(9, Duration.ZERO).getEarliestTs()).isEqualTo(getTimestamp(5));
   }
 
   @Test
