@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.runtime.file.LocalFiles;
 import io.tidemark.runtime.file.TextFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -39,6 +40,8 @@ final class NodeDirectory implements Closeable {
     var directory = new NodeDirectory(path, FileChannel.open(identityPath, CREATE, READ, WRITE));
     try {
       directory.claimIdentity("format_version=1 cluster=%s node=%s".formatted(clusterId, nodeName));
+      LocalFiles.restrictDirectory(directory.getRaftDirectory());
+      LocalFiles.restrictDirectory(directory.getStoreDirectory());
       return directory;
     } catch (IOException | RuntimeException e) {
       directory.close();

@@ -15,6 +15,8 @@ import java.nio.file.Path;
 import java.nio.file.SecureDirectoryStream;
 import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +29,12 @@ import java.util.Set;
 final class RootDirectory implements AutoCloseable {
   /** The relative path of the directory itself. */
   static final Path SELF = Path.of(".");
+
+  // The umask decides about the group. Other users get no access, because a backup holds all data.
+  private static final FileAttribute<?> FILE_MODE =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-rw----"));
+  private static final FileAttribute<?> DIRECTORY_MODE =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwxrwx---"));
 
   private final Path path;
   private final SecureDirectoryStream<Path> handle;
@@ -64,7 +72,7 @@ final class RootDirectory implements AutoCloseable {
   }
 
   FileChannel openFile(Path file, OpenOption... options) throws IOException {
-    return (FileChannel) handle.newByteChannel(file, Set.of(options));
+    return (FileChannel) handle.newByteChannel(file, Set.of(options), FILE_MODE);
   }
 
   Optional<BasicFileAttributes> findAttributes(Path file) throws IOException {
@@ -98,7 +106,7 @@ final class RootDirectory implements AutoCloseable {
       Path ancestor = directory.subpath(0, count);
       try {
         if (findAttributes(ancestor).isEmpty()) {
-          Files.createDirectory(path.resolve(ancestor));
+          Files.createDirectory(path.resolve(ancestor), DIRECTORY_MODE);
         }
       } catch (FileAlreadyExistsException _) {
         // Created by a concurrent write.

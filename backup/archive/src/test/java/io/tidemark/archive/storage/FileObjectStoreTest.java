@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -41,6 +42,23 @@ class FileObjectStoreTest extends ObjectStoreContract {
   @Override
   ObjectStore openStore() {
     return ObjectStores.open("file://" + directory);
+  }
+
+  @Test
+  void otherUsersCannotReadAnythingInAPublicRoot() throws IOException {
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
+    try (ObjectStore store = openStore()) {
+      store.putImmutable("task/log/segment", new byte[] {1});
+      store.putImmutable(NAME, new byte[] {1});
+      var _ = store.replaceObject(NAME, new byte[] {2}, store.getObject(NAME).orElseThrow().etag());
+    }
+
+    for (String name : List.of("task", "task/log", "task/log/segment", NAME)) {
+      assertThat(
+              PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve(name))))
+          .as(name)
+          .endsWith("---");
+    }
   }
 
   @Test

@@ -41,6 +41,7 @@ record ServerDisk(Path dataDirectory) {
    * ensemble.
    */
   FileTxnSnapLog openStorage() throws IOException {
+    LocalFiles.restrictDirectory(getDatabaseDirectory());
     return new FileTxnSnapLog(dataDirectory.toFile(), dataDirectory.toFile()) {
       @Override
       public File save(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.server.DataTree;
@@ -39,6 +40,14 @@ class ServerDiskTest {
     assertThat(link)
         .isNotEmptyFile()
         .hasSameBinaryContentAs(directory.resolve("version-2/snapshot.0"));
+  }
+
+  @Test
+  void otherUsersCannotReadTheDatabase() throws IOException {
+    new ServerDisk(directory).openStorage().close();
+
+    assertThat(Files.getPosixFilePermissions(directory.resolve("version-2")))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
   }
 
   @ParameterizedTest

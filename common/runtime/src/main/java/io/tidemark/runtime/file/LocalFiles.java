@@ -8,12 +8,17 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 
 /** Positional reads, syncs, directories and deletions on the local file system. */
 public final class LocalFiles {
   /** The JDK caches a direct buffer of the size of each thread's largest read. */
   private static final int MAX_READ_BYTES = 1 << 20;
+
+  private static final Set<PosixFilePermission> PRIVATE_MODE =
+      PosixFilePermissions.fromString("rwx------");
 
   private LocalFiles() {}
 
@@ -41,9 +46,19 @@ public final class LocalFiles {
 
   /** Creates {@code directory} and its parents with mode 0700. An existing one keeps its mode. */
   public static Path createPrivateDirectories(Path directory) throws IOException {
-    return Files.createDirectories(
-        directory,
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    return Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(PRIVATE_MODE));
+  }
+
+  /**
+   * As {@link #createPrivateDirectories}, but an existing directory that any user can enter gets
+   * mode 0700 too. Never pass a directory that the operator named, which can be shared.
+   */
+  public static Path restrictDirectory(Path directory) throws IOException {
+    if (Files.getPosixFilePermissions(createPrivateDirectories(directory))
+        .contains(PosixFilePermission.OTHERS_EXECUTE)) {
+      Files.setPosixFilePermissions(directory, PRIVATE_MODE);
+    }
+    return directory;
   }
 
   /** Deletes a file or a directory with its contents, if it exists. It follows no link. */

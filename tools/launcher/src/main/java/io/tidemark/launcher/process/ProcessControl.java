@@ -2,6 +2,7 @@ package io.tidemark.launcher.process;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
 import io.tidemark.api.InvalidInputException;
@@ -10,6 +11,7 @@ import io.tidemark.launcher.plan.ClusterPlan;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
 import io.tidemark.runtime.concurrent.RetryPolicy;
+import io.tidemark.runtime.file.LocalFiles;
 import io.tidemark.runtime.file.TextFiles;
 import java.io.File;
 import java.io.IOException;
@@ -167,7 +169,7 @@ public final class ProcessControl {
   private ProcessBuilder createBuilder(ClusterPlan plan, ProcessSpec process, CpuPriority priority)
       throws IOException {
     Path logFile = directory.getLogFile(process);
-    Files.createDirectories(logFile.getParent());
+    LocalFiles.createPrivateDirectories(requireNonNull(logFile.getParent()));
 
     ProcessBuilder builder =
         new ProcessBuilder("setsid")
