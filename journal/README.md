@@ -44,6 +44,7 @@ The other entries follow by topic.
 - [One disk reserve for commits](disk-reserve.md)
 - [A paused task and the reports of other tasks](paused-task.md)
 - [The end of a restore, and which command resumes it](restore-end.md)
+- [Limits and warnings that hid an unsafe default](unsafe-defaults.md)
 
 ## Testing
 
