@@ -109,14 +109,15 @@ public final class CheckpointTransitions {
         new Lifecycle(CheckpointState.REMOVED, current.lifecycle().intentVersion() + 1));
   }
 
-  /** Sets the retention, or throws {@link InvalidInputException} after a removal. */
+  /**
+   * Sets the retention, or throws {@link InvalidInputException} after a removal. It raises the
+   * revision even for the same retention, so that no delayed write of another one can land.
+   */
   public static Checkpoint changeRetention(Checkpoint current, Optional<Duration> retention) {
     if (current.getState() == CheckpointState.REMOVED) {
       throw new InvalidInputException(
           "incarnation %s has been removed".formatted(current.getIncarnation()));
     }
-    return current.task().retention().equals(retention)
-        ? current
-        : current.withTask(current.task().withRetention(retention));
+    return current.withTask(current.task().withRetention(retention));
   }
 }

@@ -20,17 +20,7 @@ record TaskUpdater(CoordinatorContext context) {
     context.metadata().getClusterVersion().requireVersion(ProtocolVersion.V2, "'task update'");
     var incarnation = new IncarnationId(request.getTask().getIncarnation());
     var audit = new CommandAudit("task update", request.getTask().getName(), incarnation.value());
-    TaskSpec spec =
-        audit
-            .runRequest(
-                () ->
-                    context
-                        .getRegistry()
-                        .updateSpec(incarnation, old -> applyRequest(old, request)))
-            .findTask(incarnation)
-            .orElseThrow()
-            .spec();
-
+    TaskSpec spec = audit.runRequest(() -> updateRegistry(incarnation, request));
     // Maintenance takes the retention from storage, so an outdated registry cannot shorten it.
     TaskStorage storage = context.storages().getStorage(spec);
     Optional<Duration> retention =
@@ -39,8 +29,11 @@ record TaskUpdater(CoordinatorContext context) {
             .updateCheckpoint(
                 current ->
                     request.hasRetentionMillis()
+                        // Repeated after each read, so that a later command either refuses this
+                        // write or changes the ETag on which it is conditional.
                         ? CheckpointTransitions.changeRetention(
-                            current, Optional.ofNullable(spec.retention()))
+                            current,
+                            Optional.ofNullable(updateRegistry(incarnation, request).retention()))
                         : current)
             .task()
             .retention();
@@ -57,6 +50,16 @@ record TaskUpdater(CoordinatorContext context) {
             .setFlushIntervalMillis(spec.flushInterval().toMillis());
     retention.map(Duration::toMillis).ifPresent(response::setRetentionMillis);
     return response.build();
+  }
+
+  private TaskSpec updateRegistry(IncarnationId incarnation, UpdateTaskRequest request) {
+    return context
+        .getRegistry()
+        .updateSpec(
+            incarnation, old -> applyRequest(old, request), request.getTask().getIntentVersion())
+        .findTask(incarnation)
+        .orElseThrow()
+        .spec();
   }
 
   private static TaskSpec applyRequest(TaskSpec spec, UpdateTaskRequest request) {

@@ -117,13 +117,32 @@ public record RegistryState(
         restores);
   }
 
-  /** Changes the settings of a live task. */
-  public RegistryState updateSpec(IncarnationId incarnation, UnaryOperator<TaskSpec> update) {
+  /**
+   * Changes the settings of a live task. It raises the intent version even if they stay the same,
+   * so that a delayed earlier command is refused.
+   *
+   * @param observedIntentVersion the task's intent version when the command was issued
+   */
+  public RegistryState updateSpec(
+      IncarnationId incarnation, UnaryOperator<TaskSpec> update, long observedIntentVersion) {
     if (!listLiveIncarnations().contains(incarnation)) {
       throw new InvalidInputException(
           "incarnation %s has failed or been removed".formatted(incarnation));
     }
-    return updateTask(incarnation, task -> task.withSpec(update.apply(task.spec())));
+    return updateTask(
+        incarnation,
+        task -> {
+          TaskRecord updated = task.withSpec(update.apply(task.spec()));
+          if (task.intentVersion() == observedIntentVersion) {
+            return updated.withLifecycle(task.intent(), task.failureReason(), version + 1);
+          }
+          if (!updated.equals(task)) {
+            throw new InvalidInputException(
+                "a later command has changed incarnation %s since intent version %d"
+                    .formatted(incarnation, observedIntentVersion));
+          }
+          return task;
+        });
   }
 
   /** Records an intent. Removal is always accepted; pausing and resuming need a live task. */

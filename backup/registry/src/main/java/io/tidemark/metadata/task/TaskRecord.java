@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * One registered incarnation.
  *
  * @param registryVersion the first version of the registry that contains it
- * @param intentVersion the version of the registry at which {@code intent} or {@code failureReason}
- *     last changed
+ * @param intentVersion the version of the registry at which {@code intent}, {@code failureReason}
+ *     or the settings were last set
  * @param failureReason why the task has failed, which is final, or null
  * @param holdTs the time from which the task needs the changelog: its start time, or a checkpoint
  *     that it has published

@@ -196,7 +196,9 @@ public final class TaskRegistry {
   }
 
   @CanIgnoreReturnValue
-  public RegistryState updateSpec(IncarnationId incarnation, UnaryOperator<TaskSpec> update) {
-    return document.updateValue(state -> state.updateSpec(incarnation, update));
+  public RegistryState updateSpec(
+      IncarnationId incarnation, UnaryOperator<TaskSpec> update, long observedIntentVersion) {
+    return document.updateValue(
+        state -> state.updateSpec(incarnation, update, observedIntentVersion));
   }
 }

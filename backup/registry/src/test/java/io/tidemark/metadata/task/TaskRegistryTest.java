@@ -1,6 +1,7 @@
 package io.tidemark.metadata.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.api.IncarnationId;
@@ -55,6 +56,26 @@ class TaskRegistryTest {
                 TaskRegistry.of(second).getCachedState().equals(expected)
                     && notificationCount.get() > 0);
     assertThat(TaskRegistry.of(second).readState()).isEqualTo(expected);
+  }
+
+  @Test
+  void delayedUpdateCannotUndoALaterOne() {
+    TaskRegistry registry = TaskRegistry.of(first);
+    TaskSpec spec = createSpec("ledger");
+    long observedVersion = registry.registerTask(spec).tasks().getFirst().intentVersion();
+
+    // The later command only confirms the retention that the delayed one would shorten.
+    RegistryState expected = registry.updateSpec(spec.incarnation(), _ -> spec, observedVersion);
+
+    assertThatThrownBy(
+            () ->
+                registry.updateSpec(
+                    spec.incarnation(),
+                    old -> old.withRetention(Duration.ofMinutes(35)),
+                    observedVersion))
+        .hasMessageContaining("a later command");
+    assertThat(registry.updateSpec(spec.incarnation(), _ -> spec, observedVersion))
+        .isEqualTo(expected);
   }
 
   @Test
