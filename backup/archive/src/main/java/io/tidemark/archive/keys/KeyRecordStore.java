@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.KeyId;
 import io.tidemark.archive.encryption.Keyset;
@@ -24,6 +25,7 @@ import io.tidemark.archive.storage.StoredObject;
 import io.tidemark.archive.storage.WriteResult;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -131,14 +133,13 @@ public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
         });
   }
 
-  /** Counts the stored objects that each key has encrypted. It needs no keyset. */
+  /**
+   * Counts the stored objects that each key has encrypted. They include those of the ancestors,
+   * which a restore reads with the same keyset. It needs no keyset.
+   */
   public SortedMap<KeyId, Long> countObjectsByKey() {
     SortedMap<KeyId, Long> counts = new TreeMap<>();
-    for (String directory :
-        List.of(
-            layout.getLogDirectory(),
-            layout.getCompactedRootDirectory(),
-            layout.getSnapshotRootDirectory())) {
+    for (String directory : listDataDirectories()) {
       store
           .listObjects(directory)
           .filter(object -> isBlockFileName(object.name()))
@@ -151,9 +152,26 @@ public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
     return counts;
   }
 
+  private Set<String> listDataDirectories() {
+    Set<String> directories = new LinkedHashSet<>();
+    Optional<BackupLayout> next = Optional.of(layout);
+    // A copy may lack an ancestor that its descendant no longer reads.
+    while (next.isPresent() && directories.add(next.get().getLogDirectory())) {
+      BackupLayout current = next.get();
+      directories.add(current.getCompactedRootDirectory());
+      directories.add(current.getSnapshotRootDirectory());
+      next =
+          Optional.of(current)
+              .filter(_ -> store.containsObject(current.getCheckpointName()))
+              .flatMap(_ -> new CheckpointStore(store, current).readCheckpoint().task().parent())
+              .map(link -> new BackupLayout(layout.task(), link.incarnation()));
+    }
+    return directories;
+  }
+
   private static boolean isBlockFileName(String name) {
     return name.matches(
-        ".*(\\.(segment|snapshot|compacted)|/manifest(-[-\\p{XDigit}]+)?|/parts/[-\\p{XDigit}]+)");
+        ".*(\\.(segment|snapshot|compacted)|/manifest(-[-\\p{XDigit}]+)?|/(parts|pages)/[-\\p{XDigit}]+|/replay-state)");
   }
 
   public static KeyId getKeyId(RecordedKey key) {

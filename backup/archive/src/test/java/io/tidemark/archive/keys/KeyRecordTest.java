@@ -10,6 +10,7 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.Keyset;
@@ -107,6 +108,52 @@ class KeyRecordTest {
 
     assertThat(records.countObjectsByKey())
         .isEqualTo(Map.of(original.getPrimaryKeyId(), 1L, rotated.getPrimaryKeyId(), 1L));
+  }
+
+  @Test
+  void childNeedsTheKeysOfItsAncestors() {
+    records.createRecord(original);
+    var _ = storeObject(original);
+    KeyRecordStore grandchild = createChild("third", createChild("second", records));
+    grandchild.createRecord(foreign);
+
+    assertThat(grandchild.countObjectsByKey()).isEqualTo(Map.of(original.getPrimaryKeyId(), 1L));
+    assertThatThrownBy(() -> grandchild.addKey(foreign))
+        .hasMessageContaining("lacks keys [" + original.getPrimaryKeyId());
+  }
+
+  private KeyRecordStore createChild(String incarnation, KeyRecordStore parent) {
+    var layout = new BackupLayout(LAYOUT.task(), new IncarnationId(incarnation));
+    long restoredTs = Timestamps.fromInstant(START_TIME);
+    new CheckpointStore(store, layout)
+        .createCheckpoint(
+            new TaskDescriptor(
+                layout.task(),
+                layout.incarnation(),
+                "cluster",
+                restoredTs + 1,
+                Optional.empty(),
+                /* encrypted= */ true,
+                Optional.of(
+                    new ParentLink(
+                        parent.layout().incarnation(), restoredTs, /* hasAllRanges= */ true))));
+    return new KeyRecordStore(store, layout);
+  }
+
+  @Test
+  void countsManifestPagesAndReplayStates() {
+    for (String name :
+        List.of(
+            LAYOUT.generateManifestPageName(1),
+            LAYOUT.generateCompactedLogDirectory(1, 2) + "replay-state")) {
+      store.putImmutable(
+          name,
+          new BlockFileWriter(LAYOUT.incarnation(), original)
+              .sealFile(FileFooter.newBuilder())
+              .content());
+    }
+
+    assertThat(records.countObjectsByKey()).isEqualTo(Map.of(original.getPrimaryKeyId(), 2L));
   }
 
   @Test
