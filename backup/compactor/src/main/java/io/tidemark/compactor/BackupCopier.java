@@ -120,6 +120,11 @@ public record BackupCopier(
             .map(base -> CopyTransitions.extendWindow(base, source.window()))
             .orElseGet(() -> CopyTransitions.createWindow(source.window()));
     CopyTransitions.checkContinuity(window, source.window());
+    if (CopyTransitions.getCompactedTs(window) > next.getFloorTs()) {
+      throw new UnavailableException(
+          "another round has extended the copy's window past the source's checkpoint "
+              + Timestamps.format(next.getFloorTs()));
+    }
     if (current.isEmpty() && source.dependsOnParent()) {
       copyAncestors(source, copied);
     }
@@ -131,7 +136,7 @@ public record BackupCopier(
       copyObjects(source, staged, objects, current, previous.getFloorTs());
       publishWindow(staged);
     }
-    objects.copyRecords();
+    objects.copyAuditLog();
     if (!next.equals(previous)) {
       publishCheckpoint(layout, next, stored.etag());
     }
@@ -139,13 +144,18 @@ public record BackupCopier(
   }
 
   /**
-   * Reads the copy's window. If a command has compacted the copy up to the middle of one of the
-   * source's logs, it first compacts the rest of that log's times, so that the next one can follow.
+   * Reads the copy's window. If no log of the source starts at its compacted time, because the
+   * source was truncated or the copy compacted, it first compacts its own segments up to one.
    */
   private Optional<Window> readAlignedWindow(Backup source, Checkpoint previous) {
     BackupLayout layout = source.layout();
     Optional<Window> window =
         StoredWindow.readWindow(destination, layout).map(StoredWindow::window);
+    if (window.filter(Window::getIsDeleted).isPresent()) {
+      throw new InvalidInputException(
+          "the copy of incarnation %s has been deleted; choose another --destination"
+              .formatted(layout.incarnation()));
+    }
     if (previous.publication().isEmpty()) {
       return window;
     }
@@ -160,11 +170,8 @@ public record BackupCopier(
                     new DamagedObjectException(
                         layout.getWindowName(),
                         "is missing in the destination; " + StoredWindow.REPAIR_ADVICE)));
-    return source.window().getCompactedLogsList().stream()
-        .filter(log -> log.getAfterTs() < copy.getCompactedTs())
-        .map(CompactedLogEntry::getUntilTs)
-        .filter(untilTs -> copy.getCompactedTs() < untilTs && untilTs <= copy.getCheckpointTs())
-        .findFirst()
+    return CopyTransitions.findLogBoundary(source.window(), copy.getCompactedTs())
+        .filter(untilTs -> untilTs <= copy.getCheckpointTs())
         .map(untilTs -> schedule.maintainer().compactLog(copy, untilTs).window())
         .or(() -> window);
   }

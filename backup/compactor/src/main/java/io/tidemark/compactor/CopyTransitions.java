@@ -1,8 +1,10 @@
 package io.tidemark.compactor;
 
 import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.SnapshotEntry;
@@ -10,6 +12,7 @@ import io.tidemark.archive.proto.Window;
 import io.tidemark.restore.window.WindowTransitions;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The pure functions that decide what a copy takes from its source. They only ever add to it. */
 final class CopyTransitions {
@@ -54,6 +57,17 @@ final class CopyTransitions {
     }
   }
 
+  /**
+   * Returns the first time from {@code compactedTs} on at which a log of {@code source} starts or
+   * ends. A copy can take the later logs once it is compacted up to that time.
+   */
+  static Optional<Long> findLogBoundary(Window source, long compactedTs) {
+    return source.getCompactedLogsList().stream()
+        .flatMap(log -> Stream.of(log.getAfterTs(), log.getUntilTs()))
+        .filter(boundaryTs -> boundaryTs >= compactedTs)
+        .findFirst();
+  }
+
   static long getCompactedTs(Window window) {
     return window.getCompactedLogsCount() == 0
         ? window.getSnapshots(0).getSnapshotTs()
@@ -65,6 +79,7 @@ final class CopyTransitions {
    *
    * @param retention empty to keep that of the copy
    * @throws DamagedBackupException if {@code source} is not a later version of the same checkpoint
+   * @throws InvalidInputException if {@code copy} has been closed and {@code source} is later
    */
   static Checkpoint advanceCheckpoint(
       Checkpoint copy, Checkpoint source, Optional<Duration> retention) {
@@ -80,10 +95,16 @@ final class CopyTransitions {
           "the source's checkpoint describes %s, but the copy is of %s; the copy is unchanged"
               .formatted(source.task(), task));
     }
+    boolean isSameTime = source.findCheckpointTs().equals(copy.findCheckpointTs());
+    boolean isClosed = copy.getState() == CheckpointState.REMOVED;
+    if (isClosed && !isSameTime) {
+      throw new InvalidInputException(
+          "the copy of incarnation %s has been closed, so it cannot advance to %s; choose another --destination"
+              .formatted(copy.getIncarnation(), Timestamps.format(source.getFloorTs())));
+    }
     // At the same time only the state changes, so the copy keeps the publication that it verified.
-    Checkpoint published =
-        source.findCheckpointTs().equals(copy.findCheckpointTs()) ? copy : source;
-    Checkpoint newest = source.revision() > copy.revision() ? source : published;
+    Checkpoint published = isSameTime ? copy : source;
+    Checkpoint newest = !isClosed && source.revision() > copy.revision() ? source : published;
     return new Checkpoint(
         task.withRetention(retention.or(task::retention)),
         newest.revision(),

@@ -32,6 +32,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Copies the immutable objects that a destination lacks. It never replaces one, so it checks every
  * frame before the upload: a damaged object in the destination would stay there.
+ *
+ * <p>The key record is mutable and is not copied. Without one, the copy permits the keys of its
+ * newest objects, and so follows a rotation.
  */
 final class ObjectCopier {
   private static final Logger logger = LoggerFactory.getLogger(ObjectCopier.class);
@@ -84,15 +87,9 @@ final class ObjectCopier {
             Stream.of(manifest.getReplayStateFile()).filter(_ -> manifest.hasReplayStateFile())));
   }
 
-  /** Copies the audit entries and the key record, which no restore reads. */
-  void copyRecords() {
-    BackupLayout layout = source.layout();
+  void copyAuditLog() {
     copyConcurrently(
-        Stream.concat(
-            listMissingObjects(layout.getAuditDirectory(), "").map(ObjectSummary::name),
-            Stream.of(layout.getKeyRecordName())
-                .filter(name -> source.encryption().isEnabled())
-                .filter(name -> !copy.store().containsObject(name))),
+        listMissingObjects(source.layout().getAuditDirectory(), "").map(ObjectSummary::name),
         name ->
             source
                 .store()

@@ -176,7 +176,8 @@ final class AgentWrittenBackup {
   final Group highGroup;
   final Group emptyGroup;
 
-  private final Encryption encryption;
+  Encryption encryption;
+
   private final TaskDescriptor task;
   private final Random random = new Random(1);
   private final Map<GroupId, OffsetRange> publishedStreams = new HashMap<>();

@@ -7,14 +7,19 @@ import com.google.common.reflect.Reflection;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.Keysets;
+import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectSummary;
 import io.tidemark.archive.storage.WriteResult;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.restore.sort.SortResources;
+import io.tidemark.restore.window.IncarnationEnd;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -242,6 +247,103 @@ class BackupCopierTest extends MaintenanceFixture {
   }
 
   @Test
+  void closedCopyNeverPublishesAgain() {
+    source.runWorkload(2, 2);
+    assertCopyCatchesUp();
+    Checkpoint closed = closeCopy();
+    assertThat(copyBackup().copy().checkpoint()).isEqualTo(closed);
+    source.runWorkload(2, 2);
+
+    assertThatThrownBy(this::copyBackup)
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("has been closed");
+
+    assertThat(openCopy().checkpoint()).isEqualTo(closed);
+  }
+
+  @Test
+  void deletedCopyReceivesNoObjects() {
+    source.runWorkload(2, 2);
+    assertCopyCatchesUp();
+    var _ = closeCopy();
+    new IncarnationEnd(destination, source.layout).deleteIncarnation();
+    compactLog();
+    List<ObjectSummary> expected = destination.listObjects("").toList();
+
+    assertThatThrownBy(this::copyBackup)
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("has been deleted");
+
+    assertThat(destination.listObjects("")).containsExactlyElementsOf(expected);
+  }
+
+  @Test
+  void unfinishedCopyIsNotPublishedAfterItsDeletion() {
+    source.runWorkload(2, 2);
+    copyWithoutCheckpoint();
+    var _ = closeCopy();
+    // A killed deletion leaves the window and the manifest, which a round takes as verified.
+    destination.deleteObjects(
+        source.listNames(source.layout.getSnapshotRootDirectory()).stream()
+            .filter(name -> name.endsWith(".snapshot"))
+            .toList());
+
+    assertThatThrownBy(this::copyBackup).isInstanceOf(InvalidInputException.class);
+
+    assertThat(isCopyPublished()).isFalse();
+  }
+
+  @Test
+  void copyContinuesIfItHasTheSegmentsOfLogsThatTheSourceHasTruncated() throws IOException {
+    Path keysetFile = directory.resolve("keyset.json");
+    Keysets.createKeyset(keysetFile);
+    encryption = Encryption.load(keysetFile);
+    source = new AgentWrittenBackup(store, encryption, Optional.empty());
+    var keys = new KeyRecordStore(store, source.layout);
+    keys.createRecord(encryption.findKeyset().orElseThrow());
+    source.runWorkload(2, 2);
+    assertCopyCatchesUp();
+    // The copy has to compact its segments with a key that is newer than its first round.
+    Path rotatedFile = Files.copy(keysetFile, directory.resolve("rotated.json"));
+    Keysets.rotateKeyset(rotatedFile);
+    encryption = Encryption.load(rotatedFile);
+    keys.addKey(encryption.findKeyset().orElseThrow());
+    source.encryption = encryption;
+    source.runWorkload(10, 2);
+    assertCopyCatchesUp();
+    BackupMaintainer maintainer = createMaintainer();
+    maintainer.collectGarbage(maintainer.truncateWindow(source.openBackup(), getTimestamp(11)));
+    source.runWorkload(2, 2);
+
+    assertCopyCatchesUp();
+
+    assertThat(openCopy().getEarliestTs()).isEqualTo(AgentWrittenBackup.START_TS);
+  }
+
+  @Test
+  void roundThatMeetsALaterWindowIsRepeatable() {
+    source.runWorkload(2, 2);
+    assertCopyCatchesUp();
+    source.runWorkload(2, 2);
+    var isPaused = new AtomicBoolean();
+    var paused =
+        new ObservedObjectStore(
+            destination,
+            name -> {
+              if (name.equals(source.layout.getWindowName()) && !isPaused.getAndSet(true)) {
+                source.runWorkload(6, 2);
+                compactLog();
+                var _ = copyBackup();
+              }
+            });
+
+    assertThatThrownBy(() -> copyBackup(store, paused, Optional.empty()))
+        .isInstanceOf(UnavailableException.class);
+
+    assertCopyCatchesUp();
+  }
+
+  @Test
   void encryptedBackupIsCopied() {
     Path keysetFile = directory.resolve("keyset.json");
     Keysets.createKeyset(keysetFile);
@@ -252,6 +354,27 @@ class BackupCopierTest extends MaintenanceFixture {
     source.runWorkload(2, 2);
 
     assertCopyCatchesUp();
+  }
+
+  private Checkpoint closeCopy() {
+    return new IncarnationEnd(destination, source.layout)
+        .closeIncarnation(new BackupCatalog(destination).readCheckpoint(source.layout));
+  }
+
+  /** Kills the first round between the writes of the window and of the checkpoint. */
+  private void copyWithoutCheckpoint() {
+    ObjectStore faulty =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("replaceObject")) {
+                throw new ProcessKilledException();
+              }
+              return method.invoke(destination, arguments);
+            });
+    assertThatThrownBy(() -> copyBackup(store, faulty, Optional.empty()))
+        .isInstanceOf(ProcessKilledException.class);
+    assertThat(destination.containsObject(source.layout.getWindowName())).isTrue();
   }
 
   private boolean isFirstRound() {
