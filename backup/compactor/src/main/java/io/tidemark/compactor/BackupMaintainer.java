@@ -114,6 +114,7 @@ public final class BackupMaintainer {
    */
   public Backup truncateWindow(Backup backup, long beforeTs) {
     TruncationPlan plan = planTruncation(backup, beforeTs);
+    WindowTransitions.checkUnpinned(Pins.listNeededPins(backup.store(), backup.layout()), beforeTs);
     checkRetention(backup, beforeTs, "the storage's clock", () -> StorageClock.readTime(backup));
     Backup prepared =
         plan.buildsSnapshot()

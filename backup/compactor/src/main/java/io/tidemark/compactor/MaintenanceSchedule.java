@@ -4,9 +4,11 @@ import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.proto.CompactedLogEntry;
+import io.tidemark.archive.proto.Pin;
 import io.tidemark.archive.proto.Retirement;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.Descendants;
 import io.tidemark.restore.verify.ContinuousVerification;
 import io.tidemark.restore.window.BackupWrites;
 import io.tidemark.restore.window.Pins;
@@ -143,7 +145,14 @@ public record MaintenanceSchedule(
       return backup;
     }
     long agedTs = backup.readWithCurrentWindow(current -> findAgedTs(current, retention.get()));
-    return BackupMaintainer.raiseEarliestTs(backup, Math.min(limitTs, agedTs));
+    long expiredTs = Math.min(limitTs, agedTs);
+    if (expiredTs > backup.getEarliestTs()) {
+      // A window that was lost or put back lacks the pins of later children.
+      for (Pin pin : Descendants.listNeededPins(backup.store(), backup.layout())) {
+        expiredTs = Math.min(expiredTs, pin.getRestoredTs());
+      }
+    }
+    return BackupMaintainer.raiseEarliestTs(backup, expiredTs);
   }
 
   /**

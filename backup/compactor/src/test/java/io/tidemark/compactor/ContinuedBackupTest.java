@@ -3,6 +3,7 @@ package io.tidemark.compactor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.IncarnationId;
@@ -10,6 +11,7 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.Keysets;
+import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.restore.catalog.DeletedBackupException;
@@ -25,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -154,6 +157,84 @@ class ContinuedBackupTest extends MaintenanceFixture {
     assertThatThrownBy(new IncarnationEnd(store, parent.layout)::deleteIncarnation)
         .hasMessageContaining("continues this backup");
     source.assertWindowIsExact();
+  }
+
+  @Test
+  void parentKeepsTheRestoredTimeIfTheWindowWithThePinIsLost() {
+    source = new AgentWrittenBackup(store, Encryption.NONE, Optional.of(RETENTION));
+    source.runWorkload(2, 2);
+    AgentWrittenBackup child = source.continueBackup(getTimestamp(2));
+    child.runWorkload(2, 2);
+    store.clock = source::getNow;
+    overwriteObject(source.layout.getWindowName(), null);
+
+    assertThat(runMaintenance(10).getEarliestTs()).isEqualTo(getTimestamp(2));
+    assertThatThrownBy(
+            () -> createMaintainer().truncateWindow(source.openBackup(), getTimestamp(3)))
+        .hasMessageContaining(child.layout.incarnation().value());
+
+    child.assertWindowIsExact();
+  }
+
+  @Test
+  void grandchildKeepsBothAncestors() {
+    source = new AgentWrittenBackup(store, Encryption.NONE, Optional.of(RETENTION));
+    source.runWorkload(3, 2);
+    AgentWrittenBackup root = source;
+    startChild();
+    AgentWrittenBackup grandchild = source.continueBackup(source.openBackup().getCheckpointTs());
+    grandchild.runWorkload(2, 2);
+    store.clock = source::getNow;
+    // No snapshot precedes the grandchild's restored time.
+    source.runWorkload(3, 2);
+    compactLog();
+    closeIncarnation(root);
+
+    assertThat(runMaintenance(8).dependsOnParent()).isTrue();
+
+    assertThatThrownBy(new IncarnationEnd(store, root.layout)::deleteIncarnation)
+        .hasMessageContaining(source.layout.incarnation().value());
+    grandchild.assertWindowIsExact();
+  }
+
+  @Test
+  void pinOutlastsTheGracePeriodOfTheChildsBase() {
+    source.runWorkload(3, 2);
+    AgentWrittenBackup parent = source;
+    startChild();
+    closeIncarnation(parent);
+    Backup beforeTruncation = source.openBackup();
+    BackupMaintainer maintainer = createSchedule(Duration.ofHours(1)).maintainer();
+
+    maintainer.collectGarbage(
+        maintainer.truncateWindow(beforeTruncation, beforeTruncation.getCheckpointTs()));
+
+    assertThatThrownBy(new IncarnationEnd(store, parent.layout)::deleteIncarnation)
+        .hasMessageContaining("continues this backup");
+    source.assertWindowIsExact(beforeTruncation);
+  }
+
+  @Test
+  void pinAfterTheCheckOfADeletionRefusesThatDeletion() {
+    source.runWorkload(2, 2);
+    closeIncarnation(source);
+    var child = new AtomicReference<AgentWrittenBackup>();
+    ObjectStore racing =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (_, method, arguments) -> {
+              // The first deletion is the probe of the permission, which follows the check.
+              if (method.getName().equals("deleteObjects") && child.get() == null) {
+                child.set(source.continueBackup(getTimestamp(2)));
+              }
+              return method.invoke(store, arguments);
+            });
+
+    assertThatThrownBy(new IncarnationEnd(racing, source.layout)::deleteIncarnation)
+        .hasMessageContaining("continues this backup");
+
+    child.get().runWorkload(1, 2);
+    child.get().assertWindowIsExact();
   }
 
   @Test
