@@ -109,7 +109,7 @@ class BucketRecoveryIT {
                     "--prefix=tenant/",
                     "--count-by=3650d")
                 .stdout())
-        .contains("\"transaction_count\":3,\"put_count\":2,\"delete_count\":1");
+        .contains("\"put_count\":2,\"delete_count\":1");
     long timestamp = writes.getLast().get("commit_ts").asLong() - 1;
 
     String expected =

@@ -1,17 +1,26 @@
 package io.tidemark.cli;
 
+import static java.util.Comparator.naturalOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.Change;
+import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.RegionSet;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.checkpoint.ParentLink;
+import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.archive.window.DamageReports;
 import io.tidemark.cli.command.ExitCode;
+import io.tidemark.runtime.text.Json;
 import io.tidemark.testkit.restore.SyntheticBackupWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -67,6 +76,54 @@ class BackupCommandsTest {
     assertThat(runCommand("backup", "verify", from, "--incarnation=" + first))
         .isEqualTo(ExitCode.SUCCESS);
     assertThat(out.toString()).contains(first);
+  }
+
+  @Test
+  void changesOfAChainArePrintedOnceIfDamageLowersTheLatestProvableTime() throws IOException {
+    BackupLayout child = writeChain();
+    try (Stream<Path> paths = Files.walk(directory.resolve(child.getLogDirectory()))) {
+      Path segment = paths.filter(Files::isRegularFile).max(naturalOrder()).orElseThrow();
+      byte[] content = Files.readAllBytes(segment);
+      content[0] ^= 1;
+      Files.write(segment, content);
+    }
+
+    assertThat(runCommand("backup", "changes", "--from=earliest", "--to=latest-provable"))
+        .isEqualTo(ExitCode.SUCCESS);
+
+    assertThat(listPrinted("key")).containsExactly("key-1", "key-11");
+  }
+
+  @Test
+  void periodCannotStartInTheParentsWritesThatTheChildLacks() {
+    BackupLayout child = writeChain();
+    String from = "--from=" + (getChainTs(1) + 1);
+
+    assertThat(runCommand("backup", "changes", from, "--to=latest")).isEqualTo(ExitCode.FAILURE);
+    assertThat(runCommand("backup", "verify", from)).isEqualTo(ExitCode.FAILURE);
+    assertThat(err.toString()).contains(child.incarnation().value(), "--incarnation");
+    assertThat(out.toString()).isEmpty();
+
+    // After the parent's checkpoint, only the child has a history.
+    assertThat(runCommand("backup", "changes", "--from=" + getChainTs(3), "--to=latest"))
+        .isEqualTo(ExitCode.SUCCESS);
+    assertThat(listPrinted("key")).containsExactly("key-11", "key-12");
+  }
+
+  @Test
+  void countsOfAChainNameTheirFirstCommit() {
+    var _ = writeChain();
+
+    assertThat(
+            runCommand("backup", "changes", "--from=earliest", "--to=latest", "--count-by=36500d"))
+        .isEqualTo(ExitCode.SUCCESS);
+
+    assertThat(out.toString())
+        .isEqualTo(
+            """
+            {"start_time":"1970-01-01T00:00:00Z","first_commit_ts":"%d","put_count":3,"delete_count":0}
+            """
+                .formatted(getChainTs(1)));
   }
 
   @Test
@@ -126,6 +183,59 @@ class BackupCommandsTest {
       writer.writeSegment(0, Stream.of(), checkpointTs);
       return writer.publishCheckpoint(checkpointTs);
     }
+  }
+
+  private static long getChainTs(int second) {
+    return Timestamps.fromInstant(Instant.parse("2026-01-01T00:00:00Z").plusSeconds(second));
+  }
+
+  /** Writes a parent from second 0, and returns its child from second 10, restored to second 1. */
+  private BackupLayout writeChain() {
+    try (ObjectStore store = ObjectStores.open("file://" + directory)) {
+      var link =
+          new ParentLink(
+              writeTwoSeconds(store, 0).incarnation(), getChainTs(1), /* hasAllRanges= */ true);
+      BackupLayout child = writeTwoSeconds(store, 10);
+      new CheckpointStore(store, child)
+          .updateCheckpoint(
+              stored ->
+                  new Checkpoint(
+                      new TaskDescriptor(
+                          child.task(),
+                          child.incarnation(),
+                          "second-cluster",
+                          getChainTs(10),
+                          Optional.empty(),
+                          /* encrypted= */ false,
+                          Optional.of(link)),
+                      stored.revision(),
+                      stored.owner(),
+                      stored.lifecycle(),
+                      stored.publication()));
+      return child;
+    }
+  }
+
+  /** Writes an incarnation with a segment and a put in each of two seconds. */
+  private static BackupLayout writeTwoSeconds(ObjectStore store, int startSecond) {
+    var writer =
+        new SyntheticBackupWriter(
+            store,
+            new TaskName("payments"),
+            getChainTs(startSecond),
+            List.of(RegionSet.of(KeyRange.ALL)));
+    for (int second = startSecond + 1; second <= startSecond + 2; second++) {
+      var put = new Change(Key.ofUtf8("key-" + second), getChainTs(second), ByteString.EMPTY);
+      writer.writeSegment(0, Stream.of(put), put.commitTs());
+    }
+    return writer.publishCheckpoint(getChainTs(startSecond + 2));
+  }
+
+  private List<String> listPrinted(String field) {
+    return out.toString()
+        .lines()
+        .map(line -> Json.MAPPER.readTree(line).get(field).stringValue())
+        .toList();
   }
 
   private int runCommand(String... arguments) {

@@ -1,5 +1,7 @@
 package io.tidemark.restore.catalog;
 
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Timestamps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -12,6 +14,7 @@ public record HistoryPeriod(Backup backup, long fromTs, long toTs) {
    * child's start. The caller checks each period against its window.
    *
    * @param fromTs empty for the earliest time from which the history is unbroken
+   * @throws InvalidInputException if a parent has another history at {@code fromTs}
    */
   public static List<HistoryPeriod> listPeriods(Backup backup, OptionalLong fromTs, long toTs) {
     long startTs = backup.checkpoint().task().startTs();
@@ -24,6 +27,15 @@ public record HistoryPeriod(Backup backup, long fromTs, long toTs) {
     List<HistoryPeriod> periods = new ArrayList<>();
     if (fromTs.orElse(Long.MIN_VALUE) < restoredTs) {
       periods.addAll(listPeriods(backup.openParent(), fromTs, restoredTs));
+    } else if (fromTs.getAsLong() > restoredTs
+        && fromTs.getAsLong() <= backup.openParent().getCheckpointTs()) {
+      throw new InvalidInputException(
+          "incarnation %s has its own history at %s, which incarnation %s lacks because it continues from %s; start at or before that time, or choose one with --incarnation"
+              .formatted(
+                  backup.getParentLink().incarnation(),
+                  Timestamps.format(fromTs.getAsLong()),
+                  backup.layout().incarnation(),
+                  Timestamps.format(restoredTs)));
     }
     periods.add(new HistoryPeriod(backup, startTs, toTs));
     return periods;

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.Change;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.option.RangeOptions;
@@ -16,8 +17,11 @@ import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.runtime.text.JsonTimestamp;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -90,8 +94,7 @@ final class BackupChangesCommand extends BaseCommand {
   @Option(
       names = "--count-by",
       paramLabel = "DURATION",
-      description =
-          "Print only the number of transactions, puts and deletes of each such interval that has any.")
+      description = "Print only the number of puts and deletes of each such interval that has any.")
   private @Nullable Duration countInterval;
 
   @Mixin private TemporaryDirectoryOption temporaryDirectory;
@@ -105,6 +108,15 @@ final class BackupChangesCommand extends BaseCommand {
       throw createUsageError("--count-by must be at least 1ms");
     }
     KeyRanges ranges = rangeOptions.getRangesWithKeys(keyArguments);
+    Optional<ChangeCounter> counter =
+        Optional.ofNullable(countInterval)
+            .map(interval -> new ChangeCounter(interval, this::printJsonLine));
+    Consumer<Change> consumer =
+        counter.isPresent()
+            ? counter.get()::addChange
+            : change -> printJsonLine(formatWrite(change));
+    // For the latest provable time, damage in a child repeats the read after its ancestors' output.
+    Set<BackupLayout> finished = new HashSet<>();
     try (ObjectStore store = backupOptions.openStore()) {
       RecoveryPoint.readTarget(
           store,
@@ -112,24 +124,17 @@ final class BackupChangesCommand extends BaseCommand {
           target,
           ranges,
           point -> {
-            exportChanges(point);
+            for (HistoryPeriod period :
+                backupOptions.listPeriods(point.backup(), fromTs, point.timestamp())) {
+              if (!finished.contains(period.backup().layout())) {
+                readChanges(period, point.ranges(), consumer);
+                finished.add(period.backup().layout());
+              }
+            }
             return point;
           });
     }
-  }
-
-  private void exportChanges(RecoveryPoint point) {
-    List<HistoryPeriod> periods =
-        backupOptions.listPeriods(point.backup(), fromTs, point.timestamp());
-    if (countInterval == null) {
-      periods.forEach(
-          period ->
-              readChanges(period, point.ranges(), change -> printJsonLine(formatWrite(change))));
-    } else {
-      var counter = new ChangeCounter(countInterval, this::printJsonLine);
-      periods.forEach(period -> readChanges(period, point.ranges(), counter::addChange));
-      counter.finishInterval();
-    }
+    counter.ifPresent(ChangeCounter::finishInterval);
   }
 
   private void readChanges(HistoryPeriod period, KeyRanges ranges, Consumer<Change> consumer) {

@@ -7,20 +7,17 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Consumer;
 
-/** Counts writes, which arrive in commit order, in intervals that are aligned to the Unix epoch. */
+/**
+ * Counts writes, which arrive in commit order, in intervals that are aligned to the Unix epoch. It
+ * cannot count transactions, because several can have one commit timestamp.
+ */
 final class ChangeCounter {
   record Counts(
-      String startTime,
-      @JsonTimestamp long firstCommitTs,
-      long transactionCount,
-      long putCount,
-      long deleteCount) {}
+      String startTime, @JsonTimestamp long firstCommitTs, long putCount, long deleteCount) {}
 
   private final long intervalMillis;
   private final Consumer<Counts> consumer;
   private long firstCommitTs;
-  private long lastCommitTs;
-  private long transactionCount;
   private long putCount;
   private long deleteCount;
 
@@ -33,11 +30,9 @@ final class ChangeCounter {
   void addChange(Change change) {
     if (getStartMillis(change.commitTs()) != getStartMillis(firstCommitTs)) {
       finishInterval();
-      firstCommitTs = change.commitTs();
     }
-    if (change.commitTs() != lastCommitTs) {
-      lastCommitTs = change.commitTs();
-      transactionCount++;
+    if (putCount + deleteCount == 0) {
+      firstCommitTs = change.commitTs();
     }
     if (change.value() == null) {
       deleteCount++;
@@ -47,12 +42,10 @@ final class ChangeCounter {
   }
 
   void finishInterval() {
-    if (transactionCount > 0) {
+    if (putCount + deleteCount > 0) {
       String startTime = Instant.ofEpochMilli(getStartMillis(firstCommitTs)).toString();
-      consumer.accept(
-          new Counts(startTime, firstCommitTs, transactionCount, putCount, deleteCount));
+      consumer.accept(new Counts(startTime, firstCommitTs, putCount, deleteCount));
     }
-    transactionCount = 0;
     putCount = 0;
     deleteCount = 0;
   }
