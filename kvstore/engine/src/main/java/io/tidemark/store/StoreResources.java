@@ -2,6 +2,7 @@ package io.tidemark.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.MapMaker;
 import io.tidemark.store.storage.RocksStorage;
 import io.tidemark.store.storage.SstFileBuilder;
 import io.tidemark.store.storage.Storage;
@@ -9,7 +10,9 @@ import io.tidemark.store.storage.Table;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -39,6 +42,8 @@ public final class StoreResources implements AutoCloseable {
   private final BloomFilter bloomFilter = new BloomFilter(SstFileBuilder.BLOOM_BITS_PER_KEY);
   private final DBOptions databaseOptions;
   private final List<ColumnFamilyDescriptor> descriptors;
+  private final Set<RocksStorage> storages =
+      Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
 
   /** Both sizes are totals for the process, and {@code maxOpenFiles} is for each replica. */
   public StoreResources(long blockCacheBytes, long writeBufferBytes, int maxOpenFiles) {
@@ -74,7 +79,31 @@ public final class StoreResources implements AutoCloseable {
   }
 
   Storage createStorage(Path directory) throws IOException {
-    return new RocksStorage(directory, databaseOptions, descriptors);
+    var storage = new RocksStorage(directory, databaseOptions, descriptors);
+    storages.add(storage);
+    return storage;
+  }
+
+  /**
+   * RocksDB's memory outside the heap.
+   *
+   * @param cacheBytes the content of the shared cache, which includes {@code memtableBytes}
+   * @param pinnedBytes the part of {@code cacheBytes} that cannot be evicted
+   * @param tableReaderBytes what the open files take in addition to {@code cacheBytes}
+   */
+  public record MemoryUsage(
+      long cacheBytes, long pinnedBytes, long memtableBytes, long tableReaderBytes) {}
+
+  public MemoryUsage measureMemoryUsage() {
+    return new MemoryUsage(
+        cache.getUsage(),
+        cache.getPinnedUsage(),
+        sumProperty("rocksdb.size-all-mem-tables"),
+        sumProperty("rocksdb.estimate-table-readers-mem"));
+  }
+
+  private long sumProperty(String name) {
+    return storages.stream().mapToLong(storage -> storage.sumProperty(name)).sum();
   }
 
   /** Sizes the memtables so that three replicas, the usual number, fit in the write buffer. */

@@ -262,6 +262,20 @@ public final class RocksStorage implements Storage {
     }
   }
 
+  /** Returns the sum of a RocksDB property over all tables, or 0 while closed or being loaded. */
+  public long sumProperty(String name) {
+    if (!lifecycleLock.readLock().tryLock()) {
+      return 0;
+    }
+    try {
+      return columnFamilies.isEmpty() ? 0 : database.getAggregatedLongProperty(name);
+    } catch (RocksDBException exception) {
+      throw toUnchecked(exception);
+    } finally {
+      lifecycleLock.readLock().unlock();
+    }
+  }
+
   private void recordWrite(Key key, int valueBytes) {
     batchKeys.add(key);
     batchBytes += key.size() + valueBytes;

@@ -48,6 +48,7 @@ final class ReplicaFactory implements AutoCloseable {
             requireNonNullElse(config.blockCacheBytes(), defaultBytes),
             requireNonNullElse(config.writeBufferBytes(), defaultBytes),
             computeMaxOpenFiles(config));
+    StoreMemoryGauge.addResources(resources);
   }
 
   /** Starts a replica with an empty store, which Raft fills from its snapshot and log. */
@@ -82,6 +83,7 @@ final class ReplicaFactory implements AutoCloseable {
   @Override
   public void close() {
     executors.close();
+    StoreMemoryGauge.removeResources(resources);
     resources.close();
   }
 
