@@ -167,7 +167,7 @@ final class SnapshotWriter {
   private SnapshotRangesResponse uploadFile(BlockFileWriter writer, KeyRanges coveredRanges) {
     SealedFile file = writer.sealSnapshotFile(spec.startTs(), coveredRanges);
     String name = uploader.getLayout().generateSnapshotFileName(spec.startTs());
-    uploader.uploadObject(name, file.content(), Uploader.Mode.BULK);
+    uploader.uploadSnapshotFile(name, file.content());
     RecordSummary records = file.metadata().toReference(name).getRecords();
     return SnapshotRangesResponse.newBuilder()
         .setObjectName(uploader.getLayout().toRelativeName(name))

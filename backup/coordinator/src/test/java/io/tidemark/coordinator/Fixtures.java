@@ -46,19 +46,20 @@ public final class Fixtures {
   /** Starts an agent on loopback that passes each subscription to {@code streamConsumer}. */
   public static ServerContext startAgent(
       Path directory, Consumer<ServerCallStreamObserver<AgentUpdate>> streamConsumer) {
+    return startAgent(
+        directory,
+        new AgentGrpc.AgentImplBase() {
+          @Override
+          public void subscribe(SubscribeRequest request, StreamObserver<AgentUpdate> observer) {
+            streamConsumer.accept((ServerCallStreamObserver<AgentUpdate>) observer);
+          }
+        });
+  }
+
+  public static ServerContext startAgent(Path directory, AgentGrpc.AgentImplBase service) {
     var config = ClusterConfig.create("test", List.of(), List.of(), List.of());
     var server = ServerContext.open(ServerSettings.onLoopback("node-1", config, directory));
-    server
-        .getRpcServer()
-        .addService(
-            new AgentGrpc.AgentImplBase() {
-              @Override
-              public void subscribe(
-                  SubscribeRequest request, StreamObserver<AgentUpdate> observer) {
-                streamConsumer.accept((ServerCallStreamObserver<AgentUpdate>) observer);
-              }
-            },
-            Role.NODE);
+    server.getRpcServer().addService(service, Role.NODE);
     return server;
   }
 

@@ -35,10 +35,11 @@ import org.slf4j.LoggerFactory;
 public final class Uploader implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(Uploader.class);
   private static final double FAILURE_LOGS_PER_SECOND = 0.1;
-  private static final RetryPolicy RETRY_POLICY =
-      RetryPolicy.ofBackoff(Duration.ofMillis(20), Duration.ofSeconds(1))
-          .withJitter(0.75, 1.25)
-          .withCondition((_, _) -> !Thread.currentThread().isInterrupted());
+  private static final RetryPolicy RETRY_POLICY = createRetryPolicy(Duration.ofSeconds(1));
+
+  /** Storage that throttles gets fewer snapshot files, and so has room for logs and checkpoints. */
+  private static final RetryPolicy SNAPSHOT_RETRY_POLICY =
+      createRetryPolicy(Duration.ofSeconds(20));
 
   /** What an upload is optimized for. */
   public enum Mode {
@@ -117,6 +118,11 @@ public final class Uploader implements AutoCloseable {
     retryOperation(() -> attemptUpload(name, content, mode));
   }
 
+  /** As {@link #uploadObject}, with longer delays after failures. */
+  public void uploadSnapshotFile(String name, byte[] content) {
+    retryOperation(SNAPSHOT_RETRY_POLICY, () -> attemptUpload(name, content, Mode.BULK));
+  }
+
   /** Makes one attempt of {@link #uploadObject}, which does not count as a pending upload. */
   void attemptUpload(String name, byte[] content, Mode mode) {
     Supplier<Boolean> request =
@@ -189,9 +195,20 @@ public final class Uploader implements AutoCloseable {
     return store;
   }
 
+  private static RetryPolicy createRetryPolicy(Duration maxDelay) {
+    return RetryPolicy.ofBackoff(Duration.ofMillis(20), maxDelay)
+        .withJitter(0.75, 1.25)
+        .withCondition((_, _) -> !Thread.currentThread().isInterrupted());
+  }
+
   private void retryOperation(RetryPolicy.Action operation) {
+    retryOperation(RETRY_POLICY, operation);
+  }
+
+  private void retryOperation(RetryPolicy policy, RetryPolicy.Action operation) {
     var _ =
         retryUntilSuccess(
+            policy,
             () -> {
               operation.run();
               return true;
@@ -200,10 +217,14 @@ public final class Uploader implements AutoCloseable {
 
   /** Repeats {@code operation}, which counts as a pending upload, until it returns. */
   <T> T retryUntilSuccess(RetryPolicy.Call<T> operation) {
+    return retryUntilSuccess(RETRY_POLICY, operation);
+  }
+
+  private <T> T retryUntilSuccess(RetryPolicy policy, RetryPolicy.Call<T> operation) {
     var pending = new PendingOperation();
     pendingOperations.add(pending);
     try {
-      return RETRY_POLICY.callWithRetries(
+      return policy.callWithRetries(
           () -> {
             try {
               return operation.call();

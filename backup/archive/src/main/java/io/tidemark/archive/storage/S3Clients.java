@@ -12,6 +12,7 @@ import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.profiles.Profile;
 import software.amazon.awssdk.profiles.ProfileFile;
@@ -20,11 +21,27 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
+import software.amazon.awssdk.utils.AttributeMap;
 
 /** Configures the AWS SDK. */
 public final class S3Clients {
   private static final int MAX_CONNECTIONS = 256;
   private static final Duration PROFILE_RELOAD_INTERVAL = Duration.ofSeconds(1);
+
+  /** The SDK closes an HTTP client only if it has built it. */
+  private static final class HttpClientBuilder implements SdkHttpClient.Builder<HttpClientBuilder> {
+    @Override
+    public SdkHttpClient buildWithDefaults(AttributeMap defaults) {
+      return new IdleTimeoutHttpClient(
+          Apache5HttpClient.builder()
+              .maxConnections(MAX_CONNECTIONS)
+              .socketTimeout(Duration.ZERO)
+              // Otherwise MinIO fails the request that follows a 412 on the same connection.
+              .expectContinueEnabled(true)
+              .buildWithDefaults(defaults),
+          S3Timeouts::computeIdleTimeout);
+    }
+  }
 
   private S3Clients() {}
 
@@ -67,11 +84,7 @@ public final class S3Clients {
     Supplier<ProfileFile> profiles =
         Suppliers.memoizeWithExpiration(ProfileFile::defaultProfileFile, PROFILE_RELOAD_INTERVAL);
     return S3Client.builder()
-        .httpClientBuilder(
-            Apache5HttpClient.builder()
-                .maxConnections(MAX_CONNECTIONS)
-                // Otherwise MinIO fails the request that follows a 412 on the same connection.
-                .expectContinueEnabled(true))
+        .httpClientBuilder(new HttpClientBuilder())
         // A hidden retry would report a write that landed as rejected.
         .overrideConfiguration(
             override ->

@@ -17,7 +17,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -26,7 +25,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.SdkClientException;
@@ -47,12 +45,6 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Objects under a prefix of an S3 bucket. */
 final class S3ObjectStore implements ObjectStore {
-  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
-
-  /** Timeouts grow with the size of the transfer at this rate. */
-  private static final int MIN_BYTES_PER_MILLISECOND = 500;
-
   private static final int MAX_KEYS_PER_DELETE = 1000;
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
@@ -83,7 +75,7 @@ final class S3ObjectStore implements ObjectStore {
         name,
         GetObjectRequest.builder()
             .versionId(versionId)
-            .overrideConfiguration(limitTime(READ_TIMEOUT, 0)),
+            .overrideConfiguration(S3Timeouts.limitRead(0)),
         BRIEF_RETRIES);
   }
 
@@ -98,7 +90,7 @@ final class S3ObjectStore implements ObjectStore {
         GetObjectRequest.builder()
             .versionId(versionId)
             .range("bytes=" + offset + "-" + (offset + length - 1))
-            .overrideConfiguration(limitTime(READ_TIMEOUT, length));
+            .overrideConfiguration(S3Timeouts.limitRead(length));
     return download(name, request, BULK_RETRIES).map(StoredObject::content);
   }
 
@@ -155,7 +147,7 @@ final class S3ObjectStore implements ObjectStore {
     request
         .bucket(bucket)
         .key(prefix + name)
-        .overrideConfiguration(limitTime(WRITE_TIMEOUT, content.length));
+        .overrideConfiguration(S3Timeouts.limitWrite(content.length));
     RequestBody body =
         RequestBody.fromContentProvider(
             () -> new ByteArrayInputStream(content), content.length, "application/octet-stream");
@@ -210,7 +202,7 @@ final class S3ObjectStore implements ObjectStore {
     request
         .bucket(bucket)
         .prefix(prefix + directory)
-        .overrideConfiguration(limitTime(READ_TIMEOUT, 0));
+        .overrideConfiguration(S3Timeouts.limitRead(0));
     return streamPages(
         directory,
         () -> {
@@ -231,7 +223,7 @@ final class S3ObjectStore implements ObjectStore {
         .bucket(bucket)
         .prefix(prefix + namePrefix)
         .keyMarker(startAfter.compareTo(namePrefix) > 0 ? prefix + startAfter : null)
-        .overrideConfiguration(limitTime(READ_TIMEOUT, 0));
+        .overrideConfiguration(S3Timeouts.limitRead(0));
     return streamPages(
         namePrefix,
         () -> {
@@ -325,13 +317,6 @@ final class S3ObjectStore implements ObjectStore {
       throw SdkClientException.create("the response has no " + fieldName);
     }
     return value;
-  }
-
-  private static AwsRequestOverrideConfiguration limitTime(
-      Duration baseTimeout, int transferBytes) {
-    return AwsRequestOverrideConfiguration.builder()
-        .apiCallTimeout(baseTimeout.plusMillis(transferBytes / MIN_BYTES_PER_MILLISECOND))
-        .build();
   }
 
   @Override

@@ -2,13 +2,16 @@ package io.tidemark.coordinator.snapshot;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.RegionSet;
-import io.tidemark.archive.BackupLayout;
+import io.tidemark.api.proto.SnapshotRangesRequest;
+import io.tidemark.api.proto.SnapshotRangesResponse;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.keys.WriteKeySelector;
 import io.tidemark.coordinator.context.CoordinatorContext;
@@ -51,8 +54,8 @@ public final class BaseSnapshotDriver implements AutoCloseable {
   private volatile SnapshotProgress progress = SnapshotProgress.NONE;
   private volatile boolean complete;
 
-  /** Confined to the thread of {@code roundTask}. */
-  private @Nullable SnapshotFileSet files;
+  /** Written only by the thread of {@code roundTask}. */
+  private volatile @Nullable SnapshotFileSet files;
 
   /**
    * Starts the driver. {@code manifestListener} receives the manifest's relative name once it is
@@ -73,13 +76,19 @@ public final class BaseSnapshotDriver implements AutoCloseable {
 
   /** Returns the progress, or empty if the snapshot is complete. */
   public Optional<SnapshotProgress> findProgress() {
-    return complete ? Optional.empty() : Optional.of(progress);
+    if (complete) {
+      return Optional.empty();
+    }
+    // The size also grows while a new owner loads the files of its predecessors.
+    SnapshotFileSet fileSet = files;
+    return Optional.of(
+        fileSet == null ? progress : progress.withStoredBytes(fileSet.getStoredBytes()));
   }
 
   @Override
   public void close() {
     roundTask.close();
-    scans.values().forEach(GroupScan::cancelScan);
+    scans.values().forEach(GroupScan::abortScan);
   }
 
   private void runRound() throws InterruptedException {
@@ -90,7 +99,7 @@ public final class BaseSnapshotDriver implements AutoCloseable {
       advanceSnapshot();
     } catch (RuntimeException e) {
       if (e instanceof DamagedBackupException) {
-        scans.values().forEach(GroupScan::cancelScan);
+        scans.values().forEach(GroupScan::abortScan);
         files = null;
       }
       progress = progress.withError(e.getMessage());
@@ -120,7 +129,7 @@ public final class BaseSnapshotDriver implements AutoCloseable {
       finishSnapshot(manifestName);
     } else {
       var stopwatch = Stopwatch.createStarted();
-      dispatchScans(storage.getLayout(), files);
+      dispatchScans(files);
       // A round visits every region, so rounds are spaced further apart in a larger cluster.
       Thread.sleep(Comparators.min(stopwatch.elapsed().multipliedBy(9), MAX_ROUND_DELAY));
       files.storeFullPart();
@@ -144,7 +153,10 @@ public final class BaseSnapshotDriver implements AutoCloseable {
     manifestListener.accept(storage.getLayout().toRelativeName(manifestName));
   }
 
-  private void dispatchScans(BackupLayout layout, SnapshotFileSet fileSet) {
+  private void dispatchScans(SnapshotFileSet fileSet) {
+    // Determined first, so that the coverage below includes every file of the other scans.
+    Map<GroupId, GroupScan> unfinishedScans =
+        Map.copyOf(Maps.filterValues(scans, scan -> !scan.isFinished()));
     KeyRanges uncovered = fileSet.listUncoveredRanges();
     List<SnapshotProgress.PendingRange> pendingRanges = new ArrayList<>();
     long regionCount = 0;
@@ -161,19 +173,13 @@ public final class BaseSnapshotDriver implements AutoCloseable {
       // Adjacent regions stay separate, so that the agent can scan them in parallel.
       List<KeyRange> ranges =
           pendingRegions.stream().flatMap(region -> uncovered.clip(region).stream()).toList();
-      Optional<GroupScan> previous = Optional.ofNullable(scans.get(group));
-      pendingRanges.add(
-          new SnapshotProgress.PendingRange(
-              ranges.getFirst(), report.node(), previous.flatMap(GroupScan::findError)));
-      if (previous.filter(scan -> scan.isRunningOn(report.node())).isEmpty()) {
-        previous.ifPresent(GroupScan::cancelScan);
-        context
-            .metadata()
-            .getMembership()
-            .findChannel(report.node(), context.channels())
-            .ifPresent(
-                channel ->
-                    scans.put(group, new GroupScan(report, ranges, channel, layout, fileSet)));
+      Optional<String> error = Optional.ofNullable(scans.get(group)).flatMap(GroupScan::findError);
+      pendingRanges.add(new SnapshotProgress.PendingRange(ranges.getFirst(), report.node(), error));
+      GroupScan unfinished = unfinishedScans.get(group);
+      if (unfinished == null) {
+        startScan(report.node(), group, ranges, fileSet);
+      } else if (!unfinished.getNode().equals(report.node())) {
+        unfinished.cancelCall();
       }
     }
     progress =
@@ -183,5 +189,25 @@ public final class BaseSnapshotDriver implements AutoCloseable {
             fileSet.getStoredBytes(),
             pendingRanges,
             null);
+  }
+
+  private void startScan(
+      String node, GroupId group, List<KeyRange> ranges, SnapshotFileSet fileSet) {
+    SnapshotRangesRequest request =
+        SnapshotRangesRequest.newBuilder()
+            .setIncarnation(spec.incarnation().value())
+            .setGroup(group.value())
+            .addAllRanges(Lists.transform(ranges, KeyRange::toMessage))
+            .build();
+    String rootDirectory = storage.getLayout().getRootDirectory();
+    Consumer<SnapshotRangesResponse> fileConsumer =
+        file -> fileSet.addFile(rootDirectory + file.getObjectName(), file.getObjectBytes());
+    context
+        .metadata()
+        .getMembership()
+        .findCachedMember(node)
+        .map(member -> context.channels().getChannel(member.name(), member.address()))
+        .ifPresent(
+            channel -> scans.put(group, GroupScan.startScan(node, channel, request, fileConsumer)));
   }
 }

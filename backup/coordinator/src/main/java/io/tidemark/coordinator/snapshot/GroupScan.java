@@ -1,75 +1,103 @@
 package io.tidemark.coordinator.snapshot;
 
 import io.grpc.Channel;
-import io.tidemark.api.KeyRange;
+import io.grpc.Context;
+import io.grpc.stub.StreamObserver;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.AgentGrpc;
 import io.tidemark.api.proto.SnapshotRangesRequest;
 import io.tidemark.api.proto.SnapshotRangesResponse;
-import io.tidemark.archive.BackupLayout;
-import io.tidemark.coverage.GroupReport;
 import io.tidemark.runtime.rpc.RpcErrors;
-import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 
-/** One request to a node to write the snapshot files of one group's uncovered regions. */
-final class GroupScan {
-  /** A rate-limited agent may take long to fill a file, and a dead one is noticed sooner anyway. */
-  private static final Duration FILE_TIMEOUT = Duration.ofMinutes(5);
-
+/**
+ * One request to a node to write the snapshot files of one group's uncovered regions. Thread-safe.
+ *
+ * <p>Every file that the node reports reaches the consumer, also if the call ends first. Otherwise
+ * slow storage would get the same ranges again. The call has no timeout, because a file can take
+ * any time; a keepalive ends it if the node is dead.
+ */
+final class GroupScan implements StreamObserver<SnapshotRangesResponse> {
   private final String node;
-  private final Thread thread;
-  private volatile @Nullable String error;
+  private final Consumer<SnapshotRangesResponse> fileConsumer;
+  private final Context.CancellableContext callContext = Context.ROOT.withCancellation();
+  private final AtomicReference<String> firstError = new AtomicReference<>();
 
-  /** Starts the scan of {@code ranges}, which {@code report} lists, on a virtual thread. */
-  GroupScan(
-      GroupReport report,
-      List<KeyRange> ranges,
-      Channel channel,
-      BackupLayout layout,
-      SnapshotFileSet files) {
-    node = report.node();
-    SnapshotRangesRequest request =
-        SnapshotRangesRequest.newBuilder()
-            .setIncarnation(layout.incarnation().value())
-            .setGroup(report.stream().getGroup().value())
-            .addAllRanges(ranges.stream().map(KeyRange::toMessage).toList())
-            .build();
-    // Sent from this thread, so that a scan of several hours does not keep its ranges in the heap.
-    var responses =
-        new ResponseStream<>(
-            AgentGrpc.newBlockingV2Stub(channel).snapshotRanges(request), FILE_TIMEOUT);
-    thread =
-        Thread.ofVirtual().name("snapshot-" + node).start(() -> addFiles(responses, layout, files));
+  /** Its queue holds at most the files of one group. */
+  private final ExecutorService consumerExecutor;
+
+  private GroupScan(String node, Consumer<SnapshotRangesResponse> fileConsumer) {
+    this.node = node;
+    this.fileConsumer = fileConsumer;
+    consumerExecutor =
+        Executors.newSingleThreadExecutor(Thread.ofVirtual().name("snapshot-" + node).factory());
   }
 
-  boolean isRunningOn(String expectedNode) {
-    return thread.isAlive() && node.equals(expectedNode);
+  /** Sends {@code request}. {@code fileConsumer} receives one file at a time, and may block. */
+  static GroupScan startScan(
+      String node,
+      Channel channel,
+      SnapshotRangesRequest request,
+      Consumer<SnapshotRangesResponse> fileConsumer) {
+    var scan = new GroupScan(node, fileConsumer);
+    scan.callContext.run(() -> AgentGrpc.newStub(channel).snapshotRanges(request, scan));
+    return scan;
+  }
+
+  String getNode() {
+    return node;
+  }
+
+  /** Returns whether the call has ended, and the consumer has processed all its files. */
+  boolean isFinished() {
+    return consumerExecutor.isTerminated();
   }
 
   Optional<String> findError() {
-    return Optional.ofNullable(error);
+    return Optional.ofNullable(firstError.get());
   }
 
-  void cancelScan() {
-    thread.interrupt();
+  /** Stops the node's work. The files that it has reported still reach the consumer. */
+  void cancelCall() {
+    callContext.close();
   }
 
-  private void addFiles(
-      ResponseStream<SnapshotRangesResponse> responses,
-      BackupLayout layout,
-      SnapshotFileSet files) {
-    try (responses) {
-      for (var response = responses.readResponse();
-          response.isPresent();
-          response = responses.readResponse()) {
-        SnapshotRangesResponse file = response.get();
-        files.addFile(layout.getRootDirectory() + file.getObjectName(), file.getObjectBytes());
-      }
-    } catch (InterruptedException | TidemarkException e) {
-      error = RpcErrors.fromThrowable(e).getMessage();
+  /** Stops the node's work, and interrupts the consumer. */
+  synchronized void abortScan() {
+    consumerExecutor.shutdownNow();
+    cancelCall();
+  }
+
+  @Override
+  public synchronized void onNext(SnapshotRangesResponse file) {
+    if (!consumerExecutor.isShutdown()) {
+      consumerExecutor.execute(() -> consumeFile(file));
+    }
+  }
+
+  @Override
+  public void onError(Throwable failure) {
+    if (!callContext.isCancelled()) {
+      firstError.compareAndSet(null, RpcErrors.fromThrowable(failure).getMessage());
+    }
+    consumerExecutor.shutdown();
+  }
+
+  @Override
+  public void onCompleted() {
+    consumerExecutor.shutdown();
+  }
+
+  private void consumeFile(SnapshotRangesResponse file) {
+    try {
+      fileConsumer.accept(file);
+    } catch (TidemarkException e) {
+      firstError.compareAndSet(null, e.getMessage());
+      cancelCall();
     }
   }
 }

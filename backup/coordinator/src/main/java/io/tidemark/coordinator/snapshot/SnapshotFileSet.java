@@ -139,7 +139,7 @@ final class SnapshotFileSet {
 
   /**
    * Adds a stored file. A damaged one is ignored, so its ranges are scanned again. It waits for
-   * unavailable storage, because a scan that fails loses all files that it has not added yet.
+   * unavailable storage, which would otherwise get the same ranges again.
    */
   void addFile(String name, long sizeBytes) {
     READ_RETRY_POLICY.callWithRetries(() -> readFile(name, sizeBytes)).ifPresent(this::addEntry);

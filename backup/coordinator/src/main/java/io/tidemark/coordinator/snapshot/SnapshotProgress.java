@@ -24,6 +24,11 @@ public record SnapshotProgress(
    */
   public record PendingRange(KeyRange range, String node, Optional<String> error) {}
 
+  SnapshotProgress withStoredBytes(long newStoredBytes) {
+    return new SnapshotProgress(
+        completedRegionCount, regionCount, newStoredBytes, pendingRanges, error);
+  }
+
   SnapshotProgress withError(@Nullable String newError) {
     return new SnapshotProgress(
         completedRegionCount, regionCount, storedBytes, pendingRanges, newError);
