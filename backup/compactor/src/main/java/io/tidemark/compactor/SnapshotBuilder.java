@@ -1,5 +1,7 @@
 package io.tidemark.compactor;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Iterators;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
@@ -91,6 +93,11 @@ final class SnapshotBuilder {
   }
 
   SnapshotEntry writeSnapshot(Backup backup, long snapshotTs) {
+    checkArgument(
+        snapshotTs <= backup.getCompactedTs(),
+        "snapshotTs=%s is after compactedTs=%s",
+        snapshotTs,
+        backup.getCompactedTs());
     var state = new CompactedState(backup, snapshotTs);
     var parts = new SnapshotParts(backup, snapshotTs);
     long sliceBytes =
@@ -148,6 +155,7 @@ final class SnapshotBuilder {
             ranges,
             Iterators.concat(Iterators.transform(ranges.iterator(), uncompacted::readBlocks)),
             sliceResources,
+            /* blockListener= */ _ -> {},
             cursor -> fileWriter.writeFiles(backup, cursor, slice, kind)));
     return true;
   }

@@ -42,6 +42,7 @@ import io.tidemark.archive.storage.ObjectSummary;
 import io.tidemark.archive.storage.WriteResult;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.read.BackupReader;
+import io.tidemark.restore.scan.ScanTotals;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.restore.verify.BackupVerifier;
 import io.tidemark.restore.verify.VerificationRequest;
@@ -344,7 +345,11 @@ final class AgentWrittenBackup {
     var reader = new BackupReader(backup, resources);
     long earliestTs = backup.getEarliestTs();
     long checkpointTs = backup.getCheckpointTs();
-    new BackupVerifier(VerificationRequest.FULL, resources).verifyBackup(backup);
+    var verifier = new BackupVerifier(VerificationRequest.FULL, resources);
+    ScanTotals totals = verifier.verifyBackup(backup).totals();
+    var checked = verifier.verifyWithChecksum(backup, ScanTotals.EMPTY, _ -> {});
+    assertThat(checked.checksum()).isEqualTo(reader.computeChecksum(checkpointTs, KeyRanges.ALL));
+    assertThat(checked.progress().totals().recordCount()).isEqualTo(totals.recordCount());
 
     List<Change> versions = new ArrayList<>();
     reader.exportChanges(earliestTs, checkpointTs, KeyRanges.ALL, versions::add);

@@ -2,20 +2,24 @@ package io.tidemark.compactor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.Iterables;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.StateChecksum;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.window.DamageReports;
 import io.tidemark.archive.window.StoredVerification;
 import io.tidemark.archive.window.VerificationPosition;
 import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.scan.ScanTotals;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.restore.verify.BackupVerifier;
+import io.tidemark.restore.verify.BackupVerifier.ChecksumResult;
 import io.tidemark.restore.verify.Shard;
 import io.tidemark.restore.verify.VerificationProgress;
 import io.tidemark.restore.verify.VerificationRequest;
@@ -155,6 +159,78 @@ class VerificationTest extends MaintenanceFixture {
   }
 
   @Test
+  void checksumTakesNoSecondReadOfTheState() {
+    var withoutChecksum = new ObservedObjectStore(store);
+    VerificationProgress expected = createVerifier(FULL).verifyBackup(openThrough(withoutChecksum));
+    var withChecksum = new ObservedObjectStore(store);
+
+    ChecksumResult result = verifyWithChecksum(FULL, openThrough(withChecksum));
+
+    assertThat(result.progress()).isEqualTo(expected);
+    assertThat(withChecksum.readNames)
+        .filteredOn(VerificationTest::isDataFile)
+        .containsExactlyInAnyOrderElementsOf(
+            Iterables.filter(withoutChecksum.readNames, VerificationTest::isDataFile));
+  }
+
+  @Test
+  void checksumIsThatOfTheStateForAnyPeriodAndRanges() {
+    Backup backup = source.openBackup();
+    var reader = new BackupReader(backup, new SortResources(directory, 16 << 20, 1));
+    var narrowRanges = KeyRanges.of(KeyRange.ofUtf8("c", "h"), KeyRange.ofUtf8("m", "t"));
+    for (KeyRanges ranges : List.of(KeyRanges.ALL, narrowRanges)) {
+      for (long toTs :
+          List.of(
+              backup.getEarliestTs(),
+              getTimestamp(15),
+              backup.getCompactedTs(),
+              backup.getCheckpointTs())) {
+        for (long fromTs : List.of(backup.getEarliestTs(), toTs)) {
+          var request = createRequest(ranges, Shard.ALL).withFromTs(fromTs).withToTs(toTs);
+          ChecksumResult result = verifyWithChecksum(request, backup);
+          assertThat(result.checksum()).isEqualTo(reader.computeChecksum(toTs, ranges));
+          assertThat(result.progress().totals())
+              .isEqualTo(createVerifier(request).verifyBackup(backup).totals());
+        }
+      }
+    }
+  }
+
+  @Test
+  void checksumFindsTheSameDamageInEveryObject() {
+    source.runWorkload(4, 5);
+    compactLog();
+    createMaintainer().collectGarbage(source.openBackup());
+    source.runWorkload(1, 5);
+    List<String> names = new ArrayList<>(listDataFiles());
+    names.add(source.listNames(source.layout.getLogDirectory()).getLast());
+    for (String name : names) {
+      byte[] content = readObject(name);
+      byte[] damaged = content.clone();
+      damaged[0]++;
+      for (byte[] replacement : new byte[][] {null, damaged}) {
+        overwriteObject(name, replacement);
+        Throwable expected =
+            catchThrowable(() -> createVerifier(FULL).verifyBackup(source.openBackup()));
+        assertThatThrownBy(() -> verifyWithChecksum(FULL, source.openBackup()))
+            .isInstanceOf(DamagedBackupException.class)
+            .hasMessage(expected.getMessage());
+      }
+      overwriteObject(name, content);
+    }
+  }
+
+  @Test
+  void checksumContinuesAfterMaintenanceHasReplacedItsInput() {
+    Backup stale = source.openBackup();
+    StateChecksum expected = verifyWithChecksum(FULL, stale).checksum();
+    addSnapshot();
+    truncateWindow(getTimestamp(20));
+
+    assertThat(verifyWithChecksum(FULL, stale).checksum()).isEqualTo(expected);
+  }
+
+  @Test
   void rangesDivideTheRecords() {
     long lowCount = countRecords(KeyRanges.of(KeyRange.ofUtf8("", "m")));
     long highCount = countRecords(KeyRanges.of(KeyRange.ofUtf8("m", "")));
@@ -206,6 +282,10 @@ class VerificationTest extends MaintenanceFixture {
             () -> openThrough(observed),
             new DamageReports(store, source.layout),
             /* isEncrypted= */ false);
+  }
+
+  private ChecksumResult verifyWithChecksum(VerificationRequest request, Backup backup) {
+    return createVerifier(request).verifyWithChecksum(backup, ScanTotals.EMPTY, _ -> {});
   }
 
   private long countRecords(KeyRanges ranges) {

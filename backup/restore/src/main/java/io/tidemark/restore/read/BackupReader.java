@@ -116,15 +116,7 @@ public final class BackupReader {
     sortSlices(
         timestamp,
         ranges,
-        sorter -> {
-          long keyCount = 0;
-          long hashSum = 0;
-          for (RecordCursor cursor = sorter.openCursor(KeyRange.ALL); cursor.advanceRow(); ) {
-            keyCount++;
-            hashSum += Records.hashPair(cursor.getBlock(), cursor.getOffset());
-          }
-          checksums.add(new StateChecksum(keyCount, hashSum));
-        });
+        sorter -> checksums.add(sorter.openCursor(KeyRange.ALL).computeChecksum()));
     return checksums.stream().reduce(StateChecksum.EMPTY, StateChecksum::plus);
   }
 
@@ -298,13 +290,7 @@ public final class BackupReader {
       KeyRanges ranges,
       Consumer<List<byte[]>> consumer,
       Consumer<BackupScan> steps) {
-    try (var scanner =
-        new LocalFileScanner(
-            current.store(),
-            current.layout().incarnation(),
-            current.encryption(),
-            resources,
-            consumer)) {
+    try (var scanner = new LocalFileScanner(current, resources, consumer)) {
       var scan = new BackupScan(current, current.selectRanges(ranges), scanner, ScanObserver.NONE);
       steps.accept(scan);
       return scan.getTotals();

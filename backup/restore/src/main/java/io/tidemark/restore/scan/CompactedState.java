@@ -1,7 +1,6 @@
 package io.tidemark.restore.scan;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
@@ -21,11 +20,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * The state at a time up to which the log is compacted. The files of a snapshot and of compacted
+ * The state at a time, as far as the log is compacted. The files of a snapshot and of compacted
  * logs are large and sorted, so they are merged directly from storage, in any key range. An
  * inherited base adds the files of the ancestors. Immutable.
  */
@@ -34,7 +34,11 @@ public final class CompactedState {
   private static final int OPEN_FILE_BYTES = 512 << 10;
 
   /** The files of one snapshot or of one incarnation's logs, and the times to select from them. */
-  private record Layer(List<FileReference> files, long afterTs, long untilTs) {}
+  private record Layer(List<FileReference> files, long afterTs, long untilTs) {
+    RecordFilter createFilter(KeyRanges ranges) {
+      return new RecordFilter(ranges, afterTs, untilTs);
+    }
+  }
 
   private final Backup backup;
   private final List<Layer> layers = new ArrayList<>();
@@ -43,11 +47,6 @@ public final class CompactedState {
 
   /** Reads the manifests. It does not check that the snapshot's files cover the task's ranges. */
   public CompactedState(Backup backup, long timestamp) {
-    checkArgument(
-        timestamp <= backup.getCompactedTs(),
-        "timestamp=%s is after compactedTs=%s",
-        timestamp,
-        backup.getCompactedTs());
     this.backup = backup;
     root = addLayers(backup, timestamp);
   }
@@ -78,19 +77,33 @@ public final class CompactedState {
     return root;
   }
 
-  /** Lists the periods of ancestors that only segments hold. The caller has to read them. */
+  /** Lists the periods, also of ancestors, that only segments hold. The caller has to read them. */
   public List<HistoryPeriod> listUncompactedPeriods() {
     return List.copyOf(uncompactedPeriods);
   }
 
   /** Partitions the key space at file boundaries, into ranges of about {@code logicalBytes}. */
   public List<KeyRange> splitKeySpace(long logicalBytes) {
-    List<KeySample> samples =
-        streamSummaries()
-            .filter(records -> records.getRecordCount() > 0)
-            .map(records -> new KeySample(Key.of(records.getFirstKey()), records.getLogicalBytes()))
-            .toList();
-    return new KeyDistribution(samples).splitRange(KeyRange.ALL, logicalBytes);
+    return new KeyDistribution(listSamples()).splitRange(KeyRange.ALL, logicalBytes);
+  }
+
+  /** Returns the logical size of each file, at its first key. */
+  public List<KeySample> listSamples() {
+    return streamSummaries()
+        .filter(records -> records.getRecordCount() > 0)
+        .map(records -> new KeySample(Key.of(records.getFirstKey()), records.getLogicalBytes()))
+        .toList();
+  }
+
+  /** Returns the number of files that a read of {@code ranges} opens. */
+  public long countFiles(KeyRanges ranges) {
+    return layers.stream()
+        .flatMap(
+            layer ->
+                layer.files().stream()
+                    .map(FileReference::getRecords)
+                    .filter(layer.createFilter(ranges)::maySelectAny))
+        .count();
   }
 
   /** Returns the size of the keys and values of all versions in the files. */
@@ -108,40 +121,43 @@ public final class CompactedState {
    *
    * @param uncompactedBlocks the sorted versions of the {@linkplain #listUncompactedPeriods
    *     uncompacted periods} in {@code ranges}
+   * @param blockListener receives the selected versions of each block of the files
    */
   public <T> T readRecords(
       KeyRanges ranges,
       Iterator<byte[]> uncompactedBlocks,
       SortResources resources,
+      Consumer<byte[]> blockListener,
       Function<RecordCursor, T> reader) {
     List<FileSequence> sequences =
         layers.stream()
             .flatMap(
                 layer ->
-                    FileSequence.groupFiles(
-                        layer.files(), new RecordFilter(ranges, layer.afterTs(), layer.untilTs()))
-                        .stream())
+                    FileSequence.groupFiles(layer.files(), layer.createFilter(ranges)).stream())
             .sorted(Comparator.comparingLong(FileSequence::getSizeBytes).reversed())
             .toList();
     long bufferBytes = resources.memoryBytes() / 2;
     int maxOpenCount = Math.clamp(bufferBytes / OPEN_FILE_BYTES, 1, Integer.MAX_VALUE);
     List<Iterator<byte[]>> inputs = new ArrayList<>(List.of(uncompactedBlocks));
     if (sequences.size() <= maxOpenCount) {
-      inputs.addAll(openSequences(sequences, bufferBytes));
+      inputs.addAll(openSequences(sequences, bufferBytes, blockListener));
       return reader.apply(new RecordCursor(inputs, VersionPolicy.NEWEST));
     }
     List<List<FileSequence>> batches = Lists.partition(sequences, maxOpenCount);
     try (var sorter = new ExternalSorter(resources, VersionPolicy.NEWEST)) {
-      batches.stream().skip(1).forEach(batch -> sorter.addRun(openSequences(batch, bufferBytes)));
+      batches.stream()
+          .skip(1)
+          .forEach(batch -> sorter.addRun(openSequences(batch, bufferBytes, blockListener)));
       sorter.consolidateRuns();
-      inputs.addAll(openSequences(batches.getFirst(), bufferBytes));
+      inputs.addAll(openSequences(batches.getFirst(), bufferBytes, blockListener));
       inputs.add(sorter.readBlocks(KeyRange.ALL));
       return reader.apply(new RecordCursor(inputs, VersionPolicy.NEWEST));
     }
   }
 
   /** Divides {@code bufferBytes} among {@code sequences} in proportion to their sizes. */
-  private List<Iterator<byte[]>> openSequences(List<FileSequence> sequences, long bufferBytes) {
+  private List<Iterator<byte[]>> openSequences(
+      List<FileSequence> sequences, long bufferBytes, Consumer<byte[]> blockListener) {
     double bufferedFraction =
         (double) bufferBytes
             / (double) sequences.stream().mapToLong(FileSequence::getSizeBytes).sum();
@@ -151,6 +167,14 @@ public final class CompactedState {
                 sequence.readBlocks(
                     backup::openFile,
                     Math.round(bufferedFraction * (double) sequence.getSizeBytes())))
+        .map(
+            blocks ->
+                Iterators.transform(
+                    blocks,
+                    block -> {
+                      blockListener.accept(block);
+                      return block;
+                    }))
         .toList();
   }
 }

@@ -12,6 +12,7 @@ import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.RecordSummary;
 import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.proof.FooterSimplifier;
 import io.tidemark.restore.proto.ScanInput;
 import io.tidemark.restore.proto.ScanRequest;
@@ -64,6 +65,11 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
     this.fetchBytes = Math.toIntExact(resources.memoryBytes() / 2 / threadCount);
     this.decodePermits = new Semaphore(resources.threadCount());
     this.pool = new ThreadPool("restore-scan", threadCount);
+  }
+
+  /** Creates a scanner for the files of {@code backup}. */
+  public LocalFileScanner(Backup backup, SortResources resources, Consumer<List<byte[]>> consumer) {
+    this(backup.store(), backup.layout().incarnation(), backup.encryption(), resources, consumer);
   }
 
   @Override

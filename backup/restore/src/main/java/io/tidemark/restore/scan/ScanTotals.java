@@ -1,11 +1,21 @@
 package io.tidemark.restore.scan;
 
+import io.tidemark.archive.format.Records;
 import io.tidemark.restore.proto.ScannedFile;
 import java.util.List;
 
 /** The versions that a scan selected. A version that two objects hold is counted twice. */
 public record ScanTotals(long objectCount, long recordCount, long logicalBytes) {
   public static final ScanTotals EMPTY = new ScanTotals(0, 0, 0);
+
+  /** Counts the records of a decoded block. */
+  public static ScanTotals ofBlock(byte[] block) {
+    long recordCount = 0;
+    for (int offset = 0; offset < block.length; offset += Records.getSize(block, offset)) {
+      recordCount++;
+    }
+    return new ScanTotals(0, recordCount, block.length - recordCount * Records.HEADER_BYTES);
+  }
 
   public ScanTotals plus(ScanTotals other) {
     return new ScanTotals(

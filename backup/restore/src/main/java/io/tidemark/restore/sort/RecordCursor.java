@@ -4,6 +4,7 @@ import com.google.common.collect.Iterators;
 import io.tidemark.api.Change;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.Key;
+import io.tidemark.api.StateChecksum;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.format.Records;
 import java.nio.ByteBuffer;
@@ -90,6 +91,17 @@ public final class RecordCursor {
       }
     }
     return false;
+  }
+
+  /** Returns the checksum of the remaining rows. The policy must keep only newest versions. */
+  public StateChecksum computeChecksum() {
+    long keyCount = 0;
+    long hashSum = 0;
+    while (advanceRow()) {
+      keyCount++;
+      hashSum += Records.hashPair(block, offset);
+    }
+    return new StateChecksum(keyCount, hashSum);
   }
 
   private boolean isSuperseded(MergeInput input) {

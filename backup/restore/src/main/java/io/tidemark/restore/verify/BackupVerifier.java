@@ -1,7 +1,10 @@
 package io.tidemark.restore.verify;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.StateChecksum;
 import io.tidemark.archive.window.VerificationPosition;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.read.BackupReader;
@@ -10,6 +13,7 @@ import io.tidemark.restore.sort.SortResources;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Verifies a period of a backup while maintenance may change its window.
@@ -47,6 +51,47 @@ public final class BackupVerifier {
       VerificationPosition position,
       ScanTotals totals,
       Consumer<VerificationProgress> listener) {
+    return runPasses(
+        backup,
+        position,
+        totals,
+        listener,
+        pass -> {
+          pass.verifySteps();
+          return pass.getProgress();
+        });
+  }
+
+  /** A finished verification, and the checksum of the requested ranges at its last time. */
+  public record ChecksumResult(VerificationProgress progress, StateChecksum checksum) {}
+
+  /**
+   * As {@link #verifyBackup} from the start, and computes the checksum from the same reads. The
+   * request must have full depth and all shards.
+   */
+  public ChecksumResult verifyWithChecksum(
+      Backup backup, ScanTotals totals, Consumer<VerificationProgress> listener) {
+    checkArgument(
+        request.depth() == VerificationRequest.Depth.FULL && request.shard().equals(Shard.ALL),
+        "a checksum needs every block: request=%s",
+        request);
+    return runPasses(
+        backup,
+        VerificationPosition.START,
+        totals,
+        listener,
+        pass -> {
+          StateChecksum checksum = pass.verifyWithChecksum();
+          return new ChecksumResult(pass.getProgress(), checksum);
+        });
+  }
+
+  private <T> T runPasses(
+      Backup backup,
+      VerificationPosition position,
+      ScanTotals totals,
+      Consumer<VerificationProgress> listener,
+      Function<VerificationPass, T> runPass) {
     var progress =
         new VerificationProgress(
             request.fromTs().orElse(backup.getEarliestTs()),
@@ -58,8 +103,7 @@ public final class BackupVerifier {
     for (Backup current = backup; ; ) {
       var pass = new VerificationPass(current, request, resources, progress, listener);
       try {
-        pass.verifySteps();
-        return pass.getProgress();
+        return runPass.apply(pass);
       } catch (DamagedBackupException e) {
         if (backup.isWindowPinned() || !failureMessages.add(String.valueOf(e.getMessage()))) {
           throw e;

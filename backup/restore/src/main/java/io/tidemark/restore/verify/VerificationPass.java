@@ -3,6 +3,7 @@ package io.tidemark.restore.verify;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.StateChecksum;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.window.VerificationPosition;
@@ -21,6 +22,7 @@ import io.tidemark.restore.sort.SortResources;
 import io.tidemark.restore.sort.VersionPolicy;
 import io.tidemark.runtime.concurrent.Futures;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
@@ -76,14 +78,49 @@ final class VerificationPass {
   }
 
   void verifySteps() {
-    try (LocalFileScanner scanner = openScanner(_ -> {})) {
+    verifySteps(
+        VerificationStep.planSteps(backup, progress.fromTs(), progress.toTs(), startPosition));
+  }
+
+  /**
+   * Verifies the same objects as {@link #verifySteps()}, and returns the checksum at the last time.
+   * The position stays before the last snapshot until it returns.
+   */
+  StateChecksum verifyWithChecksum() {
+    long toTs = progress.toTs();
+    SnapshotEntry snapshot = backup.findSnapshot(toTs);
+    List<VerificationStep> earlierSteps =
+        new ArrayList<>(
+            VerificationStep.planSteps(
+                backup, progress.fromTs(), snapshot.getSnapshotTs(), startPosition));
+    earlierSteps.remove(new VerificationStep.Snapshot(snapshot));
+    verifySteps(earlierSteps);
+    var state =
+        new StateVerification(backup, toTs, backup.selectRanges(request.ranges()), resources);
+    try {
+      StateChecksum checksum =
+          state.verifyState(
+              () -> listener.accept(progress.advance(position -> position, state.getTotals())));
+      progress =
+          progress.advance(
+              position -> position.finishSnapshot(snapshot.getSnapshotTs()).finishLog(toTs),
+              state.getTotals());
+      return checksum;
+    } catch (DamagedBackupException e) {
+      // The merge reads in key order. The steps read in time order, and name the earliest damage.
+      new VerificationPass(backup, request, resources, progress, listener).verifySteps();
+      throw e;
+    }
+  }
+
+  private void verifySteps(List<VerificationStep> steps) {
+    try (LocalFileScanner scanner = new LocalFileScanner(backup, resources, _ -> {})) {
       if (isFull()) {
         maxPendingCount = PENDING_READS_PER_THREAD * scanner.getConcurrency();
       }
       try {
         KeyRanges ranges = backup.selectRanges(request.ranges());
-        VerificationStep.planSteps(backup, progress.fromTs(), progress.toTs(), startPosition)
-            .forEach(step -> submitStep(step, ranges, scanner));
+        steps.forEach(step -> submitStep(step, ranges, scanner));
         finishReads(0);
       } catch (DamagedBackupException e) {
         finishReads(0); // A pending read may find earlier damage.
@@ -185,12 +222,7 @@ final class VerificationPass {
     while (pendingReads.size() > remainingCount
         || (!pendingReads.isEmpty() && pendingReads.element().totals().isDone())) {
       ScanTotals totals = Futures.awaitResult(pendingReads.element().totals());
-      progress =
-          new VerificationProgress(
-              progress.fromTs(),
-              progress.toTs(),
-              pendingReads.remove().advance().apply(progress.position()),
-              progress.totals().plus(totals));
+      progress = progress.advance(pendingReads.remove().advance(), totals);
       listener.accept(progress);
     }
   }
@@ -217,7 +249,7 @@ final class VerificationPass {
   /** Only segments can disagree about a version: the other files are the output of a merge. */
   private ScanTotals sortLog(VerificationStep.UncompactedLog log, KeyRanges ranges) {
     try (var sorter = new ExternalSorter(resources, VersionPolicy.ALL);
-        LocalFileScanner scanner = openScanner(sorter::addSequence)) {
+        LocalFileScanner scanner = new LocalFileScanner(backup, resources, sorter::addSequence)) {
       ScanTotals totals = scanLog(log, ranges, scanner);
       sorter.finishInput();
       RecordCursor cursor = sorter.openCursor(KeyRange.ALL);
@@ -233,11 +265,6 @@ final class VerificationPass {
     var scan = new BackupScan(backup, ranges, scanner, ScanObserver.NONE);
     scan.scanLog(log.afterTs(), log.untilTs(), BackupScan.Strictness.ALL_OBJECTS);
     return scan.getTotals();
-  }
-
-  private LocalFileScanner openScanner(Consumer<List<byte[]>> consumer) {
-    return new LocalFileScanner(
-        backup.store(), backup.layout().incarnation(), backup.encryption(), resources, consumer);
   }
 
   private boolean isFull() {

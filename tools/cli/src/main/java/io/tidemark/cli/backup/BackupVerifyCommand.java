@@ -9,7 +9,6 @@ import io.tidemark.cli.option.RangeOptions;
 import io.tidemark.cli.option.TimestampConverter;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.HistoryPeriod;
-import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.scan.ScanTotals;
 import io.tidemark.restore.verify.BackupVerifier;
 import io.tidemark.restore.verify.Shard;
@@ -58,7 +57,8 @@ final class BackupVerifyCommand extends BaseCommand {
   private record VerifiedPeriod(
       String incarnation, @JsonTimestamp long fromTs, @JsonTimestamp long toTs) {}
 
-  private record VerifiedHistory(List<VerifiedPeriod> periods, ScanTotals totals) {}
+  private record VerifiedHistory(
+      List<VerifiedPeriod> periods, ScanTotals totals, Optional<String> checksum) {}
 
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
 
@@ -119,7 +119,7 @@ final class BackupVerifyCommand extends BaseCommand {
       long toTs = result.periods().getLast().toTs();
       String incarnation = backup.layout().incarnation().value();
       ScanTotals totals = result.totals();
-      Optional<String> checksum = computeChecksum(backup, toTs);
+      Optional<String> checksum = result.checksum();
       String description =
           describeResult(result)
               + checksum.map(value -> " Checksum at the last time: " + value).orElse("");
@@ -140,17 +140,9 @@ final class BackupVerifyCommand extends BaseCommand {
     }
   }
 
-  /** The checksum needs a second read of the state, which can be neither shared nor resumed. */
-  private Optional<String> computeChecksum(Backup backup, long timestamp) {
-    if (isStructural || !shard.equals(Shard.ALL) || progressPath.isPresent()) {
-      return Optional.empty();
-    }
-    printProgress("Computing the checksum at " + Timestamps.format(timestamp));
-    Backup current = Backup.open(backup.store(), backup.layout(), backup.encryption());
-    return Optional.of(
-        new BackupReader(current, temporaryDirectory.getResources())
-            .computeChecksum(timestamp, rangeOptions.getRanges())
-            .toString());
+  /** The checksum needs a merge of whole files, which can be neither shared nor resumed. */
+  private boolean needsChecksum() {
+    return !isStructural && shard.equals(Shard.ALL) && progressPath.isEmpty();
   }
 
   /**
@@ -181,6 +173,7 @@ final class BackupVerifyCommand extends BaseCommand {
     ScanTotals totals = saved.map(VerificationProgress::totals).orElse(ScanTotals.EMPTY);
 
     List<VerifiedPeriod> verified = new ArrayList<>();
+    Optional<String> checksum = Optional.empty();
     for (int index = 0; index < periods.size(); index++) {
       HistoryPeriod period = periods.get(index);
       String incarnation = period.backup().layout().incarnation().value();
@@ -191,11 +184,20 @@ final class BackupVerifyCommand extends BaseCommand {
       // The bounds between periods are explicit, so that retention cannot open a gap unnoticed.
       VerificationRequest bounded =
           index == 0 && request.fromTs().isEmpty() ? request : request.withFromTs(period.fromTs());
-      VerificationProgress result =
+      boolean isLast = index == periods.size() - 1;
+      var verifier =
           new BackupVerifier(
-                  index == periods.size() - 1 ? bounded : bounded.withToTs(period.toTs()),
-                  temporaryDirectory.getResources())
-              .verifyBackup(period.backup(), position, totals, createListener(file, verified));
+              isLast ? bounded : bounded.withToTs(period.toTs()),
+              temporaryDirectory.getResources());
+      Consumer<VerificationProgress> listener = createListener(file, verified);
+      VerificationProgress result;
+      if (isLast && needsChecksum()) {
+        var checked = verifier.verifyWithChecksum(period.backup(), totals, listener);
+        result = checked.progress();
+        checksum = Optional.of(checked.checksum().toString());
+      } else {
+        result = verifier.verifyBackup(period.backup(), position, totals, listener);
+      }
       verified.add(new VerifiedPeriod(incarnation, result.fromTs(), result.toTs()));
       position = VerificationPosition.START;
       totals = result.totals();
@@ -203,7 +205,7 @@ final class BackupVerifyCommand extends BaseCommand {
     if (file.isPresent()) {
       file.get().deleteFile();
     }
-    return new VerifiedHistory(verified, totals);
+    return new VerifiedHistory(verified, totals, checksum);
   }
 
   /** Returns the index of the last period that starts by {@code timestamp}, or 0 if none does. */
