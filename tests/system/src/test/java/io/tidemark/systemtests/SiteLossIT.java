@@ -104,6 +104,10 @@ class SiteLossIT {
     long restoredTs = Long.parseLong(restored.get("restored_ts").stringValue());
     String child = restored.get("child_incarnation").stringValue();
     assertMatchesHistory(restored, restoredTs, restoredTs);
+    assertThat(runOnBackup("backup audit --incarnation=" + parent).assertSuccess().stdout())
+        .as("the audit log of an encrypted task")
+        .contains("restored the state at")
+        .doesNotContain("ranges", restored.get("checksum").stringValue());
 
     runUnderLoad(
         target,

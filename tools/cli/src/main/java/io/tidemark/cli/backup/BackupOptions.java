@@ -2,9 +2,12 @@ package io.tidemark.cli.backup;
 
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.TaskName;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.restore.catalog.BackupLocation;
 import io.tidemark.restore.catalog.HistoryPeriod;
 import io.tidemark.restore.catalog.IncarnationSelector;
@@ -38,6 +41,31 @@ public final class BackupOptions extends StorageOption {
 
   public Optional<IncarnationId> getIncarnation() {
     return Optional.ofNullable(incarnation);
+  }
+
+  /**
+   * Writes an audit entry of incarnation {@code source}. Audit entries are not encrypted, so the
+   * entry has {@code dataDetail} only if the backup is not either.
+   *
+   * @param dataDetail key ranges or a checksum. A checksum has no secret key, so it confirms a
+   *     guess of the data.
+   */
+  void recordCommand(IncarnationId source, String command, String outcome, String dataDetail) {
+    var layout = new BackupLayout(task, source);
+    recordCommand(
+        layout, command, isKnownCleartext(layout) ? outcome + "; " + dataDetail : outcome);
+  }
+
+  /** A command that resumes needs no keyset, so the absence of that option proves nothing. */
+  private boolean isKnownCleartext(BackupLayout layout) {
+    if (keysetFile != null) {
+      return false;
+    }
+    try (ObjectStore store = openStore()) {
+      return !new BackupCatalog(store).readCheckpoint(layout).task().encrypted();
+    } catch (TidemarkException _) {
+      return false;
+    }
   }
 
   IncarnationSelector createSelector(ObjectStore store) {

@@ -6,10 +6,10 @@ import com.google.common.base.Stopwatch;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.StateChecksum;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.source.BatchTarget;
 import io.tidemark.api.store.SidecarAdapter;
-import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.option.RangeOptions;
@@ -198,6 +198,15 @@ public final class RestoreCommand extends BaseCommand {
               point -> {
                 BatchRestore.Result restored =
                     dryRun ? restore.runDryRun(point) : restore.runRestore(point);
+                if (!dryRun) {
+                  // Only the scheme, because the rest of the URL can hold a password.
+                  recordRestore(
+                      point.backup().layout().incarnation(),
+                      point.timestamp(),
+                      url.replaceFirst(":.*", ""),
+                      ranges,
+                      restored.checksum());
+                }
                 return new AdapterResult(
                     point.backup().layout().incarnation().value(),
                     point.timestamp(),
@@ -268,15 +277,12 @@ public final class RestoreCommand extends BaseCommand {
                 continuesBackup);
     RestoreResult restored = finished.orElseGet(() -> loadBackup(driver, recoveryTarget, ranges));
     if (!dryRun) {
-      backupOptions.recordCommand(
-          new BackupLayout(backupOptions.getTask(), restored.incarnation()),
-          "restore",
-          "ranges %s at %s into %s, checksum %s"
-              .formatted(
-                  ranges,
-                  Timestamps.format(restored.restoredTs()),
-                  targetConfig,
-                  restored.checksum()));
+      recordRestore(
+          restored.incarnation(),
+          restored.restoredTs(),
+          String.valueOf(targetConfig),
+          ranges,
+          restored.checksum());
     }
     ScanTotals totals = restored.totals();
     var result =
@@ -306,6 +312,19 @@ public final class RestoreCommand extends BaseCommand {
                 .child()
                 .map(child -> "\nThe backup continues as incarnation " + child + ".")
                 .orElse(""));
+  }
+
+  private void recordRestore(
+      IncarnationId source,
+      long restoredTs,
+      String destination,
+      KeyRanges ranges,
+      StateChecksum checksum) {
+    backupOptions.recordCommand(
+        source,
+        "restore",
+        "restored the state at %s into %s".formatted(Timestamps.format(restoredTs), destination),
+        "ranges %s, checksum %s".formatted(ranges, checksum));
   }
 
   private RestoreResult loadBackup(

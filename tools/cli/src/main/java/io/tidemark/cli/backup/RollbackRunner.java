@@ -1,9 +1,6 @@
 package io.tidemark.cli.backup;
 
-import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
-import io.tidemark.archive.BackupLayout;
-import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
@@ -83,21 +80,17 @@ final class RollbackRunner implements AutoCloseable {
                       rollback.requireStaged().summary().deleteCount(),
                       rollback.requireStaged().undoTs());
           case FINISHED ->
-              "committed the state at %s with checksum %s; commit_ts=%d"
-                  .formatted(
-                      restoredTime,
-                      rollback.requireStaged().summary().checksum(),
-                      rollback.commitTs());
+              "committed the state at %s; commit_ts=%d"
+                  .formatted(restoredTime, rollback.commitTs());
           case ABORTED -> "aborted, with nothing written";
         };
-    // The ranges are omitted, because the audit log is not encrypted.
     String entry = rollback.id() + ": " + outcome;
-    try (ObjectStore store = backupOptions.openStore()) {
-      new AuditLog(store, new BackupLayout(scope.task(), rollback.source()))
-          .recordLocalCommand(command, entry);
-    } catch (TidemarkException e) {
-      progress.accept("Cannot write the audit log: " + e.getMessage());
-    }
+    String checksum =
+        event == RollbackDriver.Event.FINISHED
+            ? ", checksum " + rollback.requireStaged().summary().checksum()
+            : "";
+    backupOptions.recordCommand(
+        rollback.source(), command, entry, "ranges " + rollback.ranges() + checksum);
     progress.accept(entry);
   }
 }
