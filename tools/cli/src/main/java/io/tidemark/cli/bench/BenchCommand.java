@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       LagCommand.class,
       RestoreBenchmarkCommand.class,
+      RollbackBenchmarkCommand.class,
       GenerateBackupCommand.class,
       GenerateSnapshotCommand.class,
       AdvancerCommand.class,

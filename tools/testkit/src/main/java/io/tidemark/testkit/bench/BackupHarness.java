@@ -154,9 +154,12 @@ public final class BackupHarness implements AutoCloseable {
 
   /** Returns the checksum of the state at {@code timestamp}, read from storage alone. */
   public StateChecksum readBackupChecksum(long timestamp) {
+    return readBackupChecksum(timestamp, KeyRanges.ALL);
+  }
+
+  public StateChecksum readBackupChecksum(long timestamp, KeyRanges ranges) {
     Backup backup = Backup.open(storage, getLayout(), Encryption.load(keysetFile));
-    return new BackupReader(backup, SortResources.forProcess())
-        .computeChecksum(timestamp, KeyRanges.ALL);
+    return new BackupReader(backup, SortResources.forProcess()).computeChecksum(timestamp, ranges);
   }
 
   /**
@@ -174,7 +177,7 @@ public final class BackupHarness implements AutoCloseable {
         .addEnvironment(source.getEnvironment());
     try (var target = LocalCluster.create(directory.resolve("target"), options)) {
       target.startCluster();
-      runRestoreCommand(target, timestamp);
+      runBackupCommand("restore", target, timestamp);
       try (var client = TidemarkClient.connect(target.loadConfig())) {
         return client.openSnapshot().computeChecksum(KeyRanges.ALL);
       }
@@ -186,31 +189,38 @@ public final class BackupHarness implements AutoCloseable {
     resources.close();
   }
 
-  private void runRestoreCommand(LocalCluster target, long timestamp)
+  /** Runs {@code restore} or {@code rollback} in a new process, and returns its JSON output. */
+  @CanIgnoreReturnValue
+  public String runBackupCommand(
+      String command, LocalCluster target, long timestamp, String... options)
       throws IOException, InterruptedException {
     List<String> arguments =
         Lists.newArrayList(
-            "restore",
+            command,
+            "--json",
             "--storage=" + source.getStorageUrl(),
             "--task=" + TASK_NAME,
             "--to=" + timestamp,
             "--cluster=" + target.getConfigFile());
+    arguments.addAll(List.of(options));
     if (keysetFile != null) {
       arguments.add("--encryption-keyset=" + keysetFile);
     }
-    Path logFile = directory.resolve("restore.log");
+    Path logFile = directory.resolve(command + ".log");
+    Path outputFile = directory.resolve(command + ".json");
     var builder =
         new ProcessBuilder(JavaCommand.createCommand(List.of(), arguments))
-            .redirectErrorStream(true)
-            .redirectOutput(logFile.toFile());
+            .redirectError(logFile.toFile())
+            .redirectOutput(outputFile.toFile());
     builder.environment().keySet().removeIf(name -> name.startsWith("AWS_"));
     builder.environment().putAll(source.getEnvironment());
     Process process = builder.start();
     resources.register(process::destroyForcibly);
     if (process.waitFor() != 0) {
       throw new TidemarkException(
-          "restore exited with status %d: %s"
-              .formatted(process.exitValue(), Files.readString(logFile).strip()));
+          "%s exited with status %d: %s"
+              .formatted(command, process.exitValue(), Files.readString(logFile).strip()));
     }
+    return Files.readString(outputFile);
   }
 }
