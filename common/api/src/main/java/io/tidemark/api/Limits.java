@@ -1,5 +1,7 @@
 package io.tidemark.api;
 
+import java.util.function.Supplier;
+
 /** Size limits of the store. Each check throws {@link InvalidInputException}. */
 public final class Limits {
   public static final int MAX_KEY_BYTES = 4096;
@@ -35,6 +37,17 @@ public final class Limits {
 
   public static void checkValueSize(int byteCount) {
     checkLimit("value", byteCount, MAX_VALUE_BYTES, "bytes");
+  }
+
+  /** Checks a value from a backup, which may be of a store with a higher limit. */
+  public static void checkRestoredValueSize(int byteCount, Supplier<Key> key) {
+    if (byteCount > MAX_VALUE_BYTES) {
+      checkLimit(
+          "the target cannot hold key '%s': its value".formatted(key.get()),
+          byteCount,
+          MAX_VALUE_BYTES,
+          "bytes");
+    }
   }
 
   /** Allows the empty key, under which a backup records the versions of its source. */

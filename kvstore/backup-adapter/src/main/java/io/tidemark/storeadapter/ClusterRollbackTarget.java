@@ -14,6 +14,7 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.LockInfo;
 import io.tidemark.api.proto.RollbackFence;
+import io.tidemark.api.proto.RollbackInfo;
 import io.tidemark.api.proto.RollbackPlan;
 import io.tidemark.api.proto.RollbackProgress;
 import io.tidemark.api.proto.RollbackStep;
@@ -32,10 +33,12 @@ import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.ClusterConfig;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A live Tidemark cluster as the target of a rollback. */
@@ -173,9 +176,43 @@ final class ClusterRollbackTarget implements RollbackTarget {
   /** Tells every group, so that none accepts a late fence. */
   @Override
   public void abortRollback(String rollbackId) {
-    List<GroupId> groups =
-        groupTable.readValue().groups().stream().map(GroupAssignment::group).toList();
-    client.getRollbackAdmin(rollbackId).runStep(groups, RollbackStep.newBuilder().setAbort(true));
+    client
+        .getRollbackAdmin(rollbackId)
+        .runStep(listGroups(), RollbackStep.newBuilder().setAbort(true));
+  }
+
+  @Override
+  public List<StoredRollback> listRollbacks(KeyRanges ranges) {
+    Map<String, List<RollbackInfo>> partsById =
+        ConcurrentCalls.mapAll(listGroups(), CONCURRENT_CALLS, client.getAdmin()::listRollbacks)
+            .stream()
+            .flatMap(List::stream)
+            .sorted(Comparator.comparingInt(RollbackInfo::getGroup))
+            .collect(Collectors.groupingBy(RollbackInfo::getRollbackId));
+    return partsById.values().stream()
+        .filter(
+            parts ->
+                parts.stream()
+                    .anyMatch(
+                        part -> KeyRanges.fromMessages(part.getRangesList()).overlaps(ranges)))
+        .map(parts -> new StoredRollback(parts.getFirst().getRollbackId(), findPlan(parts)))
+        .toList();
+  }
+
+  /**
+   * {@code parts} are in group order, as a plan is. A group finishes only once all have the commit
+   * timestamp, so the first that remains can answer for the one that decided it.
+   */
+  private static Optional<CommitPlan> findPlan(List<RollbackInfo> parts) {
+    List<GroupId> groups = parts.stream().map(part -> new GroupId(part.getGroup())).toList();
+    return parts.stream()
+        .filter(RollbackInfo::hasPlan)
+        .findFirst()
+        .map(part -> new CommitPlan(groups, Duration.ofMillis(part.getPlan().getLeadMillis())));
+  }
+
+  private List<GroupId> listGroups() {
+    return groupTable.readValue().groups().stream().map(GroupAssignment::group).toList();
   }
 
   @Override

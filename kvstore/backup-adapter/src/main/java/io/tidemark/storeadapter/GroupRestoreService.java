@@ -10,6 +10,7 @@ import io.tidemark.api.proto.EndRestoreRequest;
 import io.tidemark.api.proto.GroupAdminResponse;
 import io.tidemark.api.proto.GroupRestoreGrpc;
 import io.tidemark.api.proto.IngestFileRequest;
+import io.tidemark.node.admin.GroupRollbackService;
 import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroups;
 import io.tidemark.node.ingest.DiskSpaceLeases;
@@ -29,7 +30,11 @@ public final class GroupRestoreService extends GroupRestoreGrpc.GroupRestoreImpl
   public GroupRestoreService(HostedGroups groups, StoreRestoreSink sink, DiskReserve diskReserve) {
     this.groups = groups;
     this.sink = sink;
-    diskSpaceLeases = new DiskSpaceLeases(diskReserve, Ticker.systemTicker());
+    diskSpaceLeases =
+        new DiskSpaceLeases(
+            diskReserve,
+            () -> GroupRollbackService.estimateCommitBytes(groups),
+            Ticker.systemTicker());
   }
 
   @Override

@@ -21,6 +21,7 @@ import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.LockInfo;
 import io.tidemark.protocol.DamagedFileException;
+import io.tidemark.store.changelog.StagedChunks;
 import io.tidemark.store.maintenance.GarbageCollector;
 import io.tidemark.store.move.MoveCommandIterator;
 import io.tidemark.store.move.OutgoingMoves;
@@ -84,6 +85,7 @@ public final class GroupStateMachine implements AutoCloseable {
   /** Null after {@link #close}, and after a failure that may have left an update half done. */
   private @Nullable GroupState currentState;
 
+  private volatile long stagedBytes;
   private volatile Optional<Throwable> damage = Optional.empty();
 
   /** Creates an empty group on {@code storage}, which must be empty, and takes ownership of it. */
@@ -115,6 +117,7 @@ public final class GroupStateMachine implements AutoCloseable {
             results.add(CommandDispatcher.applyCommand(state, command, version, sstFile));
           }
           state.changelog.sealChunk();
+          stagedBytes = state.rollbackWriter.sumStagedBytes();
         });
     return results;
   }
@@ -143,6 +146,7 @@ public final class GroupStateMachine implements AutoCloseable {
       takeState();
       storage.loadCheckpoint(directory.resolve(TABLES_DIRECTORY));
       currentState = new GroupState(storage, snapshot);
+      stagedBytes = currentState.rollbackWriter.sumStagedBytes();
     } finally {
       lock.writeLock().unlock();
     }
@@ -239,6 +243,11 @@ public final class GroupStateMachine implements AutoCloseable {
     return readState(state -> state.rollbackWriter.listRollbacks());
   }
 
+  /** Returns the size of the writes that rollbacks have yet to apply. Never blocks or throws. */
+  public long getStagedBytes() {
+    return stagedBytes;
+  }
+
   public List<StreamState> listStreams() {
     return readState(state -> state.streams.listStreams());
   }
@@ -329,6 +338,10 @@ public final class GroupStateMachine implements AutoCloseable {
   /** As {@link #collectGarbage()}. {@code afterPage} runs without a lock, so it may pause. */
   public void collectGarbage(Runnable afterPage) {
     storage.discardRange(Table.CHANGELOG, readState(state -> state.changelog.getTruncatedRows()));
+    // Truncation keeps this table too small for a routine compaction to reach these rows.
+    if (readState(state -> state.rollbackWriter.pollDeletedChunks())) {
+      storage.compactRange(Table.CHANGELOG, StagedChunks.ROWS);
+    }
     for (Table table : GarbageCollector.TABLES) {
       Optional<KeyRange> remainingRows = Optional.of(KeyRange.ALL);
       while (remainingRows.isPresent()) {

@@ -1,7 +1,6 @@
 package io.tidemark.store;
 
 import com.google.protobuf.ByteString;
-import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.Limits;
 import io.tidemark.store.mvcc.Version;
@@ -24,14 +23,8 @@ public final class IngestFileWriter implements AutoCloseable {
       int valueOffset,
       int valueLength,
       long commitTs) {
-    if (valueLength > Limits.MAX_VALUE_BYTES) {
-      throw new InvalidInputException(
-          "the target cannot hold key '%s': its value has %d bytes, and the limit is %d bytes"
-              .formatted(
-                  Key.of(ByteString.copyFrom(key, keyOffset, keyLength)),
-                  valueLength,
-                  Limits.MAX_VALUE_BYTES));
-    }
+    Limits.checkRestoredValueSize(
+        valueLength, () -> Key.of(ByteString.copyFrom(key, keyOffset, keyLength)));
     int rowBytes = Version.HEADER_BYTES + valueLength;
     if (valueBuffer.capacity() < rowBytes) {
       valueBuffer = ByteBuffer.allocateDirect(2 * rowBytes);

@@ -120,8 +120,7 @@ public final class Node implements Closeable {
     var maintenance = new NodeMaintenance(context, metadata, groups, closer, client);
     parts.register(maintenance::close);
     var rollbackService =
-        new GroupRollbackService(
-            groups, client, context.getDiskReserve(), metadata.getClusterVersion());
+        new GroupRollbackService(groups, client, fileReplicator, metadata.getClusterVersion());
     parts.register(rollbackService::close);
     context.getRpcServer().addService(rollbackService, Role.ADMIN);
     startKvService();

@@ -88,11 +88,34 @@ class RollbackIT {
       var reads = executor.submit(() -> readChecksumsUntil(ledgerResult::isDone));
       waitForCheckpoint();
 
-      JsonNode preview = runRollback("--to=" + goodTs).readJson();
+      assertThat(
+              runOnBackup(
+                      "backup",
+                      "changes",
+                      "--prefix=tenant/",
+                      "--from=" + goodTs,
+                      "--to=latest",
+                      "--count-by=1m")
+                  .readJsonLines())
+          .isNotEmpty();
+      JsonNode firstBadWrite =
+          runOnBackup(
+                  "backup",
+                  "changes",
+                  "--prefix=tenant/",
+                  "--from=" + goodTs,
+                  "--to=latest",
+                  "--previous")
+              .readJsonLines()
+              .getFirst();
+      assertThat(firstBadWrite.get("previous_value").isNull()).isFalse();
+      long restoredTs = getTimestamp(firstBadWrite, "commit_ts") - 1;
+
+      JsonNode preview = runRollback("--to=" + restoredTs).readJson();
       assertThat(preview.get("put_count").asLong()).isEqualTo(25 * BATCH_SIZE + 1);
       assertThat(preview.get("delete_count").asLong()).isEqualTo(10 * BATCH_SIZE);
-      abortAfterKill(goodTs);
-      JsonNode result = resumeAfterKills(goodTs);
+      abortAfterKill(restoredTs);
+      JsonNode result = resumeAfterKills(restoredTs);
       long commitTs = getTimestamp(result, "commit_ts");
       waitForCheckpoint();
       JsonNode undo = runRollback("--to=" + getTimestamp(result, "undo_ts"), "--yes").readJson();
@@ -196,7 +219,7 @@ class RollbackIT {
 
   private void writeBatches(int startBatch, int endBatch) {
     var random = new Random(startBatch);
-    byte[] value = new byte[1000];
+    byte[] value = new byte[500];
     for (int batch = startBatch; batch < endBatch; batch++) {
       int batchIndex = batch;
       CommitResult result =
@@ -204,7 +227,9 @@ class RollbackIT {
               transaction -> {
                 for (int index = 0; index < BATCH_SIZE; index++) {
                   random.nextBytes(value);
-                  transaction.put(createKey(batchIndex, index), ByteString.copyFrom(value));
+                  transaction.put(
+                      createKey(batchIndex, index),
+                      ByteString.copyFromUtf8(HexFormat.of().formatHex(value)));
                 }
               });
       assertThat(result).isInstanceOf(CommitResult.Committed.class);

@@ -113,6 +113,14 @@ class SiteLossIT {
         target,
         () -> {
           runOnCluster(target, "task wait payments --until=now --timeout=30s");
+          assertThat(
+                  runOnBackup(
+                          "rollback --prefix=a/ --to=" + restoredTs,
+                          "--cluster=" + target.getConfigFile())
+                      .readJson()
+                      .get("checksum"))
+              .as("the preview of a rollback to a time of the lost cluster")
+              .isEqualTo(restored.get("checksum"));
           for (ProcessRole role : List.of(ProcessRole.COORDINATOR, ProcessRole.NODE)) {
             String name = target.listProcesses(role).getFirst().name();
             target.killProcess(name);

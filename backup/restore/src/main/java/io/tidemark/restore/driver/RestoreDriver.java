@@ -20,6 +20,7 @@ import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.driver.RestoreListener.Stage;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
+import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
@@ -294,7 +295,7 @@ public final class RestoreDriver implements AutoCloseable {
    */
   private void abortFailedRestore(
       RestoreReservation restore, boolean isResumed, TidemarkException cause) {
-    if (cause.getCause() instanceof InterruptedException) {
+    if (Deadlines.isInterrupt(cause)) {
       return; // An interrupted restore stays resumable.
     }
     try {

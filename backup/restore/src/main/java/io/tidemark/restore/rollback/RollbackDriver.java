@@ -15,12 +15,18 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.api.restore.RollbackTarget;
 import io.tidemark.api.store.EmbeddedAdapter;
 import io.tidemark.api.store.StoreAdapter;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.ParentLink;
+import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.restore.sort.SortResources;
+import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.ClusterConfig;
 import java.io.UncheckedIOException;
@@ -150,7 +156,33 @@ public final class RollbackDriver implements AutoCloseable {
             .filter(rollback -> rollback.scope().ranges().overlaps(scope.ranges()))
             .toList();
     rollbacks.forEach(rollback -> abortRollback(rollback.id()));
-    return rollbacks.size();
+    return rollbacks.isEmpty() ? endUnregisteredRollbacks(scope) : rollbacks.size();
+  }
+
+  /**
+   * Ends the rollbacks that the store has and the metadata has lost. Nothing else would ever lift
+   * their fences. Returns how many it aborted.
+   */
+  private int endUnregisteredRollbacks(RollbackScope scope) {
+    int abortedCount = 0;
+    // The store is read first, because a rollback is registered for as long as it has a fence.
+    for (var stored : target.listRollbacks(scope.mapRanges(scope.ranges()))) {
+      if (registry.containsRollback(stored.id())) {
+        continue;
+      }
+      if (stored.plan().isEmpty()) {
+        target.abortRollback(stored.id());
+        abortedCount++;
+      } else {
+        long commitTs = target.commitRollback(stored.id(), stored.plan().get());
+        target.finishRollback(stored.id(), stored.plan().get());
+        logger.warn(
+            "Rollback {} had begun to commit, so it was finished instead. To undo it, roll back to {}",
+            stored.id(),
+            commitTs - 1);
+      }
+    }
+    return abortedCount;
   }
 
   @Override
@@ -176,22 +208,28 @@ public final class RollbackDriver implements AutoCloseable {
     PendingRollback.Staged staged;
     try {
       staged = RETRY_POLICY.callWithRetries(() -> stageDifference(rollback, point));
-    } catch (UnavailableException e) {
-      throw e;
     } catch (TidemarkException | UncheckedIOException e) {
-      try {
-        if (registry.containsRollback(rollback.id())) {
-          abortRollback(rollback.id());
-        } else {
-          // A concurrent command has ended it. This one may have fenced a range that moved since.
-          target.abortRollback(rollback.id());
-        }
-      } catch (TidemarkException abortFailure) {
-        e.addSuppressed(abortFailure);
+      // After an outage or an interrupt, the rollback stays resumable.
+      if (!(e instanceof UnavailableException) && !Deadlines.isInterrupt(e)) {
+        abortFailedRollback(rollback.id(), e);
       }
       throw e;
     }
     return registry.updateRollback(rollback.id(), stored -> stored.beginCommit(staged));
+  }
+
+  private void abortFailedRollback(String id, Exception cause) {
+    try {
+      if (registry.containsRollback(id)) {
+        abortRollback(id);
+      } else {
+        // A concurrent command has ended it. This one may have fenced a range that moved since.
+        target.abortRollback(id);
+      }
+    } catch (TidemarkException abortFailure) {
+      logger.warn("The ranges stay read-only until the command is resumed or run with --abort");
+      cause.addSuppressed(abortFailure);
+    }
   }
 
   private PendingRollback registerRollback(RollbackScope scope, RecoveryPoint point) {
@@ -218,12 +256,14 @@ public final class RollbackDriver implements AutoCloseable {
       return;
     }
     String sourceId = point.backup().checkpoint().task().clusterId();
-    if (!sourceId.equals(clusterId)) {
+    List<TaskRecord> liveTasks = TaskRegistry.of(metadata).readState().listLiveTasks();
+    if (!sourceId.equals(clusterId)
+        && liveTasks.stream().noneMatch(task -> continuesHistory(task, point))) {
       throw new InvalidInputException(
           "the backup is of cluster '%s', but --cluster names '%s'".formatted(sourceId, clusterId));
     }
     KeyRanges unprotected =
-        TaskRegistry.of(metadata).readState().listLiveTasks().stream()
+        liveTasks.stream()
             .map(task -> task.spec().ranges())
             .reduce(point.ranges(), KeyRanges::subtract);
     if (!unprotected.isEmpty()) {
@@ -231,6 +271,24 @@ public final class RollbackDriver implements AutoCloseable {
           "no task backs up ranges %s, so the rollback could not be undone; start a task first"
               .formatted(unprotected));
     }
+  }
+
+  /** Returns whether {@code point} is in the history that {@code task} has from its ancestors. */
+  private static boolean continuesHistory(TaskRecord task, RecoveryPoint point) {
+    ObjectStore store = point.backup().store();
+    BackupLayout source = point.backup().layout();
+    var layout = new BackupLayout(source.task(), task.getIncarnation());
+    while (store.containsObject(layout.getCheckpointName())) {
+      Optional<ParentLink> parent = new BackupCatalog(store).readCheckpoint(layout).task().parent();
+      if (parent.isEmpty() || point.timestamp() > parent.get().restoredTs()) {
+        return false;
+      }
+      layout = new BackupLayout(source.task(), parent.get().incarnation());
+      if (layout.equals(source)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void checkEmpty(KeyRanges ranges) {
@@ -272,7 +330,9 @@ public final class RollbackDriver implements AutoCloseable {
             change -> {
               Key key = scope.mapKey(change.key());
               Limits.checkKeySize(key.size());
-              difference.get().addPair(key, requireNonNull(change.value()));
+              ByteString value = requireNonNull(change.value());
+              Limits.checkRestoredValueSize(value.size(), () -> key);
+              difference.get().addPair(key, value);
             });
     return difference.get().finishDifference();
   }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,13 @@ import org.jspecify.annotations.Nullable;
 public interface RollbackTarget extends AutoCloseable {
   /** What the store needs to commit the staged writes, and how long it expects that to take. */
   record CommitPlan(List<GroupId> groups, Duration expectedDuration) {}
+
+  /**
+   * An unfinished rollback, as the store knows it.
+   *
+   * @param plan present if it has begun to commit; lists only the groups that have not finished
+   */
+  record StoredRollback(String id, Optional<CommitPlan> plan) {}
 
   /** Receives writes in key order. Every attempt of a rollback must add the same ones. */
   interface Staging {
@@ -52,6 +60,9 @@ public interface RollbackTarget extends AutoCloseable {
 
   /** Drops the staged writes and lifts the fence. */
   void abortRollback(String rollbackId);
+
+  /** Returns the rollbacks that have a fence in {@code ranges}. */
+  List<StoredRollback> listRollbacks(KeyRanges ranges);
 
   @Override
   void close();

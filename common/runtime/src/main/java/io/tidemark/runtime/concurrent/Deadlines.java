@@ -46,6 +46,11 @@ public final class Deadlines {
     }
   }
 
+  /** Returns whether an interrupt of the thread caused {@code failure}. */
+  public static boolean isInterrupt(Exception failure) {
+    return failure.getCause() instanceof InterruptedException;
+  }
+
   /** Restores the interrupt status, and returns an exception that no retry loop retries. */
   public static TidemarkException propagateInterrupt(InterruptedException cause) {
     Thread.currentThread().interrupt();

@@ -11,12 +11,16 @@ import io.tidemark.api.Route;
 import io.tidemark.api.proto.DescribeGroupRequest;
 import io.tidemark.api.proto.DescribeGroupResponse;
 import io.tidemark.api.proto.GroupAdminResponse;
+import io.tidemark.api.proto.GroupRollbackGrpc;
 import io.tidemark.api.proto.GroupRoute;
 import io.tidemark.api.proto.KeyRangeMessage;
+import io.tidemark.api.proto.ListRollbacksRequest;
+import io.tidemark.api.proto.ListRollbacksResponse;
 import io.tidemark.api.proto.MergeRegionsRequest;
 import io.tidemark.api.proto.MoveRegionRequest;
 import io.tidemark.api.proto.NodeAdminGrpc;
 import io.tidemark.api.proto.RegionSample;
+import io.tidemark.api.proto.RollbackInfo;
 import io.tidemark.api.proto.SplitRegionRequest;
 import io.tidemark.api.proto.TransferLeaderRequest;
 import io.tidemark.client.routing.LeaderCaller;
@@ -57,6 +61,20 @@ public final class ClusterAdmin {
   public DescribeGroupResponse describeGroup(GroupId group) {
     var request = DescribeGroupRequest.newBuilder().setGroup(group.value()).build();
     return caller.describeGroup(request, createDeadline()).response();
+  }
+
+  /** Returns the unfinished rollbacks of key ranges in {@code group}. */
+  public List<RollbackInfo> listRollbacks(GroupId group) {
+    var request = ListRollbacksRequest.newBuilder().setGroup(group.value()).build();
+    return caller
+        .callLeader(
+            group,
+            createDeadline(),
+            GroupRollbackGrpc::newBlockingStub,
+            stub -> stub.listRollbacks(request),
+            ListRollbacksResponse::getRedirect)
+        .response()
+        .getRollbacksList();
   }
 
   /** Returns the region that contains {@code key}. */

@@ -24,6 +24,7 @@ import io.tidemark.store.transaction.LockTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Commits the writes of a rollback, which exceed the memory for locks, at one timestamp.
@@ -53,6 +54,9 @@ public final class RollbackWriter {
   private final OutgoingMoves moves;
   private final StagedChunks chunks;
   private final CommitSink commitSink;
+
+  /** Whether deleted chunks may still take disk space. Not replicated state. */
+  private final AtomicBoolean hasDeletedChunks = new AtomicBoolean();
 
   public RollbackWriter(
       GroupTimestamps timestamps,
@@ -104,6 +108,19 @@ public final class RollbackWriter {
     return rollbacks.listRollbacks();
   }
 
+  public long sumStagedBytes() {
+    long byteCount = 0;
+    for (RollbackState rollback : rollbacks.listRollbacks()) {
+      byteCount += rollback.getStagedBytes();
+    }
+    return byteCount;
+  }
+
+  /** Returns whether a rollback with staged writes has ended since the previous call. */
+  public boolean pollDeletedChunks() {
+    return hasDeletedChunks.getAndSet(false);
+  }
+
   private RollbackState getRollback(RollbackStep step) {
     String id = step.getRollbackId();
     Optional<RollbackState> rollback = rollbacks.findRollback(id);
@@ -124,7 +141,8 @@ public final class RollbackWriter {
       checkStep(
           !fences.isFenced(range) && !fences.isReserved(range) && !rollbacks.isFenced(range),
           id,
-          "overlaps a restore or another rollback in range " + range);
+          "overlaps a restore or another rollback in range %s; end that one with --abort"
+              .formatted(range));
     }
     rollback.clearRanges().addAllRanges(fenced.union(ranges).toMessages());
   }
@@ -206,6 +224,7 @@ public final class RollbackWriter {
     if (index == rollback.getNextChunk() && index < rollback.getEndChunk()) {
       for (Mutation mutation : chunks.removeChunk(rollback.getRollbackId(), index)) {
         commitSink.commitWrite(mutation, rollback.getCommitTs());
+        rollback.setStagedBytes(rollback.getStagedBytes() - mutation.getSerializedSize());
       }
       rollback.setNextChunk(index + 1);
     }
@@ -213,6 +232,7 @@ public final class RollbackWriter {
 
   private void endRollback(RollbackState rollback, RollbackStep step) {
     String id = rollback.getRollbackId();
+    hasDeletedChunks.compareAndSet(false, rollback.getEndChunk() > 0);
     if (step.hasAbort()) {
       checkStep(!rollback.hasPlan(), id, "is prepared");
       chunks.dropChunks(id, rollback.getEndChunk());

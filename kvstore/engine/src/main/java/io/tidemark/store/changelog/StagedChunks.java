@@ -6,6 +6,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
 import io.tidemark.api.proto.Mutation;
 import io.tidemark.api.proto.RollbackWrites;
 import io.tidemark.store.storage.RowMessages;
@@ -21,6 +22,8 @@ import java.util.List;
 public record StagedChunks(Storage storage) {
   /** The row key of a changelog chunk starts with an offset, which is not negative. */
   static final Key FIRST_ROW = Key.wrap(new byte[] {(byte) 0xff});
+
+  public static final KeyRange ROWS = new KeyRange(FIRST_ROW, Key.MAXIMUM);
 
   public void putChunk(String rollbackId, long index, List<Mutation> mutations) {
     storage.putRow(

@@ -1,11 +1,15 @@
 package io.tidemark.node.admin;
 
+import com.google.common.base.Stopwatch;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.GroupRollbackGrpc;
+import io.tidemark.api.proto.ListRollbacksRequest;
+import io.tidemark.api.proto.ListRollbacksResponse;
+import io.tidemark.api.proto.RollbackInfo;
 import io.tidemark.api.proto.RollbackProgress;
 import io.tidemark.api.proto.RollbackStep;
 import io.tidemark.api.proto.RollbackStepRequest;
@@ -15,9 +19,9 @@ import io.tidemark.metadata.ClusterVersion;
 import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
+import io.tidemark.node.ingest.FileReplicator;
 import io.tidemark.node.peer.Redirects;
 import io.tidemark.runtime.concurrent.PeriodicTask;
-import io.tidemark.runtime.file.DiskReserve;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.RollbackState;
 import io.tidemark.store.region.RollbackFences;
@@ -40,11 +44,11 @@ public final class GroupRollbackService extends GroupRollbackGrpc.GroupRollbackI
   private static final Duration RESUME_INTERVAL = Duration.ofSeconds(1);
 
   /** A staged write is later stored in the changelog and as a version, and keeps an old version. */
-  private static final int DISK_BYTES_PER_STAGED_BYTE = 4;
+  private static final int DISK_BYTES_PER_STAGED_BYTE = 3;
 
   private final HostedGroups groups;
   private final TidemarkClient client;
-  private final DiskReserve diskReserve;
+  private final FileReplicator fileReplicator;
   private final ClusterVersion clusterVersion;
   private final Set<GroupId> activeGroups = ConcurrentHashMap.newKeySet();
   private final PeriodicTask resumeTask;
@@ -52,12 +56,12 @@ public final class GroupRollbackService extends GroupRollbackGrpc.GroupRollbackI
   public GroupRollbackService(
       HostedGroups groups,
       TidemarkClient client,
-      DiskReserve diskReserve,
+      FileReplicator fileReplicator,
       ClusterVersion clusterVersion) {
     this.clusterVersion = clusterVersion;
     this.groups = groups;
     this.client = client;
-    this.diskReserve = diskReserve;
+    this.fileReplicator = fileReplicator;
     resumeTask =
         PeriodicTask.start(
             "resume-rollbacks", RESUME_INTERVAL, () -> groups.forEachLedGroup(this::startDriver));
@@ -73,10 +77,15 @@ public final class GroupRollbackService extends GroupRollbackGrpc.GroupRollbackI
           clusterVersion.requireVersion(ProtocolVersion.V2, "a rollback");
           HostedGroup group = groups.getLedGroup(new GroupId(request.getGroup()));
           RollbackStep step = request.getStep();
-          if (step.hasStage()) {
-            checkDiskSpace(step);
-          }
-          RollbackProgress progress = replicateStep(group, step);
+          RollbackProgress progress =
+              step.hasStage()
+                  ? fileReplicator
+                      .replicateCommand(
+                          group,
+                          Command.newBuilder().setRollbackStep(step),
+                          step.getSerializedSize())
+                      .getRollback()
+                  : replicateStep(group, step);
           if (step.hasCommit()) {
             startDriver(group);
           }
@@ -86,18 +95,39 @@ public final class GroupRollbackService extends GroupRollbackGrpc.GroupRollbackI
   }
 
   @Override
+  public void listRollbacks(
+      ListRollbacksRequest request, StreamObserver<ListRollbacksResponse> observer) {
+    Redirects.respondOrRedirect(
+        observer,
+        () -> {
+          HostedGroup group = groups.getLedGroup(new GroupId(request.getGroup()));
+          group.awaitReadBarrier();
+          var response = ListRollbacksResponse.newBuilder();
+          for (RollbackState rollback : group.getStore().listRollbacks()) {
+            RollbackInfo.Builder info =
+                response
+                    .addRollbacksBuilder()
+                    .setRollbackId(rollback.getRollbackId())
+                    .setGroup(request.getGroup())
+                    .addAllRanges(rollback.getRangesList());
+            if (rollback.hasPlan()) {
+              info.setPlan(rollback.getPlan());
+            }
+          }
+          return response.build();
+        },
+        redirect -> ListRollbacksResponse.newBuilder().setRedirect(redirect).build());
+  }
+
+  @Override
   public void close() {
     resumeTask.close();
   }
 
-  private void checkDiskSpace(RollbackStep step) {
-    long pendingBytes =
-        groups.listGroups().stream()
-                .flatMap(group -> group.getStore().listRollbacks().stream())
-                .mapToLong(RollbackState::getStagedBytes)
-                .sum()
-            + step.getSerializedSize();
-    diskReserve.checkAvailable(pendingBytes * DISK_BYTES_PER_STAGED_BYTE);
+  /** Returns the disk space that the staged writes of {@code groups} will take as they commit. */
+  public static long estimateCommitBytes(HostedGroups groups) {
+    return DISK_BYTES_PER_STAGED_BYTE
+        * groups.listGroups().stream().mapToLong(group -> group.getStore().getStagedBytes()).sum();
   }
 
   private void startDriver(HostedGroup group) {
@@ -116,6 +146,8 @@ public final class GroupRollbackService extends GroupRollbackGrpc.GroupRollbackI
   }
 
   private void driveRollbacks(HostedGroup group) {
+    var stopwatch = Stopwatch.createStarted();
+    long chunkCount = 0;
     for (Optional<RollbackState> next = findUnapplied(group);
         next.isPresent();
         next = findUnapplied(group)) {
@@ -128,7 +160,10 @@ public final class GroupRollbackService extends GroupRollbackGrpc.GroupRollbackI
       replicateStep(
           group,
           RollbackStep.newBuilder().setRollbackId(id).setApply(rollback.getNextChunk()).build());
+      chunkCount++;
     }
+    logger.info(
+        "Applied {} chunks of a rollback in group {} in {}", chunkCount, group.getId(), stopwatch);
   }
 
   /** Returns the prepared rollback that holds the watermark lowest. */

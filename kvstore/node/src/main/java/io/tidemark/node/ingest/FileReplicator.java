@@ -1,5 +1,6 @@
 package io.tidemark.node.ingest;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Channel;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
@@ -10,6 +11,7 @@ import io.tidemark.node.group.HostedGroup;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.rpc.RpcErrors;
 import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.CommandResult;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
@@ -41,13 +43,15 @@ public final class FileReplicator {
   }
 
   /** Replicates {@code command} no faster than the followers apply files, and if all have space. */
-  public void replicateCommand(HostedGroup ledGroup, Command.Builder command, int fileBytes) {
+  @CanIgnoreReturnValue
+  public CommandResult replicateCommand(
+      HostedGroup ledGroup, Command.Builder command, int fileBytes) {
     int permits = Math.min(fileBytes, MAX_REPLICATING_BYTES);
     replicatingBytes.acquireUninterruptibly(permits); // Every holder has a timeout.
     try {
       waitForFollowers(ledGroup, fileBytes);
       ledGroup.getReplica().listCaughtUpMembers().forEach(node -> claimDiskSpace(node, fileBytes));
-      ledGroup.executeCommand(command, ProposalPriority.IMMEDIATE);
+      return ledGroup.executeCommand(command, ProposalPriority.IMMEDIATE);
     } finally {
       replicatingBytes.release(permits);
     }
@@ -86,7 +90,7 @@ public final class FileReplicator {
       return true;
     } catch (TidemarkException e) {
       throw new TidemarkException(
-          "cannot store a file on node %s: %s".formatted(node, e.getMessage()), e);
+          "cannot store the data on node %s: %s".formatted(node, e.getMessage()), e);
     }
   }
 }

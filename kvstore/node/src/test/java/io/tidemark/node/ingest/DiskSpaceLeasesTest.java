@@ -10,16 +10,27 @@ import org.junit.jupiter.api.Test;
 
 class DiskSpaceLeasesTest {
   private final AtomicLong freeBytes = new AtomicLong(1100);
+  private final AtomicLong promisedBytes = new AtomicLong();
   private final AtomicLong nowNanos = new AtomicLong();
   private final DiskSpaceLeases leases =
       new DiskSpaceLeases(
           new DiskReserve(1000, freeBytes::get),
+          promisedBytes::get,
           new Ticker() {
             @Override
             public long read() {
               return nowNanos.get();
             }
           });
+
+  @Test
+  void promisedSpaceIsNotLeased() {
+    promisedBytes.set(70);
+
+    assertThatThrownBy(() -> leases.tryAcquireLease(31))
+        .hasMessageContaining("not enough disk space");
+    assertThat(leases.tryAcquireLease(30)).isTrue();
+  }
 
   @Test
   void concurrentFilesCannotTakeTheSameSpace() {

@@ -125,7 +125,7 @@ public final class RollbackCommand extends BaseCommand {
   private void printPreview(Preview preview) {
     printResult(
         preview,
-        "A rollback to %s would put %,d keys and delete %,d.%nTransactions that it would undo only in part, because they also wrote other ranges of the task: at most %,d up to the checkpoint%nChecksum: %s%nNothing has changed. To apply it, run the command with --to %d --yes."
+        "A rollback to %s would put %,d keys and delete %,d.%nTransactions that it would undo only in part, because they also wrote other ranges of the task: about %,d up to the checkpoint%nChecksum: %s%nNothing has changed. To apply it, run the command with --to %d --yes."
             .formatted(
                 Timestamps.format(preview.restoredTs()),
                 preview.putCount(),
