@@ -31,13 +31,21 @@ import org.rocksdb.WriteBufferManager;
  */
 public final class StoreResources implements AutoCloseable {
   /** The share of the cache within which data blocks cannot evict index and filter blocks. */
-  private static final double INDEX_AND_FILTER_CACHE_RATIO = 0.4;
+  private static final double INDEX_AND_FILTER_CACHE_RATIO = 0.8;
 
   static {
     RocksDB.loadLibrary();
   }
 
   private final LRUCache cache;
+
+  /**
+   * Holds no data; the write buffer manager requires a cache to charge. With the block cache in its
+   * place, blocks and memtables would trade memory, which fragments the allocator's free space. See
+   * journal/node-memory.md.
+   */
+  private final LRUCache memtableCharges;
+
   private final WriteBufferManager writeBufferManager;
   private final BloomFilter bloomFilter = new BloomFilter(SstFileBuilder.BLOOM_BITS_PER_KEY);
   private final DBOptions databaseOptions;
@@ -47,14 +55,14 @@ public final class StoreResources implements AutoCloseable {
 
   /** Both sizes are totals for the process, and {@code maxOpenFiles} is for each replica. */
   public StoreResources(long blockCacheBytes, long writeBufferBytes, int maxOpenFiles) {
-    // The write buffer manager charges memtables to the cache.
     cache =
         new LRUCache(
-            blockCacheBytes + writeBufferBytes,
+            blockCacheBytes,
             /* numShardBits= */ 2,
             /* strictCapacityLimit= */ false,
             INDEX_AND_FILTER_CACHE_RATIO);
-    writeBufferManager = new WriteBufferManager(writeBufferBytes, cache);
+    memtableCharges = new LRUCache(writeBufferBytes);
+    writeBufferManager = new WriteBufferManager(writeBufferBytes, memtableCharges);
     databaseOptions =
         new DBOptions()
             .setCreateIfMissing(true)
@@ -84,20 +92,12 @@ public final class StoreResources implements AutoCloseable {
     return storage;
   }
 
-  /**
-   * RocksDB's memory outside the heap.
-   *
-   * @param cacheBytes the content of the shared cache, which includes {@code memtableBytes}
-   * @param pinnedBytes the part of {@code cacheBytes} that cannot be evicted
-   * @param tableReaderBytes what the open files take in addition to {@code cacheBytes}
-   */
-  public record MemoryUsage(
-      long cacheBytes, long pinnedBytes, long memtableBytes, long tableReaderBytes) {}
+  /** The parts of RocksDB's memory, all outside the heap. Table readers belong to open files. */
+  public record MemoryUsage(long blockCacheBytes, long memtableBytes, long tableReaderBytes) {}
 
   public MemoryUsage measureMemoryUsage() {
     return new MemoryUsage(
         cache.getUsage(),
-        cache.getPinnedUsage(),
         sumProperty("rocksdb.size-all-mem-tables"),
         sumProperty("rocksdb.estimate-table-readers-mem"));
   }
@@ -150,6 +150,7 @@ public final class StoreResources implements AutoCloseable {
     databaseOptions.close();
     bloomFilter.close();
     writeBufferManager.close();
+    memtableCharges.close();
     cache.close();
   }
 }

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,20 @@ class RocksStorageTest {
   void closeStorage() {
     storage.close();
     resources.close();
+  }
+
+  /** Blocks that borrowed the space of idle write buffers would fragment the allocator's memory. */
+  @Test
+  void blockCacheStaysWithinItsOwnBudget() {
+    List<Key> keys = IntStream.range(0, 24_000).mapToObj(index -> Key.ofUtf8("k" + index)).toList();
+    keys.forEach(key -> storage.putRow(Table.LATEST, key, new byte[1000]));
+    storage.commitWrites();
+    assertThat(resources.measureMemoryUsage().memtableBytes()).isBetween(1L << 20, 64L << 20);
+    flushWrites();
+
+    keys.forEach(key -> assertThat(storage.findValue(Table.LATEST, key)).hasSize(1000));
+
+    assertThat(resources.measureMemoryUsage().blockCacheBytes()).isBetween(7L << 20, 8L << 20);
   }
 
   /** Other replicas apply the command, so a rejection would leave this one without the rows. */

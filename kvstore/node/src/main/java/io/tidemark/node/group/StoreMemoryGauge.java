@@ -15,7 +15,7 @@ final class StoreMemoryGauge {
   static {
     GaugeWithCallback.builder()
         .name("tidemark_node_store_memory_bytes")
-        .help("RocksDB's memory. The total is cache + table_readers; cache includes the others.")
+        .help("RocksDB's memory, which is outside the heap.")
         .labelNames("kind")
         .callback(StoreMemoryGauge::reportUsage)
         .register();
@@ -35,8 +35,7 @@ final class StoreMemoryGauge {
   private static synchronized void reportUsage(GaugeWithCallback.Callback callback) {
     List<MemoryUsage> usages =
         OPEN_RESOURCES.stream().map(StoreResources::measureMemoryUsage).toList();
-    callback.call(usages.stream().mapToDouble(MemoryUsage::cacheBytes).sum(), "cache");
-    callback.call(usages.stream().mapToDouble(MemoryUsage::pinnedBytes).sum(), "pinned");
+    callback.call(usages.stream().mapToDouble(MemoryUsage::blockCacheBytes).sum(), "block_cache");
     callback.call(usages.stream().mapToDouble(MemoryUsage::memtableBytes).sum(), "memtables");
     callback.call(
         usages.stream().mapToDouble(MemoryUsage::tableReaderBytes).sum(), "table_readers");
