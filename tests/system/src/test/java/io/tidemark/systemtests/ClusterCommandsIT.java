@@ -44,6 +44,8 @@ class ClusterCommandsIT {
         .allMatch(process -> process.get("pid").isNull());
     runClusterCommand("up", "--nodes", "4")
         .assertFailure(ExitCode.FAILURE, "--nodes is 4", "has 3");
+    runClusterCommand("up", "--tls-directory", "tls")
+        .assertFailure(ExitCode.FAILURE, "was created without TLS");
     runClusterCommand("up").assertSuccess();
 
     JsonNode status = runClusterCommand("status").readJson();

@@ -131,6 +131,10 @@ final class NewClusterOptions {
           "Allow ports without TLS on --hosts: MinIO's, and without --tls-directory all others. Anyone who can connect to those others has full access.")
   private boolean insecure;
 
+  boolean requestsTls() {
+    return tlsDirectory != null;
+  }
+
   @Nullable Integer getNodeCount() {
     return nodeCount;
   }
