@@ -53,7 +53,7 @@ class TaskCommandsIT {
     assertThat(cli.run("task", "list").assertSuccess().stdout())
         .containsPattern("payments +paused");
     cli.run("task", "wait", "payments", "--until=now", "--timeout=3s")
-        .assertFailure(ExitCode.FAILURE, "timed out");
+        .assertFailure(ExitCode.FAILURE, "timed out", "blocked by paused: ");
     cli.run("task", "resume", "payments").assertSuccess();
     cli.run("task", "remove", "payments").assertSuccess();
 

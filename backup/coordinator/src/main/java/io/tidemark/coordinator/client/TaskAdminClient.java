@@ -3,6 +3,7 @@ package io.tidemark.coordinator.client;
 import static io.tidemark.runtime.concurrent.Deadlines.createDeadline;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Ascii;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
 import io.grpc.Deadline;
@@ -179,6 +180,36 @@ public final class TaskAdminClient implements AutoCloseable {
     Deadline deadline = createDeadline(timeout);
     var request = PollCheckpointRequest.newBuilder().setTask(resolveTask(name, deadline));
     untilTs.ifPresent(request::setUntilTs);
+    try {
+      return pollCheckpoint(name, request, deadline);
+    } catch (UnavailableException e) {
+      throw new UnavailableException(e.getMessage() + describeFirstBlocker(name), e);
+    }
+  }
+
+  /**
+   * Returns a clause for an error message, or an empty string if no coordinator knows a blocker.
+   */
+  private String describeFirstBlocker(TaskName name) {
+    try {
+      return coordinators
+          .queryAny(stub -> stub.getTaskStatus(createNameRequest(name)))
+          .getBlockersList()
+          .stream()
+          .findFirst()
+          .map(
+              blocker ->
+                  "; it is blocked by %s: %s"
+                      .formatted(
+                          Ascii.toLowerCase(blocker.getReason().name()), blocker.getDetail()))
+          .orElse("");
+    } catch (TidemarkException _) {
+      return "";
+    }
+  }
+
+  private long pollCheckpoint(
+      TaskName name, PollCheckpointRequest.Builder request, Deadline deadline) {
     return retryUntil(
         deadline,
         () -> {

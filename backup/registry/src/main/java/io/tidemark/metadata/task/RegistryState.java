@@ -293,7 +293,7 @@ public record RegistryState(
     for (TaskRecord task : listLiveTasks()) {
       if (task.spec().ranges().overlaps(reservation.ranges())) {
         throw new InvalidInputException(
-            "task '%s' backs up %s in the target cluster and would miss the restored data; remove it first"
+            "task '%s' backs up %s in the target cluster and would miss the restored data; restore into another cluster, or remove the task if those ranges are empty"
                 .formatted(task.getName(), task.spec().ranges().intersect(reservation.ranges())));
       }
     }
