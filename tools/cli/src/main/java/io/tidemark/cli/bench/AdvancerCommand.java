@@ -3,6 +3,7 @@ package io.tidemark.cli.bench;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.workload.SeedOption;
+import io.tidemark.coordinator.client.TaskOptions;
 import io.tidemark.testkit.bench.advancer.AdvancerBenchmark;
 import io.tidemark.testkit.bench.advancer.AdvancerOptions;
 import io.tidemark.testkit.bench.advancer.AdvancerResult;
@@ -63,6 +64,12 @@ final class AdvancerCommand extends BaseCommand {
   private Duration duration = Duration.ofSeconds(30);
 
   @Option(
+      names = "--flush-interval",
+      paramLabel = "DURATION",
+      description = "How often each node reports, at most 2s. Default: 250ms.")
+  private Duration flushInterval = TaskOptions.DEFAULT_FLUSH_INTERVAL;
+
+  @Option(
       names = "--per-region-reports",
       description = "List every region in every report, instead of sending deltas.")
   private boolean perRegionReports;
@@ -93,6 +100,7 @@ final class AdvancerCommand extends BaseCommand {
             churnPerMinute,
             writesPerSecond,
             !perRegionReports,
+            flushInterval,
             slowNodeDelay,
             duration,
             seed.getSeed(),

@@ -21,14 +21,16 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
 import java.util.function.Consumer;
 
 /**
  * A loopback proxy in front of an S3 server. Each process gets its own endpoint, so rules and
  * listeners know who sent a request.
  *
- * <p>Requests for one object reach the server one at a time, and listeners hear of a write before
- * its sender or any reader does. The order of their events is therefore the server's order.
+ * <p>A write reaches the server without another request for its object, and listeners hear of it
+ * before its sender or any reader does. The order of their events is therefore the server's order.
+ * Reads run concurrently, or those of a checkpoint would queue up and delay its writes.
  */
 public final class StorageProxy implements AutoCloseable {
   private static final Duration RESEND_INTERVAL = Duration.ofMillis(200);
@@ -42,7 +44,7 @@ public final class StorageProxy implements AutoCloseable {
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
   private final List<StorageRule> rules = new CopyOnWriteArrayList<>();
   private final List<Consumer<StorageWrite>> listeners = new CopyOnWriteArrayList<>();
-  private final Striped<Lock> objectLocks = Striped.lazyWeakLock(1 << 20);
+  private final Striped<ReadWriteLock> objectLocks = Striped.lazyWeakReadWriteLock(1 << 20);
   private final UpstreamClient upstream;
 
   /** Creates a proxy for the server that the AWS variables in {@code environment} describe. */
@@ -127,7 +129,8 @@ public final class StorageProxy implements AutoCloseable {
 
   private HttpResponse<byte[]> forwardRequest(StorageRequest request)
       throws IOException, InterruptedException {
-    Lock lock = objectLocks.get(request.getObjectName());
+    ReadWriteLock objectLock = objectLocks.get(request.getObjectName());
+    Lock lock = request.isWrite() ? objectLock.writeLock() : objectLock.readLock();
     lock.lockInterruptibly();
     try {
       return request.isWrite() ? forwardWrite(request) : upstream.sendRequest(request);

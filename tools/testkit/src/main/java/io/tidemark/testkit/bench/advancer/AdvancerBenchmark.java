@@ -67,8 +67,7 @@ public final class AdvancerBenchmark {
   private final LongSupplier timestampSource;
   private final CheckpointStore checkpoints;
   private final SyntheticStore store;
-  private final RateLimiter flushLimiter =
-      RateLimiter.create(1 / toSeconds(AdvancerOptions.FLUSH_INTERVAL), Duration.ofMillis(1));
+  private final RateLimiter flushLimiter;
   private boolean checkpointsExact = true;
 
   private AdvancerBenchmark(
@@ -84,6 +83,7 @@ public final class AdvancerBenchmark {
     this.fleet = fleet;
     this.timestampSource = timestampSource;
     this.checkpoints = checkpoints;
+    flushLimiter = RateLimiter.create(1 / toSeconds(options.flushInterval()), Duration.ofMillis(1));
     this.store = new SyntheticStore(options);
   }
 
@@ -123,7 +123,7 @@ public final class AdvancerBenchmark {
         fleet.storeObjects(
             storage,
             layout,
-            options.duration().plus(MAX_WARM_UP).dividedBy(AdvancerOptions.FLUSH_INTERVAL));
+            options.duration().plus(MAX_WARM_UP).dividedBy(options.flushInterval()));
         try (var _ = PeriodicTask.start("heartbeats", HEARTBEAT_INTERVAL, fleet::sendHeartbeats)) {
           return new AdvancerBenchmark(
                   options,
@@ -189,7 +189,7 @@ public final class AdvancerBenchmark {
   /** Returns, for each flush, the seconds until storage showed its checkpoint. */
   private List<Double> runFlushes(Duration duration) throws InterruptedException {
     List<Double> publishSeconds = new ArrayList<>();
-    for (long index = 0; index < duration.dividedBy(AdvancerOptions.FLUSH_INTERVAL); index++) {
+    for (long index = 0; index < duration.dividedBy(options.flushInterval()); index++) {
       store.applyChurn(Timestamps.minus(timestampSource.getAsLong(), MOVE_AGE));
       List<Watermark> watermarks = closeNextFlush();
       Stopwatch stopwatch = reportFlush(watermarks);

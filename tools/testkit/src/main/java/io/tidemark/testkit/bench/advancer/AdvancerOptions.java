@@ -2,7 +2,6 @@ package io.tidemark.testkit.bench.advancer;
 
 import static io.tidemark.runtime.text.InputChecks.checkRange;
 
-import io.tidemark.coordinator.client.TaskOptions;
 import java.time.Duration;
 import java.util.List;
 
@@ -20,14 +19,15 @@ public record AdvancerOptions(
     int churnPerMinute,
     long writesPerSecond,
     boolean deltaReports,
+    Duration flushInterval,
     Duration slowNodeDelay,
     Duration duration,
     long seed,
     List<String> jvmOptions) {
-  static final Duration FLUSH_INTERVAL = TaskOptions.DEFAULT_FLUSH_INTERVAL;
 
   private static final double LOCK_DURATION_SECONDS = 0.02;
   private static final Duration MAX_SLOW_NODE_DELAY = Duration.ofSeconds(1);
+  private static final Duration MAX_FLUSH_INTERVAL = Duration.ofSeconds(2);
   private static final int MAX_NODE_COUNT = 5000;
   private static final int MAX_REGION_COUNT = 20_000_000;
 
@@ -37,6 +37,11 @@ public record AdvancerOptions(
     checkRange("--churn-per-minute", churnPerMinute, 0, 1_000_000);
     checkRange("--rate", writesPerSecond, 0, 100_000L * nodeCount);
     checkRange("--duration in seconds", duration.toSeconds(), 1, Duration.ofDays(1).toSeconds());
+    checkRange(
+        "--flush-interval in milliseconds",
+        flushInterval.toMillis(),
+        10,
+        Math.min(MAX_FLUSH_INTERVAL.toMillis(), duration.toMillis()));
     checkRange(
         "--slow-node-delay in milliseconds",
         slowNodeDelay.toMillis(),

@@ -88,7 +88,7 @@ final class SyntheticStore {
   }
 
   private long countDueOperations(double perMinute) {
-    double perFlush = perMinute / Duration.ofMinutes(1).dividedBy(AdvancerOptions.FLUSH_INTERVAL);
+    double perFlush = perMinute / Duration.ofMinutes(1).dividedBy(options.flushInterval());
     return (long) (flushCount * perFlush) - (long) ((flushCount - 1) * perFlush);
   }
 
