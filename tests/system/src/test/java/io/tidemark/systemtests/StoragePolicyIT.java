@@ -198,6 +198,22 @@ class StoragePolicyIT {
     }
   }
 
+  /** A small base snapshot under one owner needs none of these objects. */
+  @Test
+  void coordinatorCanWriteEveryObjectOfALargeOrResumedBaseSnapshot() throws IOException {
+    var other = new BackupLayout(new TaskName("other"), layout.incarnation());
+    try (S3Client client = openClient(readPolicy("coordinator"))) {
+      for (String name :
+          List.of(
+              other.getSnapshotPartDirectory(1) + "a",
+              other.generateManifestPageName(1),
+              other.generateManifestName(1))) {
+        client.putObject(put -> put.bucket("tidemark").key("backup/" + name), RequestBody.empty());
+        assertThat(store.containsObject(name)).as(name).isTrue();
+      }
+    }
+  }
+
   @Test
   void versioningKeepsASegmentThatNodeCredentialsOverwrite() throws IOException {
     fixture.getCluster().stopProcess("compactor-1");
