@@ -42,7 +42,7 @@ The other entries follow by topic.
 - [Checking and rebuilding replicas](replica-integrity.md)
 - [Which task fails at the backlog limit](backlog-limit.md)
 - [One disk reserve for commits](disk-reserve.md)
-- [A paused task and the reports of other tasks](paused-task.md)
+- [A paused task and the other tasks' reports](paused-task.md)
 - [The end of a restore, and which command resumes it](restore-end.md)
 - [Limits and warnings that hid an unsafe default](unsafe-defaults.md)
 
@@ -89,7 +89,6 @@ The other entries follow by topic.
 - [What a node's fixed cost in a restore is made of](restore-warm-up.md)
 - [Timeouts of the bulk workload](bulk-timeouts.md)
 - [Heartbeats waited behind large entries](heartbeat-stream.md)
-- [Continuing a backup after a restore](continued-backup.md)
 - [Loading a snapshot without sorting it](snapshot-restore.md)
 - [Snapshots of any size, and reads in proportion to the question](bounded-reads.md)
 - [40,000 SST files in one group](restored-file-count.md)
@@ -101,6 +100,13 @@ The other entries follow by topic.
 - [Snapshots by the size of the log](snapshot-policy.md)
 - [One handle for a directory, and fencing without a lock](storage-handle.md)
 - [Keys, feeds, manifests and responses that were taken on trust](untrusted-inputs.md)
+
+## Incidents and other stores
+
+- [Rolling back live ranges](rollback.md)
+- [Continuing a backup after a restore](continued-backup.md)
+- [A second copy, and Object Lock](second-copy.md)
+- [Backing up a store without timestamps: etcd](other-stores.md)
 
 ## Cost of a write
 
@@ -132,9 +138,6 @@ The other entries follow by topic.
 
 ## Code
 
-- [Backing up a store without timestamps: etcd](other-stores.md)
-- [A second copy, and Object Lock](second-copy.md)
-- [Rolling back live ranges](rollback.md)
 - [Choosing the libraries](dependencies.md)
 - [Reading the code against its libraries](library-review.md)
 - [Code structure: what is shared, and what is not](code-structure.md)

@@ -165,7 +165,7 @@ The first two runs preceded the last changes. With seed 77023 the machine's load
 
 - `found_segments` is written before version 2 is active. Release 0.4.0 ignores the field, and its checksum covers it.
 - A final watermark ignores a lock whose primary is in the same group and allows a later commit. That is true, because the primary
-  commits above the closed timestamp wherever it moves, but it goes beyond the design, whose final watermark counts every lock.
+  commits above the closed timestamp wherever it moves, but it goes beyond the first design, whose final watermark counts every lock.
 - Compaction saves only the newest report of a run. A delta that a full report has overtaken, and whose watermark is higher, cannot
   be decoded afterward. A restore to that instant would fail with status 3 until a later report proves it. It was not reproduced.
 - Any client can mark an operation as urgent, which exempts it from the concurrency limit.
@@ -224,7 +224,7 @@ during and after the upgrade. Release 0.4.0 exported the mixed log exactly, and 
 | `alerts_test.yml` | As strict: the same evaluation times, for the new threshold and the new metric. |
 | `LatestProvableTest` | New, and never changed. It compares each result with the history. |
 | `DeferredFilesTest` | The state is still exact, and the bound on sorted bytes is tighter. The deferred size is now checked within 1%, from samples, instead of exactly. |
-| `BackupChecker`, `CommitHistory` | Wider by exactly the design: an unexpired lock stands for a record, and a checkpoint also needs its decision. The comparison of joined writes with the history is new. |
+| `BackupChecker`, `CommitHistory` | Wider by exactly what stored locks allow: an unexpired lock stands for a record, and a checkpoint also needs its decision. The comparison of joined writes with the history is new. |
 | `DurabilityChecker` | The same exception, by key, value and commit timestamp, checked again after each publish and delete. It does not check the join's 15 s limit or the delta chain; the exports do. |
 
 ### Wrong guesses

@@ -7,7 +7,7 @@ and garbage collection removes that version two minutes after it is overwritten.
 the lock is down for longer than that, the primary answers "absent and expired", and half of a
 committed payment is rolled back. The backup would then faithfully record the broken state.
 
-This was found while writing the protocol, before any code ran. The design held garbage collection
+This was found while writing the protocol, before any code ran. The first design held garbage collection
 only for base snapshots.
 
 ## Options

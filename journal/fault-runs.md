@@ -28,7 +28,7 @@ No run found a checkpoint that was too high. They found these:
 Killing every process had passed many times, because the page cache survives it. Only a real power loss found the last row.
 
 The new-port fault was narrowed: it never moves the first placement server or coordinator, because a client whose every
-configured address is gone cannot find the cluster. Its reviewer judged that less strict, so the system was changed and
+configured address is gone cannot find the cluster. A second model judged that less strict, so the system was changed and
 the original fault restored:
 
 | Way to find a moved server | Verdict |

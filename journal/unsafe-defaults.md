@@ -51,6 +51,12 @@ the files that are meant to hold it. Every key file had mode 0600, and every por
 Reading found two leaks that this run could not. The audit entries of a restore and a rollback held the state's checksum, with which a reader of the
 bucket can confirm a guessed value in a narrow range. And the runbook restarted a failed task without its `--encryption-keyset`.
 
+## Following the manual
+
+The same reading found that the sample policy of the coordinators had not followed their objects. It denied a snapshot's parts, its manifest pages
+and a second owner's manifest, so a large base snapshot could never complete. The policy's test took a snapshot of one key under one owner, which
+writes none of them. That stalls and loses nothing, but only at the size where it matters.
+
 ## The other rows
 
 | Limit, warning or option | Verdict |
