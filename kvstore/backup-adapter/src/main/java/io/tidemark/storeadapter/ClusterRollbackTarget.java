@@ -2,6 +2,7 @@ package io.tidemark.storeadapter;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.tidemark.api.GroupId;
@@ -30,9 +31,11 @@ import io.tidemark.placement.metadata.GroupTable;
 import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.runtime.concurrent.ConcurrentCalls;
 import io.tidemark.runtime.concurrent.Deadlines;
+import io.tidemark.runtime.concurrent.ReadAheadIterator;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.ClusterConfig;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -47,6 +50,9 @@ final class ClusterRollbackTarget implements RollbackTarget {
 
   /** Far below {@code store.history_window}, after which a snapshot cannot be read. */
   private static final Duration MAX_SNAPSHOT_AGE = Duration.ofSeconds(5);
+
+  /** As large as a scan's response, so that the next one arrives while a page is staged. */
+  private static final int PAGE_BYTES = 4 << 20;
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -67,24 +73,31 @@ final class ClusterRollbackTarget implements RollbackTarget {
 
   @Override
   public Iterator<Map.Entry<Key, ByteString>> scanRanges(KeyRanges ranges) {
+    return Iterators.concat(
+        Iterators.transform(new ReadAheadIterator<>(scanPages(ranges)), List::iterator));
+  }
+
+  private Iterator<List<Map.Entry<Key, ByteString>>> scanPages(KeyRanges ranges) {
     return new AbstractIterator<>() {
       private final Stopwatch snapshotAge = Stopwatch.createStarted();
       private Iterator<KeyValue> pairs = client.openSnapshot().scan(ranges).iterator();
       private Key lastKey = Key.MINIMUM;
 
       @Override
-      protected Map.@Nullable Entry<Key, ByteString> computeNext() {
+      protected @Nullable List<Map.Entry<Key, ByteString>> computeNext() {
         if (snapshotAge.elapsed().compareTo(MAX_SNAPSHOT_AGE) > 0) {
           var unread = new KeyRange(lastKey.getSuccessor(), Key.MAXIMUM);
           pairs = client.openSnapshot().scan(ranges.intersect(unread)).iterator();
           snapshotAge.reset().start();
         }
-        if (!pairs.hasNext()) {
-          return endOfData();
+        List<Map.Entry<Key, ByteString>> page = new ArrayList<>();
+        for (int byteCount = 0; byteCount < PAGE_BYTES && pairs.hasNext(); ) {
+          KeyValue pair = pairs.next();
+          lastKey = pair.key();
+          page.add(Map.entry(pair.key(), pair.value()));
+          byteCount += pair.key().size() + pair.value().size();
         }
-        KeyValue pair = pairs.next();
-        lastKey = pair.key();
-        return Map.entry(pair.key(), pair.value());
+        return page.isEmpty() ? endOfData() : page;
       }
     };
   }

@@ -2,6 +2,7 @@ package io.tidemark.storeadapter;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.Quantiles;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
@@ -18,8 +19,10 @@ import io.tidemark.runtime.concurrent.Deadlines;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +33,15 @@ final class RollbackStaging implements RollbackTarget.Staging {
   private static final int MAX_BUFFERED_BYTES = 32 << 20;
   private static final int MAX_BATCH_BYTES = 512 << 10;
 
+  /** Two full chunks of the store. */
+  private static final int MAX_BATCH_WRITES = 2048;
+
   /**
-   * The time that a group takes to apply one chunk, with some slack. A group that takes longer
-   * holds the checkpoint back by the difference. See journal/rollback.md.
+   * The time to apply a chunk, over the time to stage a batch. Each is one Raft entry, so both
+   * follow the group's disks, network and load. A group that takes longer holds the checkpoint back
+   * by the difference. See journal/rollback.md.
    */
-  private static final Duration APPLY_TIME_PER_CHUNK = Duration.ofMillis(15);
+  private static final double APPLY_TIME_RATIO = 1.0;
 
   /** Covers a few round trips, and a leader that has to resume the commit. */
   private static final Duration MIN_COMMIT_TIME = Duration.ofSeconds(1);
@@ -42,6 +49,7 @@ final class RollbackStaging implements RollbackTarget.Staging {
   private final class GroupQueue {
     private final GroupId group;
     private RollbackWrites.Builder batch = RollbackWrites.newBuilder();
+    private final Queue<Long> batchNanos = new ConcurrentLinkedQueue<>();
     private int batchBytes;
     private long writeCount;
     private CompletableFuture<RollbackProgress> lastCall =
@@ -55,7 +63,8 @@ final class RollbackStaging implements RollbackTarget.Staging {
       batch.addMutations(mutation);
       batchBytes += mutation.getSerializedSize();
       writeCount++;
-      if (batchBytes >= Math.min(MAX_BATCH_BYTES, MAX_BUFFERED_BYTES / queuesByGroup.size())) {
+      if (batch.getMutationsCount() == MAX_BATCH_WRITES
+          || batchBytes >= Math.min(MAX_BATCH_BYTES, MAX_BUFFERED_BYTES / queuesByGroup.size())) {
         sendBatch();
       }
     }
@@ -65,7 +74,13 @@ final class RollbackStaging implements RollbackTarget.Staging {
       var step = RollbackStep.newBuilder().setStage(batch);
       lastCall =
           CompletableFuture.supplyAsync(
-              () -> admin.runStep(group, step), Thread::startVirtualThread);
+              () -> {
+                long startNanos = System.nanoTime();
+                RollbackProgress progress = admin.runStep(group, step);
+                batchNanos.add(System.nanoTime() - startNanos);
+                return progress;
+              },
+              Thread::startVirtualThread);
       batch = RollbackWrites.newBuilder();
       batchBytes = 0;
     }
@@ -104,7 +119,7 @@ final class RollbackStaging implements RollbackTarget.Staging {
   @Override
   public RollbackTarget.CommitPlan finishStaging() {
     queuesByGroup.values().forEach(GroupQueue::sendBatch);
-    long maxChunkCount = 0;
+    double applyNanos = 0;
     for (GroupQueue queue : queuesByGroup.values()) {
       RollbackProgress progress = queue.awaitProgress();
       if (progress.getStagedWriteCount() != queue.writeCount) {
@@ -112,10 +127,11 @@ final class RollbackStaging implements RollbackTarget.Staging {
             "group %s has staged %d writes; expected %d"
                 .formatted(queue.group, progress.getStagedWriteCount(), queue.writeCount));
       }
-      maxChunkCount = Math.max(maxChunkCount, progress.getPendingChunkCount());
+      // The median leaves out the batches that waited for an election.
+      double chunkNanos = APPLY_TIME_RATIO * Quantiles.median().compute(queue.batchNanos);
+      applyNanos = Math.max(applyNanos, chunkNanos * progress.getPendingChunkCount());
     }
     return new RollbackTarget.CommitPlan(
-        List.copyOf(queuesByGroup.keySet()),
-        MIN_COMMIT_TIME.plus(APPLY_TIME_PER_CHUNK.multipliedBy(maxChunkCount)));
+        List.copyOf(queuesByGroup.keySet()), MIN_COMMIT_TIME.plusMillis((long) (applyNanos / 1e6)));
   }
 }

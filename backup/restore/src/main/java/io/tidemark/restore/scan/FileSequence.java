@@ -4,6 +4,7 @@ import com.google.common.collect.Iterators;
 import io.tidemark.api.Key;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.proto.FileReference;
+import io.tidemark.runtime.concurrent.ReadAheadIterator;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;

@@ -15,6 +15,7 @@ import io.tidemark.restore.proof.LogProof;
 import io.tidemark.restore.proof.UnprovenTimeException;
 import io.tidemark.restore.proto.ScanInput;
 import io.tidemark.restore.proto.ScannedFile;
+import io.tidemark.runtime.concurrent.ReadAheadIterator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;

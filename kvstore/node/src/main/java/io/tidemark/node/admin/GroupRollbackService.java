@@ -1,11 +1,10 @@
 package io.tidemark.node.admin;
 
-import com.google.common.base.Stopwatch;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.proto.GroupRollbackGrpc;
 import io.tidemark.api.proto.ListRollbacksRequest;
 import io.tidemark.api.proto.ListRollbacksResponse;
@@ -146,8 +145,6 @@ public final class GroupRollbackService extends GroupRollbackGrpc.GroupRollbackI
   }
 
   private void driveRollbacks(HostedGroup group) {
-    var stopwatch = Stopwatch.createStarted();
-    long chunkCount = 0;
     for (Optional<RollbackState> next = findUnapplied(group);
         next.isPresent();
         next = findUnapplied(group)) {
@@ -157,13 +154,22 @@ public final class GroupRollbackService extends GroupRollbackGrpc.GroupRollbackI
         client.getRollbackAdmin(id).commitRollback(rollback.getPlan());
       }
       // A deposed leader fails here, so it never loops on a stale state.
-      replicateStep(
-          group,
-          RollbackStep.newBuilder().setRollbackId(id).setApply(rollback.getNextChunk()).build());
-      chunkCount++;
+      RollbackProgress progress =
+          replicateStep(
+              group,
+              RollbackStep.newBuilder()
+                  .setRollbackId(id)
+                  .setApply(rollback.getNextChunk())
+                  .build());
+      if (rollback.getNextChunk() == rollback.getEndChunk() - 1) {
+        logger.info(
+            "Applied the {} chunks of rollback {} in group {}; it commits at {}",
+            rollback.getEndChunk(),
+            id,
+            group.getId(),
+            Timestamps.format(progress.getCommitTs()));
+      }
     }
-    logger.info(
-        "Applied {} chunks of a rollback in group {} in {}", chunkCount, group.getId(), stopwatch);
   }
 
   /** Returns the prepared rollback that holds the watermark lowest. */
@@ -173,7 +179,6 @@ public final class GroupRollbackService extends GroupRollbackGrpc.GroupRollbackI
         .min(Comparator.comparingLong(RollbackState::getMinCommitTs));
   }
 
-  @CanIgnoreReturnValue
   private static RollbackProgress replicateStep(HostedGroup group, RollbackStep step) {
     return group
         .executeCommand(Command.newBuilder().setRollbackStep(step), ProposalPriority.IMMEDIATE)

@@ -1,7 +1,6 @@
-package io.tidemark.restore.scan;
+package io.tidemark.runtime.concurrent;
 
 import com.google.common.collect.AbstractIterator;
-import io.tidemark.runtime.concurrent.Futures;
 import java.util.Iterator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -12,11 +11,11 @@ import org.jspecify.annotations.Nullable;
  * Stays one element ahead of its caller in a source that blocks on I/O. It needs no closing,
  * because each read has its own virtual thread.
  */
-final class ReadAheadIterator<T> extends AbstractIterator<T> {
+public final class ReadAheadIterator<T> extends AbstractIterator<T> {
   private final Iterator<T> source;
   private Future<Optional<T>> pendingRead;
 
-  ReadAheadIterator(Iterator<T> source) {
+  public ReadAheadIterator(Iterator<T> source) {
     this.source = source;
     pendingRead = startRead();
   }
