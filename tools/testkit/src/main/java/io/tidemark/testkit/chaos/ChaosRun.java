@@ -166,16 +166,29 @@ public final class ChaosRun {
                 tasks.cycleTask(new Random(options.seed()), () -> !ledgerResult.isDone());
                 return null;
               });
+      var commands = new BackupCommands(cluster, MAIN_TASK, recording);
+      var tenant =
+          new RollbackWorkload(
+              client, commands, recorder, new Random(options.seed()), () -> !ledgerResult.isDone());
+      Future<Integer> rollbacks = executor.submit(tenant::runRollbacks);
+      Future<?> tenantReads =
+          executor.submit(
+              () -> {
+                tenant.runReads(rollbacks::isDone);
+                return null;
+              });
       Future<Boolean> copies =
           executor.submit(
               () ->
-                  new CopyWorkload(cluster, MAIN_TASK, recording)
+                  new CopyWorkload(commands, recording)
                       .runCopies(new Random(options.seed()), () -> !ledgerResult.isDone()));
       runRounds(faultCluster, monitor, ledger);
       ledger.requestStop();
       churn.requestStop();
       churnResult.get();
       taskCycles.get();
+      progress.accept("Rollbacks that committed: " + rollbacks.get());
+      tenantReads.get();
       findings.checkCondition(
           BOUNDED_LAG, copies.get(), "the last backup copy failed; see copy.log");
 

@@ -1,22 +1,19 @@
 package io.tidemark.testkit.chaos;
 
 import com.google.common.io.MoreFiles;
-import io.tidemark.launcher.LocalCluster;
-import io.tidemark.launcher.process.JavaCommand;
 import io.tidemark.testkit.recording.Recording;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Kills {@code backup copy --follow} at random times, and records the copy after each kill. */
-record CopyWorkload(LocalCluster cluster, String task, Recording recording) {
+record CopyWorkload(BackupCommands commands, Recording recording) {
   private static final int MAX_LIFETIME_MILLIS = 15_000;
 
   /** Returns whether a last, uninterrupted run has succeeded. */
@@ -37,25 +34,17 @@ record CopyWorkload(LocalCluster cluster, String task, Recording recording) {
 
   private boolean runCopy(Duration lifetime, String... options)
       throws IOException, InterruptedException {
-    List<String> arguments =
-        new ArrayList<>(
-            List.of(
-                "backup",
-                "copy",
-                "--storage=" + cluster.getStorageUrl(),
-                "--task=" + task,
-                "--destination=file://" + getDestination(),
-                "--grace-period=1s"));
-    arguments.addAll(List.of(options));
-    recording.findKeysetFile().ifPresent(file -> arguments.add("--encryption-keyset=" + file));
-    var builder =
-        new ProcessBuilder(
-                JavaCommand.createCommand(
-                    List.of("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"), arguments))
-            .redirectErrorStream(true)
-            .redirectOutput(Redirect.appendTo(recording.directory().resolve("copy.log").toFile()));
-    builder.environment().putAll(cluster.getEnvironment());
-    Process process = builder.start();
+    Process process =
+        commands
+            .createProcess(
+                List.of(
+                    "backup",
+                    "copy",
+                    "--destination=file://" + getDestination(),
+                    "--grace-period=1s"),
+                options)
+            .redirectOutput(Redirect.appendTo(recording.directory().resolve("copy.log").toFile()))
+            .start();
     try {
       return process.waitFor(lifetime) && process.exitValue() == 0;
     } finally {

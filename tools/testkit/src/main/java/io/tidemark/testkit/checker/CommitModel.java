@@ -25,6 +25,10 @@ public final class CommitModel {
     }
   }
 
+  void addChange(Change change) {
+    versions.add(change);
+  }
+
   /** Returns the newest version of {@code key} at or below {@code timestamp}, deletes included. */
   Optional<Change> findVersion(Key key, long timestamp) {
     return Optional.ofNullable(versions.ceiling(new Change(key, timestamp, null)))

@@ -18,6 +18,8 @@ public enum Guarantee {
   BOUNDED_LAG,
   /** The store keeps every acknowledged commit, and every read sees the commits before it. */
   DURABLE_COMMIT,
+  /** A read of the store sees all writes of a rollback or none. */
+  ATOMIC_ROLLBACK,
   /** Timestamps are unique and follow real-time order. */
   INCREASING_TIMESTAMPS
 }

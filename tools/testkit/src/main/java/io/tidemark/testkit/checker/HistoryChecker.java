@@ -23,6 +23,7 @@ import io.tidemark.testkit.recording.LifecycleEvent;
 import io.tidemark.testkit.recording.LifecycleEvent.Task;
 import io.tidemark.testkit.recording.Recording;
 import io.tidemark.testkit.recording.StorageEvent;
+import io.tidemark.testkit.recording.TenantEvent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,6 +45,7 @@ public final class HistoryChecker {
   private final Encryption encryption;
   private final List<StorageEvent> events;
   private final List<TransactionRecord> committed;
+  private final List<TenantEvent> tenantEvents;
   private final CommitModel model;
   private final StateChecker stateChecker;
 
@@ -58,6 +60,8 @@ public final class HistoryChecker {
             .toList();
     this.committed = listCommittedTransactions();
     this.model = new CommitModel(committed);
+    this.tenantEvents = recording.readTenantEvents();
+    tenantEvents.stream().flatMap(TenantEvent::streamChanges).forEach(model::addChange);
     this.stateChecker = new StateChecker(model, encryption, findings);
   }
 
@@ -68,6 +72,7 @@ public final class HistoryChecker {
   public void checkRecording(ObjectStore finalStore, int sampleCount, Random random)
       throws IOException {
     new TransactionChecker(committed, model, findings).checkTransactions();
+    TenantChecker.checkReads(tenantEvents, findings);
     for (Task task : listTasks()) {
       List<StorageEvent> taskEvents = listEvents(task);
       List<CheckpointWrite> writes = replayEvents(task, taskEvents);

@@ -26,6 +26,7 @@ public final class Recorder implements Closeable {
   private final HistoryWriter history;
   private final SequenceWriter storageLog;
   private final SequenceWriter lifecycleLog;
+  private final SequenceWriter tenantLog;
   private int bodyCount;
   private boolean closed;
 
@@ -38,6 +39,7 @@ public final class Recorder implements Closeable {
     var lineWriter = Json.MAPPER.writer().withRootValueSeparator("\n");
     this.storageLog = lineWriter.writeValues(recording.getStorageLog());
     this.lifecycleLog = lineWriter.writeValues(recording.getLifecycleLog());
+    this.tenantLog = lineWriter.writeValues(recording.getTenantLog());
   }
 
   public void recordTransaction(TransactionRecord transaction) {
@@ -46,6 +48,10 @@ public final class Recorder implements Closeable {
 
   public synchronized void recordLifecycleEvent(LifecycleEvent event) {
     lifecycleLog.write(event);
+  }
+
+  public synchronized void recordTenantEvent(TenantEvent event) {
+    tenantLog.write(event);
   }
 
   /** Records {@code write}, unless the recording has ended. */
@@ -95,6 +101,7 @@ public final class Recorder implements Closeable {
     closed = true;
     storageLog.close();
     lifecycleLog.close();
+    tenantLog.close();
     history.close();
   }
 }

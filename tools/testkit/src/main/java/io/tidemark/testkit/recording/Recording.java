@@ -28,6 +28,10 @@ public record Recording(Path directory) {
     return directory.resolve("lifecycle.jsonl");
   }
 
+  Path getTenantLog() {
+    return directory.resolve("tenant.jsonl");
+  }
+
   /** Returns the directory that holds the body of every PUT, including objects deleted since. */
   public Path getBodyDirectory() {
     return directory.resolve("bodies");
@@ -64,6 +68,10 @@ public record Recording(Path directory) {
 
   public List<LifecycleEvent> readLifecycleEvents() {
     return readJsonLines(getLifecycleLog(), LifecycleEvent.class);
+  }
+
+  public List<TenantEvent> readTenantEvents() {
+    return readJsonLines(getTenantLog(), TenantEvent.class);
   }
 
   public Path getBodyFile(StorageEvent put) {
