@@ -59,7 +59,7 @@ public final class FeedChecker {
 
   /** Checks a record that follows every reported watermark of its group's changelog. */
   public void checkChange(GroupId group, Change change) {
-    checkSize(group, change);
+    checkSize(change);
     Reported reported = reportedByGroup.get(group);
     if (reported != null
         && (reported.latest().excludesChange(change)
@@ -74,7 +74,7 @@ public final class FeedChecker {
   /** Checks a lock that {@code watermark} has passed. */
   public static void checkLock(Watermark watermark, OpenLock lock) {
     Change change = lock.toChange(lock.minCommitTs());
-    checkSize(watermark.group(), change);
+    checkSize(change);
     if (lock.minCommitTs() < Timestamps.minus(watermark.closedTs(), OpenLock.MAX_AGE)) {
       throw new FeedViolationException(
           watermark.group(),
@@ -136,7 +136,7 @@ public final class FeedChecker {
     }
     Key previousKey = null;
     for (Change change : page.changes()) {
-      checkSize(group, change);
+      checkSize(change);
       if (change.commitTs() > snapshotTs) {
         throw new FeedViolationException(group, change, "is newer than the snapshot");
       }
@@ -150,11 +150,11 @@ public final class FeedChecker {
     }
   }
 
-  private static void checkSize(GroupId group, Change change) {
+  private static void checkSize(Change change) {
     try {
       Limits.checkBackupRecord(change);
     } catch (InvalidInputException e) {
-      throw new FeedViolationException(group, change, "cannot be stored: " + e.getMessage());
+      throw new FeedViolationException(change, e);
     }
   }
 }

@@ -28,7 +28,7 @@ public final class ViolationLatch {
   public void checkNoViolation() {
     FeedViolationException recorded = violation;
     if (recorded != null) {
-      taskFailer.accept(recorded.getMessage() + "; repair the store and start a new task");
+      taskFailer.accept(recorded.getMessage());
       throw recorded;
     }
   }

@@ -84,7 +84,7 @@ class FeedCheckerTest {
   @Test
   void refusesRecordThatNoFileCanHold() {
     Change oversized = createPut("a", 1, "v".repeat(Limits.MAX_BACKUP_VALUE_BYTES + 1));
-    assertViolation(() -> checker.checkChange(GROUP, oversized), "cannot be stored");
+    assertViolation(() -> checker.checkChange(GROUP, oversized), "its value has 16777217 bytes");
   }
 
   @Test

@@ -25,6 +25,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Calls the elected placement server, which it finds by trying each address. Thread-safe. */
 public final class PlacementClient {
@@ -36,11 +37,13 @@ public final class PlacementClient {
 
   private final PlacementAddresses addresses;
   private final ChannelPool channels;
+  private final @Nullable String sourceUrl;
   private final Map<String, String> lastFailureByAddress = new ConcurrentSkipListMap<>();
 
   public PlacementClient(ClusterConfig config, ChannelPool channels) {
     this.addresses = new PlacementAddresses(config);
     this.channels = channels;
+    this.sourceUrl = config.source();
   }
 
   /** Returns the message for a timeout, with the latest error of each server. */
@@ -53,7 +56,11 @@ public final class PlacementClient {
   /** Runs the idempotent {@code rpc}, and retries transient failures until {@code deadline}. */
   public <T> T callLeader(Deadline deadline, Function<PlacementGrpc.PlacementBlockingStub, T> rpc) {
     if (addresses.getAddresses().isEmpty()) {
-      throw new InvalidInputException("placement_addresses is empty");
+      throw new InvalidInputException(
+          sourceUrl == null
+              ? "placement_addresses is empty"
+              : "this cluster only backs up %s and has no store of its own; use that store's client, or 'tidemark export' to read the backup"
+                  .formatted(sourceUrl));
     }
     var backoff = RetryPolicy.ROUTING.startLoop(deadline);
     for (int attempt = 1; ; attempt++) {

@@ -1,20 +1,31 @@
 package io.tidemark.cli.backup;
 
-import com.google.common.base.CharMatcher;
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.source.ChangeSource;
 import io.tidemark.api.store.SidecarAdapter;
+import io.tidemark.archive.storage.StorageUrl;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.coordinator.client.TaskAdminClient;
 import io.tidemark.coordinator.client.TaskOptions;
 import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.ProcessRole;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.text.Durations;
 import io.tidemark.runtime.text.JsonTimestamp;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -25,7 +36,7 @@ import picocli.CommandLine.Option;
     name = "start",
     description = {
       "Back up a store that an adapter connects, such as etcd, continuously from this machine.",
-      "Starts the backup's processes in the background and the task, and returns when the current time is restorable. Run it again after a reboot."
+      "Starts the backup's processes in the background and the task, and returns when the current time is restorable. Run it again with the same options after a reboot."
     },
     footer = {
       "  tidemark backup start --source etcd://10.0.0.1:2379,10.0.0.2:2379,10.0.0.3:2379 \\",
@@ -66,7 +77,7 @@ final class BackupStartCommand extends BaseCommand {
       names = "--encryption-keyset",
       paramLabel = "FILE",
       description = "Encrypt with this Tink keyset.")
-  private @Nullable Path keysetFile;
+  private Optional<Path> keysetFile = Optional.empty();
 
   @Option(
       names = "--timeout",
@@ -76,6 +87,7 @@ final class BackupStartCommand extends BaseCommand {
 
   @Override
   protected void execute() {
+    var _ = StorageUrl.parse(storageUrl);
     try (ChangeSource source = SidecarAdapter.loadAdapter(sourceUrl).openSource(sourceUrl)) {
       printProgress("The source is at version %d.".formatted(source.readWatermark().version()));
     }
@@ -83,21 +95,16 @@ final class BackupStartCommand extends BaseCommand {
     printProgress("Starting %d processes...".formatted(cluster.listProcesses().size()));
     cluster.startCluster();
     try (var client = TaskAdminClient.connect(cluster.loadConfig())) {
-      var existing =
-          client.listTasks().stream()
-              .filter(status -> status.getName().equals(task.value()))
-              .findAny();
-      if (existing.isPresent()) {
-        checkSameStorage(existing.get().getStorageUrl());
-        printProgress(
-            "Task %s exists, and keeps the options that it started with.".formatted(task));
-      } else {
+      Optional<TaskSpec> existing = findTask(cluster.loadConfig());
+      if (existing.isEmpty()) {
         TaskOptions options = TaskOptions.of(task, storageUrl);
         options = retention == null ? options : options.withRetention(retention);
-        options = keysetFile == null ? options : options.withEncryptionKeyset(keysetFile);
+        options = keysetFile.map(options::withEncryptionKeyset).orElse(options);
         client.startTask(options, REQUEST_TIMEOUT);
       }
+      // An existing task keeps running even if this command's options are refused.
       cluster.detachProcesses();
+      existing.ifPresent(this::checkSameOptions);
       long checkpointTs = client.waitForCheckpoint(task, OptionalLong.empty(), timeout);
       printResult(
           new Result(task.value(), checkpointTs, cluster.getConfigFile()),
@@ -109,13 +116,43 @@ final class BackupStartCommand extends BaseCommand {
     }
   }
 
-  private void checkSameStorage(String taskUrl) {
-    CharMatcher slash = CharMatcher.is('/');
-    if (!slash.trimTrailingFrom(taskUrl).equals(slash.trimTrailingFrom(storageUrl))) {
-      throw new InvalidInputException(
-          "--storage is %s, but task %s writes to %s; use another task name"
-              .formatted(storageUrl, task, taskUrl));
+  private Optional<TaskSpec> findTask(ClusterConfig config) {
+    try (MetadataClient metadata = MetadataClient.connect(config)) {
+      return TaskRegistry.of(metadata).readState().findTask(task).map(TaskRecord::spec);
     }
+  }
+
+  private void checkSameOptions(TaskSpec spec) {
+    List<String> differences = new ArrayList<>();
+    if (!StorageUrl.parse(storageUrl).equals(StorageUrl.parse(spec.storageUrl()))) {
+      differences.add("--storage %s, not %s".formatted(spec.storageUrl(), storageUrl));
+    }
+    if (!formatKeyset(spec.findKeysetFile()).equals(formatKeyset(keysetFile))) {
+      differences.add(
+          "--encryption-keyset %s, not %s"
+              .formatted(formatKeyset(spec.findKeysetFile()), formatKeyset(keysetFile)));
+    }
+    if (!Objects.equals(spec.retention(), retention)) {
+      differences.add(
+          "--retention %s, not %s"
+              .formatted(formatRetention(spec.retention()), formatRetention(retention)));
+    }
+    if (!spec.ranges().equals(KeyRanges.ALL)) {
+      differences.add("the ranges %s, not all keys".formatted(spec.ranges()));
+    }
+    if (!differences.isEmpty()) {
+      throw new InvalidInputException(
+          "task %s exists and is unchanged; it has %s. Repeat its options, change its retention with 'tidemark task update', or end it with 'tidemark task remove' and start again"
+              .formatted(task, String.join(", and ", differences)));
+    }
+  }
+
+  private static String formatKeyset(Optional<Path> file) {
+    return file.map(path -> path.toAbsolutePath().normalize().toString()).orElse("none");
+  }
+
+  private static String formatRetention(@Nullable Duration duration) {
+    return duration == null ? "unlimited" : Durations.formatDuration(duration);
   }
 
   private LocalCluster openCluster() {
