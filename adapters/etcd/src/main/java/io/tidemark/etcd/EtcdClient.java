@@ -1,5 +1,6 @@
 package io.tidemark.etcd;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.grpc.ChannelCredentials;
 import io.grpc.Grpc;
@@ -17,9 +18,13 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.source.Row;
 import io.tidemark.etcd.proto.KVGrpc;
+import io.tidemark.etcd.proto.KeyValue;
+import io.tidemark.etcd.proto.MaintenanceGrpc;
 import io.tidemark.etcd.proto.RangeRequest;
 import io.tidemark.etcd.proto.RangeResponse;
 import io.tidemark.etcd.proto.ResponseHeader;
+import io.tidemark.etcd.proto.StatusRequest;
+import io.tidemark.etcd.proto.StatusResponse;
 import io.tidemark.etcd.proto.WatchGrpc;
 import io.tidemark.etcd.proto.WatchRequest;
 import io.tidemark.etcd.proto.WatchResponse;
@@ -38,6 +43,11 @@ final class EtcdClient implements AutoCloseable {
   static final Duration LONG_TIMEOUT = Duration.ofSeconds(10);
 
   private static final int MAX_RESPONSE_BYTES = 32 << 20;
+
+  /** etcd sends up to 1,000 revisions at once, and is slow to fragment them if they are small. */
+  private static final int MAX_WATCH_RESPONSE_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 8, MAX_RESPONSE_BYTES, 256 << 20);
+
   private static final int MAX_PAGE_ROW_COUNT = 50_000;
 
   /** A request or its response exceeds a size limit. */
@@ -50,6 +60,7 @@ final class EtcdClient implements AutoCloseable {
   private final EtcdUrl url;
   private final List<ManagedChannel> channels;
   private final AtomicInteger memberIndex = new AtomicInteger();
+  private final ConnectionCounter connections = new ConnectionCounter();
 
   /** etcd limits a page by rows, so the limit in bytes is met through the previous page's mean. */
   private volatile long meanRowBytes = 64 << 10;
@@ -66,8 +77,8 @@ final class EtcdClient implements AutoCloseable {
                 endpoint ->
                     Grpc.newChannelBuilderForAddress(
                             endpoint.getHost(), endpoint.getPort(), credentials)
-                        .maxInboundMessageSize(MAX_RESPONSE_BYTES)
-                        .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+                        .maxInboundMessageSize(MAX_WATCH_RESPONSE_BYTES)
+                        .intercept(MetadataUtils.newAttachHeadersInterceptor(headers), connections)
                         .build())
             .toList();
   }
@@ -77,13 +88,52 @@ final class EtcdClient implements AutoCloseable {
    *
    * @throws HistoryUnavailableException if {@code revision} has been compacted
    */
+  @CanIgnoreReturnValue
   ResponseHeader readHeader(long revision) {
     var request = RangeRequest.newBuilder().setKey(ZERO_BYTE).setCountOnly(true);
     return readRange(request, revision, SHORT_TIMEOUT).getHeader();
   }
 
-  /** Returns the first rows of {@code range}, up to about {@code maxBytes}. */
+  /** Returns whether a compaction has passed {@code revision}. */
+  boolean isCompacted(long revision) {
+    try {
+      readHeader(revision);
+      return false;
+    } catch (HistoryUnavailableException _) {
+      return true;
+    }
+  }
+
+  /** Takes time in proportion to the number of keys. */
+  RangeResponse countKeys(long revision) {
+    return readRange(
+        RangeRequest.newBuilder().setKey(ZERO_BYTE).setRangeEnd(ZERO_BYTE).setCountOnly(true),
+        revision,
+        LONG_TIMEOUT);
+  }
+
+  StatusResponse readStatus() {
+    return callMember(
+        SHORT_TIMEOUT,
+        stub ->
+            MaintenanceGrpc.newBlockingStub(stub.getChannel())
+                .withDeadlineAfter(SHORT_TIMEOUT)
+                .status(StatusRequest.getDefaultInstance()));
+  }
+
+  /** Returns a number that changes whenever a response arrives over another connection. */
+  long getConnectionNumber() {
+    return connections.getConnectionNumber();
+  }
+
   List<Row> scanRows(long revision, KeyRange range, int maxBytes) {
+    return scanPairs(revision, range, maxBytes).stream()
+        .map(pair -> new Row(Key.of(pair.getKey()), pair.getValue()))
+        .toList();
+  }
+
+  /** Returns the first pairs of {@code range}, up to about {@code maxBytes}. */
+  List<KeyValue> scanPairs(long revision, KeyRange range, int maxBytes) {
     ByteString endKey = range.endKey().toByteString();
     if (endKey.equals(ZERO_BYTE)) {
       return List.of();
@@ -99,9 +149,7 @@ final class EtcdClient implements AutoCloseable {
         if (response.getKvsCount() > 0) {
           meanRowBytes = response.getSerializedSize() / response.getKvsCount();
         }
-        return response.getKvsList().stream()
-            .map(pair -> new Row(Key.of(pair.getKey()), pair.getValue()))
-            .toList();
+        return response.getKvsList();
       } catch (TooLargeException e) {
         if (request.getLimit() == 1) {
           throw e;
@@ -125,7 +173,10 @@ final class EtcdClient implements AutoCloseable {
       int index = memberIndex.get();
       ManagedChannel channel = channels.get(index);
       try {
-        return call.apply(KVGrpc.newBlockingStub(channel).withDeadlineAfter(timeout));
+        return call.apply(
+            KVGrpc.newBlockingStub(channel)
+                .withMaxInboundMessageSize(MAX_RESPONSE_BYTES)
+                .withDeadlineAfter(timeout));
       } catch (StatusRuntimeException e) {
         TidemarkException failure = convertStatus(e.getStatus(), index);
         if (!(failure instanceof UnavailableException) || Thread.currentThread().isInterrupted()) {

@@ -1,58 +1,92 @@
 package io.tidemark.etcd;
 
-import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.source.ChangeSource;
+import io.tidemark.api.source.CommitReader;
 import io.tidemark.api.source.Row;
 import io.tidemark.api.source.SourceWatermark;
+import io.tidemark.etcd.proto.Position;
+import io.tidemark.etcd.proto.RangeResponse;
 import io.tidemark.etcd.proto.ResponseHeader;
+import io.tidemark.etcd.proto.StatusResponse;
 import java.util.List;
 
-/** Reads etcd as one partition whose versions are its revisions. It never writes. */
-record EtcdSource(EtcdClient client) implements ChangeSource {
-  /** The revision of a new cluster, which has no events. */
-  private static final long INITIAL_REVISION = 1;
+/**
+ * Reads etcd as one partition whose versions are its revisions. It never writes.
+ *
+ * <p>A cluster that is restored from a snapshot keeps its ID and reuses revisions, so a position
+ * has two signs of its history. One is a fingerprint of the revision. The other is the Raft index
+ * minus the revision. That offset never falls within a history, because a Raft entry creates at
+ * most one revision, but a restored cluster counts its Raft index from zero again.
+ */
+final class EtcdSource implements ChangeSource {
+  private final EtcdClient client;
+  private final Fingerprints fingerprints;
 
-  /** The position is the fingerprint of the revision. */
+  EtcdSource(EtcdClient client) {
+    this.client = client;
+    fingerprints = new Fingerprints(client);
+  }
+
   @Override
   public SourceWatermark readWatermark() {
+    StatusResponse before = client.readStatus();
     ResponseHeader header = client.readHeader(EtcdClient.CURRENT_REVISION);
-    String clusterId = Long.toHexString(header.getClusterId());
+    StatusResponse after = client.readStatus();
+    var position =
+        Position.newBuilder().setMinRaftOffset(before.getRaftAppliedIndex() - header.getRevision());
+    // Another member may not know yet of the entries that the read has seen.
+    if (after.getHeader().getMemberId() == header.getMemberId()) {
+      position.setMaxRaftOffset(
+          Math.max(after.getRaftIndex(), after.getRaftAppliedIndex()) - header.getRevision());
+    }
     return new SourceWatermark(
-        clusterId, header.getRevision(), List.of(readFingerprint(clusterId, header.getRevision())));
+        formatClusterId(header), header.getRevision(), List.of(position.build().toByteString()));
   }
 
-  /** A cluster that is restored from a snapshot keeps its ID, and reuses revisions. */
+  @Override
+  public SourceWatermark addFingerprint(SourceWatermark watermark) {
+    Position.Builder position = parsePosition(watermark).toBuilder();
+    try {
+      position.setFingerprint(fingerprints.getFingerprint(watermark.version()));
+    } catch (HistoryUnavailableException e) {
+      throw new UnavailableException(
+          "etcd compacted revision %d while it was read".formatted(watermark.version()), e);
+    }
+    return new SourceWatermark(
+        watermark.historyId(), watermark.version(), List.of(position.build().toByteString()));
+  }
+
   @Override
   public boolean isContinuation(SourceWatermark earlier, SourceWatermark later) {
-    ByteString fingerprint =
-        later.version() == earlier.version()
-            ? later.positions().getFirst()
-            : readFingerprint(earlier.historyId(), earlier.version());
-    // If only the earlier one is empty, a compaction was undone, which also proves a restore.
-    return fingerprint.isEmpty() || fingerprint.equals(earlier.positions().getFirst());
-  }
-
-  /**
-   * Returns the hash of the events of {@code revision}, or no bytes if a compaction has reached it.
-   */
-  private ByteString readFingerprint(String clusterId, long revision) {
-    if (revision == INITIAL_REVISION) {
-      return ByteString.EMPTY;
+    Position earlierPosition = parsePosition(earlier);
+    Position laterPosition = parsePosition(later);
+    if (laterPosition.hasMaxRaftOffset()
+        && laterPosition.getMaxRaftOffset() < earlierPosition.getMinRaftOffset()) {
+      return false;
     }
-    try (WatchReader reader =
-        openReader(0, new SourceWatermark(clusterId, revision - 1, List.of()))) {
-      return reader.hashNextRevision();
+    try {
+      return Fingerprints.areEqual(
+          earlierPosition.getFingerprint(), fingerprints.getFingerprint(earlier.version()));
     } catch (HistoryUnavailableException _) {
-      return ByteString.EMPTY;
+      // Only a watch that is already open, and so of the same history, can continue from there.
+      return true;
     }
   }
 
   @Override
-  public WatchReader openReader(int partition, SourceWatermark after) {
-    checkCluster(client.readHeader(after.version()), after.historyId());
-    return new WatchReader(client, after);
+  public CommitReader openReader(int partition, SourceWatermark after) {
+    RangeResponse response = client.countKeys(after.version());
+    String clusterId = formatClusterId(response.getHeader());
+    if (!clusterId.equals(after.historyId())) {
+      throw new HistoryUnavailableException(
+          "etcd has the cluster ID %s; expected %s".formatted(clusterId, after.historyId()));
+    }
+    return new WatchReader(client, after.version(), response.getCount());
   }
 
   @Override
@@ -60,11 +94,16 @@ record EtcdSource(EtcdClient client) implements ChangeSource {
     return client.scanRows(version, range, maxBytes);
   }
 
-  static void checkCluster(ResponseHeader header, String expectedId) {
-    String actualId = Long.toHexString(header.getClusterId());
-    if (!actualId.equals(expectedId)) {
-      throw new HistoryUnavailableException(
-          "etcd has the cluster ID %s; expected %s".formatted(actualId, expectedId));
+  private static String formatClusterId(ResponseHeader header) {
+    return Long.toHexString(header.getClusterId());
+  }
+
+  static Position parsePosition(SourceWatermark watermark) {
+    try {
+      return Position.parseFrom(watermark.positions().getFirst());
+    } catch (InvalidProtocolBufferException e) {
+      throw new TidemarkException(
+          "the position of revision %d is malformed".formatted(watermark.version()), e);
     }
   }
 

@@ -1,108 +1,73 @@
 package io.tidemark.etcd;
 
-import com.google.protobuf.ByteString;
-import io.grpc.Status;
-import io.grpc.StatusException;
-import io.grpc.stub.BlockingClientCall;
-import io.tidemark.api.UnavailableException;
+import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.source.CommitReader;
 import io.tidemark.api.source.SourceCommit;
-import io.tidemark.api.source.SourceWatermark;
-import io.tidemark.etcd.proto.WatchCreateRequest;
-import io.tidemark.etcd.proto.WatchRequest;
-import io.tidemark.etcd.proto.WatchResponse;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Reads commits from a watch of all keys. Every revision has an event there, so the reader is
- * complete up to a revision exactly when it has received that revision. It uses no progress
- * notification, which can overtake events (etcd issue 15220).
+ * Returns the revisions of a watch once it has proved that no compaction has dropped a delete from
+ * them. If a compaction has reached them, the proof is that etcd has as many keys as the events
+ * imply: a dropped delete makes that number too high at every later revision.
  */
 final class WatchReader implements CommitReader {
+  private static final int BATCH_BYTES = 4 << 20;
+
   private final EtcdClient client;
-  private final SourceWatermark after;
-  private final RevisionAssembler assembler;
-  private @Nullable BlockingClientCall<WatchRequest, WatchResponse> watch;
+  private final RevisionWatch watch;
+  private final Deque<Revision> revisions = new ArrayDeque<>();
 
-  /**
-   * Set only once a response is too large: etcd builds a fragment in time quadratic in its events.
-   */
-  private boolean isFragmented;
+  /** The number of keys at the watch's returned revision. */
+  private long keyCount;
 
-  WatchReader(EtcdClient client, SourceWatermark after) {
+  WatchReader(EtcdClient client, long afterRevision, long keyCount) {
     this.client = client;
-    this.after = after;
-    assembler = new RevisionAssembler(after.version(), client::readHeader);
+    this.keyCount = keyCount;
+    watch = new RevisionWatch(client, afterRevision);
   }
 
   @Override
   public Optional<SourceCommit> readCommit(long untilVersion) {
-    if (assembler.getReturnedRevision() >= untilVersion) {
-      return Optional.empty();
+    long lastRevision = watch.getReturnedRevision();
+    if (revisions.isEmpty() && lastRevision < untilVersion) {
+      receiveBatch(untilVersion);
+      if (client.isCompacted(lastRevision)) {
+        checkKeyCount(lastRevision);
+      }
+      watch.checkSameConnection();
     }
-    Optional<SourceCommit> commit = assembler.pollCommit();
-    while (commit.isEmpty()) {
-      WatchResponse response = receiveResponse();
-      EtcdSource.checkCluster(response.getHeader(), after.historyId());
-      assembler.addResponse(response);
-      commit = assembler.pollCommit();
-    }
-    return commit;
+    return revisions.isEmpty() || revisions.getFirst().number() > untilVersion
+        ? Optional.empty()
+        : Optional.of(revisions.remove().toCommit());
   }
 
-  /** Reads the next revision, which must exist, and returns the hash of its events. */
-  ByteString hashNextRevision() {
-    var _ = readCommit(assembler.getReturnedRevision() + 1);
-    return assembler.hashReturnedEvents();
+  private void receiveBatch(long untilRevision) {
+    long byteCount = 0;
+    while (watch.getReturnedRevision() < untilRevision && byteCount < BATCH_BYTES) {
+      Revision revision = watch.readRevision();
+      revisions.add(revision);
+      keyCount += revision.computeKeyCountChange();
+      byteCount += revision.computeSizeBytes();
+    }
   }
 
-  private WatchResponse receiveResponse() {
-    long timeoutMillis = EtcdClient.SHORT_TIMEOUT.toMillis();
-    try {
-      if (watch == null) {
-        watch = client.openWatch();
-        // One revision early, so that etcd cancels the watch if it has compacted at the next one.
-        var request =
-            WatchCreateRequest.newBuilder()
-                .setKey(EtcdClient.ZERO_BYTE)
-                .setRangeEnd(EtcdClient.ZERO_BYTE)
-                .setStartRevision(assembler.getReturnedRevision())
-                .setFragment(isFragmented);
-        watch.write(
-            WatchRequest.newBuilder().setCreateRequest(request).build(),
-            timeoutMillis,
-            TimeUnit.MILLISECONDS);
-      }
-      // etcd reads the whole backlog of a watch before it sends the first part.
-      WatchResponse response =
-          watch.read(EtcdClient.LONG_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-      if (response == null) {
-        throw new UnavailableException("etcd has ended the watch");
-      }
-      return response;
-    } catch (StatusException | TimeoutException e) {
-      if (!isFragmented && Status.fromThrowable(e).getCode() == Status.Code.RESOURCE_EXHAUSTED) {
-        isFragmented = true;
-        close();
-        watch = null;
-        return receiveResponse();
-      }
-      throw new UnavailableException(
-          "cannot watch etcd after revision %d: %s".formatted(assembler.getReturnedRevision(), e),
-          e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new UnavailableException("interrupted while watching etcd", e);
+  private void checkKeyCount(long compactedRevision) {
+    while (client.isCompacted(watch.getReturnedRevision())) {
+      receiveBatch(client.readHeader(EtcdClient.CURRENT_REVISION).getRevision());
+    }
+    long actualCount = client.countKeys(watch.getReturnedRevision()).getCount();
+    watch.checkSameConnection();
+    if (actualCount != keyCount) {
+      throw new HistoryUnavailableException(
+          "etcd has compacted revision %d and dropped deletes: it has %d keys at revision %d; expected %d"
+              .formatted(compactedRevision, actualCount, watch.getReturnedRevision(), keyCount));
     }
   }
 
   @Override
   public void close() {
-    if (watch != null) {
-      watch.cancel("the reader is closed", null);
-    }
+    watch.close();
   }
 }

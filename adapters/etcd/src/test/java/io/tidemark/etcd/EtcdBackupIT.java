@@ -77,6 +77,7 @@ class EtcdBackupIT {
       samples.add(waitUntilRestorable());
     }
 
+    checkRefusedCommands();
     checkRestoreIntoEtcd(samples.get(0));
     checkRestoreIntoBundledStore(samples.get(1));
     runProgram("backup compact %s --snapshot --grace-period=0s", getBackupOptions()).checkSuccess();
@@ -85,6 +86,7 @@ class EtcdBackupIT {
     checkCompactions();
     checkErasedSource();
     checkRestoredSource();
+    checkOversizedKey();
   }
 
   private void writeInitialKeys() {
@@ -106,10 +108,36 @@ class EtcdBackupIT {
 
   private void startBackup() throws IOException {
     Files.createDirectories(directory.resolve("storage"));
-    runProgram(
-            "backup start --source=%s %s --directory=%s",
-            source.getUrl(), getBackupOptions(), directory.resolve("backup"))
+    runBackupStart(getBackupOptions()).checkSuccess();
+  }
+
+  private Result runBackupStart(String options) {
+    return runProgram(
+        "backup start --source=%s %s --directory=%s",
+        source.getUrl(), options, directory.resolve("backup"));
+  }
+
+  private void checkRefusedCommands() {
+    Result refused = runBackupStart(getBackupOptions() + " --encryption-keyset=/k --retention=1d");
+    assertThat(refused.status()).isEqualTo(1);
+    assertThat(refused.errors())
+        .contains("--encryption-keyset none, not /k", "--retention unlimited, not 1d");
+    runBackupStart("--task=etcd --storage=file://%s/.//storage/".formatted(directory))
         .checkSuccess();
+    assertThat(runProgram("kv get key --cluster=%s", getConfigFile()).errors())
+        .contains("only backs up " + source.getUrl());
+  }
+
+  /** The key fails the running task, and then the base snapshot of the next one. */
+  private void checkOversizedKey() throws IOException {
+    runTask("remove etcd");
+    startBackup();
+    source.commitWrites(Map.of(Key.ofUtf8("z".repeat(5000)), Optional.of(ByteString.EMPTY)));
+    String reason = "its key has 5000 bytes; the limit is 4096 bytes; delete that key";
+    assertThat(waitForFailure()).contains(reason);
+
+    runTask("remove etcd");
+    assertThat(runBackupStart(getBackupOptions() + " --timeout=2m").errors()).contains(reason);
   }
 
   /** A wall time has no later write, and every write that an earlier checkpoint had. */

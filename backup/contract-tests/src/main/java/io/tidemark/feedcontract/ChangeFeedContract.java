@@ -3,6 +3,7 @@ package io.tidemark.feedcontract;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Change;
 import io.tidemark.api.GroupId;
@@ -11,14 +12,17 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.ChangeFeed;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.feed.Watermark;
+import io.tidemark.api.source.VersionRecords;
 import io.tidemark.feedcontract.StoreHarness.PreparedTransaction;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
@@ -72,6 +76,7 @@ public abstract class ChangeFeedContract {
     var noOffsets = new OffsetRange(offsets.last(), offsets.last());
 
     assertThat(observer.readChanges(logged.group(), offsets, 1).changes())
+        .filteredOn(change -> !VersionRecords.isVersionRecord(change))
         .containsExactly(logged.change());
     assertThat(observer.readChanges(logged.group(), noOffsets, 1).changes()).isEmpty();
   }
@@ -160,16 +165,21 @@ public abstract class ChangeFeedContract {
   /** Each writer has keys of its own, so that no transaction conflicts. */
   private void runWriter(int writerIndex, Future<?> churn) {
     var random = new Random(writerIndex);
+    Set<Key> liveKeys = new HashSet<>();
     do {
       Map<Key, Optional<ByteString>> writes = new HashMap<>();
       while (writes.size() < KEYS_PER_TRANSACTION) {
+        Key key = Key.ofUtf8(chooseLetter(random) + writerIndex);
+        // A store need not log the delete of an absent key.
         writes.put(
-            Key.ofUtf8(chooseLetter(random) + writerIndex),
-            random.nextInt(8) == 0
+            key,
+            liveKeys.contains(key) && random.nextInt(4) == 0
                 ? Optional.empty()
                 : createValue(Long.toString(random.nextLong())));
       }
       commitWrites(writes);
+      liveKeys.addAll(writes.keySet());
+      liveKeys.removeAll(Maps.filterValues(writes, Optional::isEmpty).keySet());
     } while (!churn.isDone());
   }
 

@@ -1,109 +1,91 @@
 package io.tidemark.feedcontract;
 
+import io.tidemark.api.UnavailableException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
-import io.tidemark.api.Change;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
-import io.tidemark.api.feed.HistoryUnavailableException;
-import io.tidemark.api.feed.SnapshotSource;
 import io.tidemark.api.restore.RestoreSink;
 import io.tidemark.api.restore.RestoreTarget;
+import io.tidemark.api.source.Row;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** The snapshots and the restore target of a store that embeds the agent. */
-public abstract class EmbeddedStoreContract {
-  private static final ByteString VALUE = ByteString.copyFromUtf8("value");
-  private final StoreHarness store;
-
+/** Runs {@link StoreContract} on a store that embeds the agent. */
+public abstract class EmbeddedStoreContract extends StoreContract {
   protected EmbeddedStoreContract(StoreHarness store) {
-    this.store = store;
+    super(store);
   }
-
-  /** Returns the source on the node that leads {@code group}. */
-  protected abstract SnapshotSource getSnapshotSource(GroupId group);
 
   protected abstract RestoreTarget getTarget();
 
   protected abstract RestoreSink getSink();
 
-  /**
-   * Raises every group's retention timestamp to {@code timestamp}, as if every task had published
-   * that checkpoint.
-   */
-  protected abstract void raiseRetention(long timestamp);
-
   @Test
-  public void keepsOpenStreamAndRefusesNewOneBelowRetention() {
-    var observer = new FeedObserver(store);
-    var lateObserver = new FeedObserver(store);
-    store.listGroups().forEach(observer::openStream);
-    Key key = Key.ofUtf8("held");
-    long commitTs = store.prepareTransaction(Map.of(key, Optional.of(VALUE))).commitTransaction();
-    observer.awaitCoverage(commitTs);
+  public void erasesAbortedRestoreAndRefusesRangeWithKeys() {
+    var row = new Row(Key.ofUtf8("aborted"), VALUE);
+    KeyRange range = KeyRange.ofPrefix(row.key());
+    assertThat(beginRestore("aborted", range)).isTrue();
+    writeRow("aborted", row);
 
-    raiseRetention(commitTs);
+    getTarget().abortRestore("aborted", locateGroup(range));
 
-    assertThat(observer.readChangelogs())
-        .extracting(LoggedChange::change)
-        .containsExactly(new Change(key, commitTs, VALUE));
-    for (GroupId group : store.listGroups()) {
-      assertThatThrownBy(() -> lateObserver.openStream(group))
-          .isInstanceOf(HistoryUnavailableException.class);
-    }
-  }
-
-  @Test
-  public void keepsSnapshotUnderLaterWrites() {
-    Key key = Key.ofUtf8("snapshot");
-    KeyRanges ranges = KeyRanges.of(KeyRange.ofPrefix(key));
-    store.prepareTransaction(Map.of(key, Optional.of(VALUE))).commitTransaction();
-    long snapshotTs = store.registerTask().startTs();
-    new FeedObserver(store)
-        .awaitCoverage(store.prepareTransaction(Map.of(key, Optional.empty())).commitTransaction());
-
-    assertThat(
-            store.listGroups().stream()
-                .flatMap(
-                    group ->
-                        getSnapshotSource(group)
-                            .scanSnapshot(group, ranges, snapshotTs, 1024)
-                            .changes()
-                            .stream()))
-        .extracting(Change::value)
-        .containsExactly(VALUE);
-  }
-
-  @Test
-  public void keepsOnlyCommittedRestoreAndRefusesRangeWithKeys() {
-    Key key = Key.ofUtf8("restore");
-    KeyRanges ranges = KeyRanges.of(KeyRange.ofPrefix(key));
-    RestoreTarget target = getTarget();
-    GroupId group = target.locateRanges(ranges).getFirst().group();
-
-    ingestKey("aborted", group, ranges, key);
-    target.abortRestore("aborted", group);
-    assertThat(target.findFirstKey(ranges)).isEmpty();
-
-    ingestKey("committed", group, ranges, key);
-    target.commitRestore("committed", group, target.fetchTimestamp());
-    assertThat(target.findFirstKey(ranges)).contains(key);
-    assertThatThrownBy(() -> target.fenceRanges("refused", group, ranges))
+    assertThat(findFirstKey(range)).isEmpty();
+    store.prepareTransaction(Map.of(row.key(), Optional.of(VALUE))).commitTransaction();
+    assertThatThrownBy(
+            () -> getTarget().fenceRanges("refused", locateGroup(range), KeyRanges.of(range)))
         .isInstanceOf(InvalidInputException.class);
   }
 
-  private void ingestKey(String restoreId, GroupId group, KeyRanges ranges, Key key) {
-    assertThat(getTarget().fenceRanges(restoreId, group, ranges)).isTrue();
-    byte[] data = key.toByteString().concat(VALUE).toByteArray();
+  @Override
+  final boolean holdsOpenStreams() {
+    return true;
+  }
+
+  @Override
+  final boolean beginRestore(String restoreId, KeyRange range) {
+    try {
+      return getTarget().fenceRanges(restoreId, locateGroup(range), KeyRanges.of(range));
+    } catch (InvalidInputException | UnavailableException _) {
+      // A store may refuse at once, or wait for the other restore until a timeout.
+      return false;
+    }
+  }
+
+  @Override
+  final void writeRow(String restoreId, Row row) {
+    byte[] data = row.key().toByteString().concat(row.value()).toByteArray();
     getSink()
         .ingestVersions(
-            restoreId, group, writer -> writer.addVersion(data, 0, key.size(), VALUE.size(), 1));
+            restoreId,
+            locateGroup(KeyRange.ofKey(row.key())),
+            writer -> writer.addVersion(data, 0, row.key().size(), row.value().size(), 1));
+  }
+
+  @Override
+  final void finishRestore(String restoreId, KeyRange range) {
+    getTarget().commitRestore(restoreId, locateGroup(range), getTarget().fetchTimestamp());
+  }
+
+  @Override
+  final Optional<Key> findFirstKey(KeyRange range) {
+    return getTarget().findFirstKey(KeyRanges.of(range));
+  }
+
+  @Override
+  final List<Row> readRows(KeyRange range) {
+    long snapshotTs = store.registerTask().startTs();
+    new FeedObserver(store).awaitCoverage(snapshotTs);
+    return scanSnapshot(range, snapshotTs);
+  }
+
+  private GroupId locateGroup(KeyRange range) {
+    return getTarget().locateRanges(KeyRanges.of(range)).getFirst().group();
   }
 }

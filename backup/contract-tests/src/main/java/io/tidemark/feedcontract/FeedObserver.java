@@ -12,6 +12,7 @@ import io.tidemark.api.feed.ChangeBatch;
 import io.tidemark.api.feed.ChangeFeed;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.feed.Watermark;
+import io.tidemark.api.source.VersionRecords;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,19 +86,33 @@ final class FeedObserver {
   /** Reads the records after the task's start time from every changelog. */
   List<LoggedChange> readChangelogs() {
     List<LoggedChange> records = new ArrayList<>();
+    int maxBytes = BATCH_BYTES;
     for (GroupId group : store.listGroups()) {
       long offset = openStream(group).first();
       long endOffset = closeTimestamp(group).offset();
       while (offset < endOffset) {
-        ChangeBatch batch = readChanges(group, new OffsetRange(offset, endOffset), BATCH_BYTES);
+        ChangeBatch batch = readChanges(group, new OffsetRange(offset, endOffset), maxBytes);
         assertThat(batch.firstOffset()).as("first offset of a batch").isEqualTo(offset);
         assertThat(batch.getNextOffset()).as("end of a batch").isBetween(offset + 1, endOffset);
-        for (Change change : batch.changes()) {
-          records.add(new LoggedChange(group, offset++, change));
+        int recordCount = batch.changes().size();
+        boolean hasOffsetPerRecord = batch.getNextOffset() == offset + recordCount;
+        if (!hasOffsetPerRecord && maxBytes > 1) {
+          // Only the smallest batch shows below which offset a record lies.
+          maxBytes = 1;
+          continue;
         }
+        for (Change change : batch.changes()) {
+          records.add(
+              new LoggedChange(
+                  group, hasOffsetPerRecord ? offset++ : batch.getNextOffset() - 1, change));
+        }
+        offset = batch.getNextOffset();
       }
     }
-    records.removeIf(logged -> logged.change().commitTs() <= task.startTs());
+    records.removeIf(
+        logged ->
+            logged.change().commitTs() <= task.startTs()
+                || VersionRecords.isVersionRecord(logged.change()));
     return records;
   }
 

@@ -1,4 +1,4 @@
-/** A JUnit suite that checks any store's {@link io.tidemark.api.feed.ChangeFeed}. */
+/** The JUnit suites that every store passes. */
 @NullMarked
 package io.tidemark.feedcontract;
 

@@ -1,5 +1,6 @@
 package io.tidemark.sidecar;
 
+import com.google.common.base.Stopwatch;
 import io.tidemark.api.Change;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
@@ -18,6 +19,7 @@ import io.tidemark.api.feed.Watermark;
 import io.tidemark.api.source.ChangeSource;
 import io.tidemark.api.source.Row;
 import io.tidemark.api.source.VersionRecords;
+import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.timeline.Timeline;
 import io.tidemark.metadata.timeline.TimelinePage;
 import java.time.Duration;
@@ -30,26 +32,25 @@ import java.util.function.Supplier;
  * Presents each partition of a source as a group with one region. Safety does not depend on the
  * assignment: every process that reads a partition returns the same records. Thread-safe.
  */
-final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseable {
+public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseable {
   private final ChangeSource source;
   private final Timeline timeline;
   private final SourceStreams streams;
   private final PartitionAssignment assignment;
-  private final ReaderPool readers;
+  private final ReaderPool readers = new ReaderPool();
+
+  /** Confined to the thread that calls {@link #advanceTimeline}. */
+  private final Stopwatch sourceOutage = Stopwatch.createStarted();
 
   /** The size of the latest batch for each of its commits, from which a backlog is estimated. */
   private volatile long bytesPerVersion = 1;
 
-  SourceFeed(
-      ChangeSource source,
-      Timeline timeline,
-      SourceStreams streams,
-      PartitionAssignment assignment) {
+  /** Joins the election of each partition as {@code processName}. */
+  public SourceFeed(MetadataClient metadata, ChangeSource source, String processName) {
     this.source = source;
-    this.timeline = timeline;
-    this.streams = streams;
-    this.assignment = assignment;
-    readers = new ReaderPool();
+    timeline = new Timeline(metadata, source);
+    streams = new SourceStreams(metadata, source, timeline);
+    assignment = new PartitionAssignment(metadata, processName, source.listPartitions().size());
   }
 
   @Override
@@ -105,22 +106,32 @@ final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseable {
   @Override
   public ChangeBatch readChanges(GroupId group, OffsetRange offsets, int maxBytes) {
     int partition = PartitionAssignment.toPartition(group);
-    PartitionReader reader =
-        readers
-            .takeReader(partition, offsets.first())
-            .orElseGet(() -> new PartitionReader(source, timeline, partition, offsets.first()));
     ChangeBatch batch;
     try {
-      batch = reader.readBatch(offsets, maxBytes);
-    } catch (RuntimeException e) {
-      reader.close();
+      batch = readBatch(partition, offsets, maxBytes);
+    } catch (HistoryUnavailableException e) {
+      streams.failTasksThatNeed(group, offsets.first(), e);
       throw e;
     }
-    readers.returnReader(reader);
     long commitCount = batch.changes().stream().mapToLong(Change::commitTs).distinct().count();
     long byteCount = batch.changes().stream().mapToLong(Change::getLogicalBytes).sum();
     bytesPerVersion = Math.max(1, byteCount / Math.max(1, commitCount));
     return batch;
+  }
+
+  private ChangeBatch readBatch(int partition, OffsetRange offsets, int maxBytes) {
+    PartitionReader reader =
+        readers
+            .takeReader(partition, offsets.first())
+            .orElseGet(() -> new PartitionReader(source, timeline, partition, offsets.first()));
+    try {
+      ChangeBatch batch = reader.readBatch(offsets, maxBytes);
+      readers.returnReader(reader);
+      return batch;
+    } catch (RuntimeException e) {
+      reader.close();
+      throw e;
+    }
   }
 
   /** Counts only the versions in the newest page of the timeline, so that it needs no I/O. */
@@ -177,12 +188,30 @@ final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseable {
     return ranges.get(partition);
   }
 
-  void closeIdleReaders() {
+  /** Gives commits their times also while a task is paused, idle or unable to upload. */
+  void advanceTimeline(boolean hasLiveTasks) {
+    assignment.resignIfStalled(sourceOutage.elapsed());
+    if (hasLiveTasks && !assignment.listGroups().isEmpty()) {
+      timeline.advanceTimeline();
+    }
+    sourceOutage.reset().start();
+  }
+
+  void checkTasks() {
+    streams.checkTasks(assignment.listGroups());
+  }
+
+  void releaseHistory() {
     readers.closeIdleReaders();
+    if (assignment.listGroups().contains(PartitionAssignment.toGroup(0))
+        && !timeline.getCachedPage().entries().isEmpty()) {
+      streams.releaseHistory();
+    }
   }
 
   @Override
   public void close() {
+    assignment.close();
     readers.close();
   }
 }

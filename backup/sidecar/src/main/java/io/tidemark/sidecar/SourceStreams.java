@@ -73,6 +73,19 @@ final class SourceStreams {
     cursors.updateValue(current -> current.raiseCursor(incarnation, group, offset));
   }
 
+  /** Fails the tasks whose cursor in {@code group} has not passed {@code offset}. */
+  void failTasksThatNeed(GroupId group, long offset, HistoryUnavailableException cause) {
+    StreamCursors current = cursors.readValue();
+    for (TaskRecord task : registry.readState().listLiveTasks()) {
+      if (current
+          .findStream(task.getIncarnation(), group)
+          .filter(stored -> stored.last() <= offset)
+          .isPresent()) {
+        failTask(task, cause);
+      }
+    }
+  }
+
   /** Fails the tasks whose base snapshot is at {@code startTs}. */
   void failTasksStartedAt(long startTs, HistoryUnavailableException cause) {
     registry.readState().listLiveTasks().stream()

@@ -1,5 +1,7 @@
 package io.tidemark.metadata.timeline;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
@@ -65,21 +67,30 @@ public final class Timeline {
   }
 
   /** Returns a timestamp at which the source has the version of a snapshot that it has begun. */
-  long beginSnapshot() {
+  public long beginSnapshot() {
     TimelinePage before = advanceTimeline();
     long version = source.beginSnapshot();
     TimelinePage after = advanceTimeline();
     if (version == before.getLastEntry().version()) {
       return before.closedTs();
     }
-    Interval interval = readInterval(before.closedTs());
-    while (interval.end().version() < Math.min(version, after.getLastEntry().version())) {
-      interval = readInterval(interval.end().timestamp());
-    }
-    if (version <= interval.start().version() || version > interval.end().version()) {
+    if (version < before.getLastEntry().version() || version > after.getLastEntry().version()) {
       throw new UnavailableException(
           "the source began a snapshot at version %d; expected a version from %d to %d"
               .formatted(version, before.getLastEntry().version(), after.getLastEntry().version()));
+    }
+    return findTimestamp(version, before.closedTs());
+  }
+
+  /**
+   * Returns the timestamp of {@code version}, which must have been mapped after {@code afterTs}.
+   */
+  public long findTimestamp(long version, long afterTs) {
+    Interval interval = readInterval(afterTs);
+    while (interval.end().version() < version) {
+      checkArgument(
+          interval.end().timestamp() > interval.startTs(), "version %s is not mapped", version);
+      interval = readInterval(interval.end().timestamp());
     }
     return interval.getTimestamp(version);
   }
@@ -105,7 +116,7 @@ public final class Timeline {
         }
         continue;
       }
-      TimelinePage after = appendWatermark(before, watermark, nowTs);
+      TimelinePage after = appendWatermark(before, source.addFingerprint(watermark), nowTs);
       // Another process's entry suffices if it has the first version read here, so no caller
       // starves.
       boolean isSameHistory = after.originTs() == before.originTs();

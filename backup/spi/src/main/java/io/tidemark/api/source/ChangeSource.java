@@ -31,10 +31,18 @@ public interface ChangeSource extends AutoCloseable {
   SourceWatermark readWatermark();
 
   /**
-   * Returns false if the store's history at {@code later} does not include {@code earlier},
-   * although it has the same ID and no lower version. A store that keeps its ID when it is restored
-   * must override this, for example by comparing a hash in the position with the commit at that
-   * version. The result may be true if {@link #openReader} refuses {@code earlier} as discarded.
+   * Returns {@code watermark} with what {@link #isContinuation} needs in its positions, such as a
+   * hash of the commit at its version. Unlike {@link #readWatermark}, it may be slow.
+   */
+  default SourceWatermark addFingerprint(SourceWatermark watermark) {
+    return watermark;
+  }
+
+  /**
+   * Returns false unless the store's history at {@code later}, which has the same ID and no lower
+   * version, includes {@code earlier}. A store that keeps its ID when it is restored must override
+   * this. Both arguments come from {@link #addFingerprint}. The result may be true if {@link
+   * #openReader} refuses {@code earlier} as discarded.
    */
   default boolean isContinuation(SourceWatermark earlier, SourceWatermark later) {
     return true;

@@ -1,0 +1,52 @@
+package io.tidemark.etcd;
+
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
+import io.grpc.Grpc;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import java.net.SocketAddress;
+import org.jspecify.annotations.Nullable;
+
+/** Counts how often a response arrives over another connection than the previous one. */
+final class ConnectionCounter implements ClientInterceptor {
+  /** Compared by identity: each connection has its own object, even if it reuses a port. */
+  private @Nullable SocketAddress localAddress;
+
+  private long connectionNumber;
+
+  synchronized long getConnectionNumber() {
+    return connectionNumber;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private synchronized void recordResponse(@Nullable SocketAddress address) {
+    if (address != localAddress) {
+      localAddress = address;
+      connectionNumber++;
+    }
+  }
+
+  @Override
+  public <Q, R> ClientCall<Q, R> interceptCall(
+      MethodDescriptor<Q, R> method, CallOptions options, Channel channel) {
+    return new SimpleForwardingClientCall<>(channel.newCall(method, options)) {
+      @Override
+      public void start(Listener<R> listener, Metadata requestHeaders) {
+        super.start(
+            new SimpleForwardingClientCallListener<>(listener) {
+              @Override
+              public void onHeaders(Metadata headers) {
+                recordResponse(getAttributes().get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR));
+                super.onHeaders(headers);
+              }
+            },
+            requestHeaders);
+      }
+    };
+  }
+}

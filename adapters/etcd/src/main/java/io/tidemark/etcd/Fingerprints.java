@@ -1,0 +1,119 @@
+package io.tidemark.etcd;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.UncheckedExecutionException;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.feed.HistoryUnavailableException;
+import io.tidemark.etcd.proto.Event;
+import io.tidemark.etcd.proto.Fingerprint;
+import io.tidemark.etcd.proto.KeyValue;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Hashes the events of a revision. One connection reaches one etcd process and therefore one
+ * history, so each revision is read once for each connection. Thread-safe.
+ */
+final class Fingerprints {
+  /** The revision of a new cluster, which has no events. */
+  private static final long INITIAL_REVISION = 1;
+
+  private static final int SCAN_PAGE_BYTES = 8 << 20;
+  private static final int MAX_CACHED_COUNT = 64;
+
+  private record CacheKey(long connectionNumber, long revision) {}
+
+  private final EtcdClient client;
+  private final LoadingCache<CacheKey, Fingerprint> cache =
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_CACHED_COUNT)
+          .build(CacheLoader.from(this::loadFingerprint));
+
+  Fingerprints(EtcdClient client) {
+    this.client = client;
+  }
+
+  /**
+   * Returns the fingerprint of {@code revision} in the history that answered the client last.
+   *
+   * @throws HistoryUnavailableException if a compaction has passed {@code revision}
+   */
+  Fingerprint getFingerprint(long revision) {
+    try {
+      return cache.getUnchecked(new CacheKey(client.getConnectionNumber(), revision));
+    } catch (UncheckedExecutionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  /** Compares the deletes only if both fingerprints were read before a compaction dropped them. */
+  static boolean areEqual(Fingerprint first, Fingerprint second) {
+    return first.getPutHash().equals(second.getPutHash())
+        && (!first.hasDeleteHash()
+            || !second.hasDeleteHash()
+            || first.getDeleteHash().equals(second.getDeleteHash()));
+  }
+
+  private Fingerprint loadFingerprint(CacheKey key) {
+    Fingerprint fingerprint;
+    try {
+      fingerprint = hashEvents(key.revision());
+    } catch (HistoryUnavailableException _) {
+      fingerprint = hashStoredPuts(key.revision());
+    }
+    if (client.getConnectionNumber() != key.connectionNumber()) {
+      throw new UnavailableException(
+          "the connection to etcd changed while revision %d was read".formatted(key.revision()));
+    }
+    return fingerprint;
+  }
+
+  private Fingerprint hashEvents(long number) {
+    var revision = new Revision(number, List.of());
+    if (number > INITIAL_REVISION) {
+      client.readHeader(number - 1);
+      try (var watch = new RevisionWatch(client, number - 1)) {
+        revision = watch.readRevision();
+      }
+      // Only a read after the events shows that no compaction has dropped a delete from them.
+      client.readHeader(number - 1);
+    }
+    return Fingerprint.newBuilder()
+        .setPutHash(hashPairs(revision.listPairs(Event.Type.PUT)))
+        .setDeleteHash(hashPairs(revision.listPairs(Event.Type.DELETE)))
+        .build();
+  }
+
+  /** A compaction at {@code revision} keeps its puts, but a watch cannot show that it has none. */
+  private Fingerprint hashStoredPuts(long revision) {
+    List<KeyValue> puts = new ArrayList<>();
+    List<KeyValue> page = client.scanPairs(revision, KeyRange.ALL, SCAN_PAGE_BYTES);
+    while (!page.isEmpty()) {
+      page.stream().filter(pair -> pair.getModRevision() == revision).forEach(puts::add);
+      var remaining =
+          new KeyRange(Key.of(page.getLast().getKey()).getSuccessor(), KeyRange.ALL.endKey());
+      page = client.scanPairs(revision, remaining, SCAN_PAGE_BYTES);
+    }
+    return Fingerprint.newBuilder().setPutHash(hashPairs(puts)).build();
+  }
+
+  private static ByteString hashPairs(List<KeyValue> pairs) {
+    Hasher hasher = Hashing.sha256().newHasher();
+    for (KeyValue pair :
+        pairs.stream().sorted(Comparator.comparing(it -> Key.of(it.getKey()))).toList()) {
+      hasher.putLong(pair.getCreateRevision()).putLong(pair.getVersion()).putLong(pair.getLease());
+      for (ByteString bytes : List.of(pair.getKey(), pair.getValue())) {
+        hasher.putLong(bytes.size()).putBytes(bytes.asReadOnlyByteBuffer());
+      }
+    }
+    return ByteString.copyFrom(hasher.hash().asBytes());
+  }
+}

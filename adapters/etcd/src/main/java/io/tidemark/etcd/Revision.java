@@ -1,0 +1,40 @@
+package io.tidemark.etcd;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.Key;
+import io.tidemark.api.source.SourceCommit;
+import io.tidemark.etcd.proto.Event;
+import io.tidemark.etcd.proto.KeyValue;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The events of one revision, in the order in which etcd applied them. */
+record Revision(long number, List<Event> events) {
+  List<KeyValue> listPairs(Event.Type type) {
+    return events.stream().filter(event -> event.getType() == type).map(Event::getKv).toList();
+  }
+
+  /** Returns the number of created keys minus the number of deleted keys. */
+  long computeKeyCountChange() {
+    return listPairs(Event.Type.PUT).stream().filter(pair -> pair.getVersion() == 1).count()
+        - listPairs(Event.Type.DELETE).size();
+  }
+
+  long computeSizeBytes() {
+    return events.stream().mapToLong(Event::getSerializedSize).sum();
+  }
+
+  SourceCommit toCommit() {
+    Map<Key, Optional<ByteString>> writes = new HashMap<>();
+    for (Event event : events) {
+      writes.put(
+          Key.of(event.getKv().getKey()),
+          event.getType() == Event.Type.DELETE
+              ? Optional.empty()
+              : Optional.of(event.getKv().getValue()));
+    }
+    return new SourceCommit(number, writes);
+  }
+}

@@ -1,0 +1,126 @@
+package io.tidemark.feedcontract;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.TaskName;
+import io.tidemark.api.feed.ChangeFeed;
+import io.tidemark.api.source.ChangeSource;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.metadata.timeline.Timeline;
+import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.sidecar.SourceFeed;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.apache.curator.test.InstanceSpec;
+import org.apache.curator.test.TestingServer;
+
+/** Runs a sidecar's feed and a metadata server in this process, on an adapter's store. */
+final class SidecarHarness implements StoreHarness, AutoCloseable {
+  private final ChangeSource source;
+  private final ToLongFunction<Map<Key, Optional<ByteString>>> committer;
+  private final TestingServer server;
+  private final MetadataClient metadata;
+  private final Timeline timeline;
+  private volatile SourceFeed feed;
+
+  /** {@code committer} commits one transaction, and returns its version. */
+  SidecarHarness(
+      Path directory, ChangeSource source, ToLongFunction<Map<Key, Optional<ByteString>>> committer)
+      throws Exception {
+    this.source = source;
+    this.committer = committer;
+    Map<String, Object> properties =
+        Map.of("clientPortAddress", "127.0.0.1", "admin.enableServer", "false");
+    server =
+        new TestingServer(
+            new InstanceSpec(
+                directory.toFile(), -1, -1, -1, false, -1, -1, -1, properties, "127.0.0.1"),
+            /* start= */ true);
+    metadata =
+        MetadataClient.connect(
+            ClusterConfig.create(
+                "contract", List.of(server.getConnectString()), List.of(), List.of()));
+    timeline = new Timeline(metadata, source);
+    timeline.advanceTimeline();
+    feed = new SourceFeed(metadata, source, "sidecar");
+  }
+
+  SourceFeed getFeed() {
+    return feed;
+  }
+
+  long readVersion(long timestamp) {
+    return timeline.readInterval(timestamp).getVersion(timestamp);
+  }
+
+  @Override
+  public List<GroupId> listGroups() {
+    return IntStream.rangeClosed(1, source.listPartitions().size()).mapToObj(GroupId::new).toList();
+  }
+
+  @Override
+  public List<ChangeFeed> listFeeds() {
+    return List.of(feed);
+  }
+
+  @Override
+  public Task registerTask() {
+    IncarnationId incarnation = IncarnationId.generate();
+    var spec =
+        new TaskSpec(
+            new TaskName(incarnation.value()),
+            incarnation,
+            "file:///unused",
+            timeline.beginSnapshot(),
+            KeyRanges.ALL,
+            TaskSpec.DEFAULT_FLUSH_INTERVAL,
+            /* retention= */ null,
+            /* keysetPath= */ null);
+    TaskRecord task =
+        TaskRegistry.of(metadata).registerTask(spec).findTask(incarnation).orElseThrow();
+    return new Task(incarnation, task.registryVersion(), spec.startTs());
+  }
+
+  /** A source shows only commits, so the store sees nothing until the transaction commits. */
+  @Override
+  public PreparedTransaction prepareTransaction(Map<Key, Optional<ByteString>> writes) {
+    return new PreparedTransaction() {
+      @Override
+      public long commitTransaction() {
+        long beforeTs = timeline.readClosedTs();
+        long version = committer.applyAsLong(writes);
+        timeline.advanceTimeline();
+        return timeline.findTimestamp(version, beforeTs);
+      }
+
+      @Override
+      public void abortTransaction() {}
+    };
+  }
+
+  /** Replaces the sidecar, which is the only change of topology that a source has. */
+  @Override
+  public void changeTopology(Key key, Random random) {
+    feed.close();
+    feed = new SourceFeed(metadata, source, "sidecar");
+  }
+
+  @Override
+  public void close() throws IOException {
+    feed.close();
+    metadata.close();
+    server.close();
+  }
+}
