@@ -46,9 +46,9 @@ public final class RpcServer implements AutoCloseable {
             ? InsecureServerCredentials.create()
             : TlsCredentials.forConfig(tls).createServerCredentials();
     var methods = new MethodRegistry(identity);
-    methods.addMethod(RunProbe.createMethod(identity), Role.READER, null);
+    methods.addMethod(RunProbe.METHOD.bindHandler(identity::getRun), Role.READER, null);
     methods.addMethod(PathProbe.createMethod(), Role.READER, null);
-    methods.addMethod(ClockProbe.createMethod(), Role.READER, null);
+    methods.addMethod(ClockProbe.METHOD.bindHandler(System::currentTimeMillis), Role.READER, null);
     Server server =
         NettyServerBuilder.forAddress(Addresses.resolveAddress(listenAddress), credentials)
             .channelType(NioServerSocketChannel.class)
