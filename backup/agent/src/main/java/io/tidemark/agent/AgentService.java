@@ -62,10 +62,7 @@ final class AgentService extends AgentGrpc.AgentImplBase {
     RpcErrors.respond(
         observer,
         () -> {
-          agentLookup
-              .apply(new IncarnationId(feedback.getIncarnation()))
-              .getFlushLoop()
-              .applyFeedback(feedback);
+          getAgent(feedback.getIncarnation()).getFlushLoop().applyFeedback(feedback);
           return AcknowledgeUploadsResponse.getDefaultInstance();
         });
   }
@@ -78,18 +75,13 @@ final class AgentService extends AgentGrpc.AgentImplBase {
         () ->
             RelaySegmentResponse.newBuilder()
                 .setObjectName(
-                    agentLookup
-                        .apply(new IncarnationId(request.getIncarnation()))
-                        .getCombiner()
-                        .storeSegment(request))
+                    getAgent(request.getIncarnation()).getCombiner().storeSegment(request))
                 .build());
   }
 
   @Override
   public void getStatus(SubscribeRequest request, StreamObserver<AgentStatusMessage> observer) {
-    RpcErrors.respond(
-        observer,
-        () -> agentLookup.apply(new IncarnationId(request.getIncarnation())).describeStatus());
+    RpcErrors.respond(observer, () -> getAgent(request.getIncarnation()).describeStatus());
   }
 
   @Override
@@ -97,10 +89,7 @@ final class AgentService extends AgentGrpc.AgentImplBase {
     RpcErrors.respond(
         observer,
         () -> {
-          agentLookup
-              .apply(new IncarnationId(request.getIncarnation()))
-              .getFlushLoop()
-              .requestFlush();
+          getAgent(request.getIncarnation()).getFlushLoop().requestFlush();
           return FlushNowResponse.getDefaultInstance();
         });
   }
@@ -158,5 +147,9 @@ final class AgentService extends AgentGrpc.AgentImplBase {
     } catch (RuntimeException e) {
       observer.onError(RpcErrors.toStatusException(e));
     }
+  }
+
+  private TaskAgent getAgent(String incarnation) {
+    return agentLookup.apply(new IncarnationId(incarnation));
   }
 }

@@ -80,9 +80,6 @@ final class InMemoryObjectStore implements ObjectStore {
     names.forEach(objects::remove);
   }
 
-  @Override
-  public void close() {}
-
   private synchronized WriteResult writeObject(
       String name, byte[] content, Optional<String> expectedEtag) {
     if (!getObject(name).map(StoredObject::etag).equals(expectedEtag)) {

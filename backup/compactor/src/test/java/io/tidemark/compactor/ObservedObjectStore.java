@@ -78,7 +78,4 @@ final class ObservedObjectStore implements ObjectStore {
   public void deleteObjects(Collection<String> names) {
     store.deleteObjects(names);
   }
-
-  @Override
-  public void close() {}
 }

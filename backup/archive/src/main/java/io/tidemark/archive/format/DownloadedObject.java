@@ -58,7 +58,4 @@ public final class DownloadedObject implements ReadOnlyObjectStore {
   public List<String> listDirectories(String directory) {
     throw new UnsupportedOperationException("a downloaded object has no directory");
   }
-
-  @Override
-  public void close() {}
 }

@@ -97,5 +97,5 @@ public interface ObjectStore extends AutoCloseable {
   }
 
   @Override
-  void close();
+  default void close() {}
 }

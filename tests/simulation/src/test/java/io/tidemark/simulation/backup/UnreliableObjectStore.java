@@ -75,7 +75,4 @@ record UnreliableObjectStore(Environment environment, StorageLocation location, 
   public void deleteObjects(Collection<String> names) {
     throw new UnsupportedOperationException();
   }
-
-  @Override
-  public void close() {}
 }

@@ -199,7 +199,4 @@ final class VirtualObjectStore implements ObjectStore {
       }
     }
   }
-
-  @Override
-  public void close() {}
 }
