@@ -79,14 +79,7 @@ public final class InMemoryFeed implements ChangeFeed {
       throw new UnavailableException("group " + group + " has no quorum");
     }
     return new Watermark(
-        group,
-        changelogs.get(group).size(),
-        ++lastTs,
-        0,
-        RegionSet.of(KeyRange.ALL),
-        List.of(),
-        List.of(),
-        List.of());
+        group, changelogs.get(group).size(), ++lastTs, 0, RegionSet.of(KeyRange.ALL));
   }
 
   /** Returns one record at a time. */

@@ -107,10 +107,7 @@ class CombinedLogTest extends MaintenanceFixture {
             0,
             closedTs,
             AgentWrittenBackup.START_TS,
-            group == 1 ? source.lowGroup.regions : RegionSet.EMPTY,
-            List.of(),
-            List.of(),
-            List.of());
+            group == 1 ? source.lowGroup.regions : RegionSet.EMPTY);
     return new FlushReport(
         source.layout.incarnation(), "node-0", 9, sequence, List.of(new StreamFlush(0, watermark)));
   }

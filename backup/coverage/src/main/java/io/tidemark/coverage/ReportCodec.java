@@ -100,7 +100,7 @@ public final class ReportCodec {
         }
       }
     }
-    return new Watermark(group, 0, 0, 0, RegionSet.EMPTY, List.of(), List.of(), List.of());
+    return new Watermark(group, 0, 0, 0, RegionSet.EMPTY);
   }
 
   private static StreamFlushMessage encodeStream(StreamFlush stream, Watermark base) {

@@ -75,10 +75,7 @@ class AdvancerTest {
 
   @Test
   void defersReportWhoseRetentionIsAboveTheFloor() {
-    advancer.mergeReport(
-        createReport(
-            new Watermark(
-                SOURCE, 0, 30, 6, RegionSet.of(KeyRange.ALL), List.of(), List.of(), List.of())));
+    advancer.mergeReport(createReport(new Watermark(SOURCE, 0, 30, 6, RegionSet.of(KeyRange.ALL))));
     assertThat(advancer.findMinimumTs()).isEmpty();
     advancer.raiseFloor(6);
     assertThat(advancer.findMinimumTs()).hasValue(30);

@@ -64,16 +64,7 @@ class RebuildTest {
 
   /** Returns a report whose closed timestamp is the number of its group. */
   private static FlushReport createReport(int group, Collection<KeyRange> regions) {
-    var watermark =
-        new Watermark(
-            new GroupId(group),
-            0,
-            group,
-            0,
-            RegionSet.copyOf(regions),
-            List.of(),
-            List.of(),
-            List.of());
+    var watermark = new Watermark(new GroupId(group), 0, group, 0, RegionSet.copyOf(regions));
     return new FlushReport(
         ReportGenerator.INCARNATION, "node", 1, 1, List.of(new StreamFlush(0, watermark)));
   }

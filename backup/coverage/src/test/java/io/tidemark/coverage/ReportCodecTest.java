@@ -57,8 +57,7 @@ class ReportCodecTest {
   }
 
   private static FlushReport createReport(long runId, long sequence, RegionSet regions) {
-    var watermark =
-        new Watermark(new GroupId(1), 0, sequence, 0, regions, List.of(), List.of(), List.of());
+    var watermark = new Watermark(new GroupId(1), 0, sequence, 0, regions);
     return new FlushReport(
         ReportGenerator.INCARNATION,
         "node",

@@ -97,10 +97,7 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
         page.getLastEntry().timestamp(),
         page.closedTs(),
         /* retentionTs= */ page.originTs(),
-        RegionSet.of(getRange(group)),
-        List.of(),
-        List.of(),
-        List.of());
+        RegionSet.of(getRange(group)));
   }
 
   @Override

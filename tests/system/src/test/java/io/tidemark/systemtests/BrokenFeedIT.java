@@ -90,14 +90,7 @@ class BrokenFeedIT {
     @Override
     public Watermark closeTimestamp(GroupId group) {
       return new Watermark(
-          group,
-          nextOffset.getAndIncrement(),
-          closedTs,
-          0,
-          RegionSet.of(KeyRange.ALL),
-          List.of(),
-          List.of(),
-          List.of());
+          group, nextOffset.getAndIncrement(), closedTs, 0, RegionSet.of(KeyRange.ALL));
     }
 
     @Override

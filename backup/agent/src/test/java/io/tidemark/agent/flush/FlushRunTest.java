@@ -159,9 +159,7 @@ class FlushRunTest {
   void writesFullReportOnceTheChainSpanHasPassed() {
     long laterTs =
         Timestamps.plus(sealFlush(GROUP).getFirst().closedTs(), BackupLayout.MAX_REPORT_CHAIN_SPAN);
-    run.beginFlush(
-        List.of(
-            new Watermark(GROUP, 0, laterTs, 0, RegionSet.EMPTY, List.of(), List.of(), List.of())));
+    run.beginFlush(List.of(new Watermark(GROUP, 0, laterTs, 0, RegionSet.EMPTY)));
     assertThat(run.sealSegment(feed::readChanges).footer().getReport().hasParentSequence())
         .isFalse();
   }

@@ -38,10 +38,7 @@ public final class SyntheticCoverage {
               /* offset= */ 0,
               /* closedTs= */ group + 1,
               /* retentionTs= */ 0,
-              RegionSet.copyOf(groupRegions),
-              List.of(),
-              List.of(),
-              List.of());
+              RegionSet.copyOf(groupRegions));
       reports.add(
           new FlushReport(
               INCARNATION,

@@ -114,10 +114,7 @@ public final class LogProof {
             interval.getLastOffset(),
             floorTs,
             floorTs,
-            RegionSet.EMPTY,
-            List.of(),
-            List.of(),
-            List.of());
+            RegionSet.EMPTY);
     mergeReport(
         new FlushReport(
             incarnation,

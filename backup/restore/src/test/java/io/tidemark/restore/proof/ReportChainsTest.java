@@ -126,9 +126,7 @@ class ReportChainsTest {
 
   private static FlushReport createReport(long runId, long sequence, long closedSecond) {
     long closedTs = Timestamps.fromInstant(Instant.ofEpochSecond(closedSecond));
-    var watermark =
-        new Watermark(
-            new GroupId(1), 0, closedTs, 0, RegionSet.EMPTY, List.of(), List.of(), List.of());
+    var watermark = new Watermark(new GroupId(1), 0, closedTs, 0, RegionSet.EMPTY);
     return new FlushReport(
         INCARNATION, "node-1", runId, sequence, List.of(new StreamFlush(0, watermark)));
   }

@@ -67,6 +67,11 @@ public record Watermark(
         Lineage.UNTRACKED);
   }
 
+  /** Creates such a watermark of regions that have no locks and have never moved. */
+  public Watermark(GroupId group, long offset, long closedTs, long retentionTs, RegionSet regions) {
+    this(group, offset, closedTs, retentionTs, regions, List.of(), List.of(), List.of());
+  }
+
   /** Returns the lowest timestamp of any installed region. */
   public long getLowestTs() {
     return findLowestTs(_ -> true);

@@ -94,14 +94,7 @@ public final class SyntheticBackupWriter {
     long firstOffset = parent == null ? 0 : getOffsets(parent).last();
     var watermark =
         new Watermark(
-            group,
-            firstOffset + sorted.size(),
-            closedTs,
-            startTs,
-            regionsByGroup.get(groupIndex),
-            List.of(),
-            List.of(),
-            List.of());
+            group, firstOffset + sorted.size(), closedTs, startTs, regionsByGroup.get(groupIndex));
     var report =
         new FlushReport(
             layout.incarnation(),
