@@ -94,7 +94,7 @@ public final class MetadataClient implements AutoCloseable {
               (failure, _) ->
                   failure instanceof UnavailableException
                       && !Thread.currentThread().isInterrupted())
-          .runWithRetries(() -> checkIdentity(claimIdentity(identity, clusterId), clusterId));
+          .runWithRetries(() -> checkIdentity(recordIdentity(identity, clusterId), clusterId));
       session.requireIdentity(
           IDENTITY_PATH, ClusterIdentity.class, actual -> checkIdentity(actual, clusterId));
       return new MetadataClient(session, clusterId, identity);
@@ -226,7 +226,7 @@ public final class MetadataClient implements AutoCloseable {
     session.close();
   }
 
-  private static ClusterIdentity claimIdentity(
+  private static ClusterIdentity recordIdentity(
       Document<ClusterIdentity> identity, String clusterId) {
     return identity.updateValue(
         current ->

@@ -65,7 +65,7 @@ final class IncomingRequests implements RequestHandler {
   private PeerResponse createRefusal(Message request) {
     if (request instanceof RequestVoteRequest) {
       var refusal =
-          RequestVoteResponse.newBuilder().setTerm(gate.getSurveyedTerm()).setGranted(false);
+          RequestVoteResponse.newBuilder().setTerm(gate.getPolledTerm()).setGranted(false);
       return new PeerResponse(refusal.build(), findAppliedIndex(), false);
     }
     return PeerResponse.ofError(RaftError.EBUSY, "the replica is rejoining");
@@ -76,7 +76,7 @@ final class IncomingRequests implements RequestHandler {
       case GetMemberStateRequest _ -> true;
       case RequestVoteRequest vote -> gate.allowsVote(vote);
       case TimeoutNowRequest _ -> gate.hasRejoined();
-      default -> gate.hasSurveyed();
+      default -> gate.hasPolled();
     };
   }
 

@@ -65,7 +65,7 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
   /** The term in which the node stopped. Empty while it runs, and if it had failed. */
   private volatile OptionalLong finalTerm = OptionalLong.empty();
 
-  private volatile boolean hasRebuildClaim;
+  private volatile boolean hasRebuildReservation;
 
   RaftNode(
       HostContext host,
@@ -247,8 +247,8 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
   }
 
   /** Sets the claim that later calls of {@link #getMemberState} report. */
-  void setRebuildClaim(boolean hasRebuildClaim) {
-    this.hasRebuildClaim = hasRebuildClaim;
+  void setRebuildReservation(boolean hasRebuildReservation) {
+    this.hasRebuildReservation = hasRebuildReservation;
   }
 
   boolean isVoter() {
@@ -291,11 +291,11 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
       LogId lastLogId = isLeading ? new LogId(getLastLogIndex(), term) : getLastStoredLogId();
       return describeLog(term, lastLogId)
           .setIsLeader(isLeading)
-          .setHasSurveyed(gate.hasSurveyed())
+          .setHasPolled(gate.hasPolled())
           .setHasRejoined(gate.hasRejoined())
           .setHasLostEntries(gate.hasLostEntries(lastLogId.getIndex()))
           .setRecordedIndex(gate.getRecordedIndex())
-          .setHasRebuildClaim(hasRebuildClaim)
+          .setHasRebuildReservation(hasRebuildReservation)
           .build();
     } finally {
       readLock.unlock();

@@ -49,7 +49,7 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   private final PeerCaller caller;
   private final TrialElection trialElection;
   private final LossOverride lossOverride;
-  private final Thread surveyThread;
+  private final Thread pollThread;
   private final RequestTracker requests;
 
   /** The last term that a forced election ended. A stalled Raft node learns of that late. */
@@ -89,23 +89,23 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
             group, host.streams(), gate, followers, host.config().electionTimeout());
     trialElection = new TrialElection(host, node, caller, directory);
     lossOverride = new LossOverride(group, node, gate, caller, host.config().electionTimeout());
-    var survey =
+    var poll =
         new RejoinPoller(
             group, members, node, gate, records, caller, host.config().electionTimeout());
-    surveyThread = Thread.ofVirtual().name("rejoin-" + group).unstarted(() -> runSurvey(survey));
+    pollThread = Thread.ofVirtual().name("rejoin-" + group).unstarted(() -> runPoll(poll));
   }
 
   /** Recovers from disk, and returns the handler for requests from peers. */
   RequestHandler startReplica() throws IOException {
     node.startNode(members, driver, caller);
     onGroupChanged();
-    surveyThread.start();
+    pollThread.start();
     return new IncomingRequests(
         node, gate, trialElection, driver::getAppliedIndex, host.executor());
   }
 
-  void setRebuildClaim(boolean hasRebuildClaim) {
-    node.setRebuildClaim(hasRebuildClaim);
+  void setRebuildReservation(boolean hasRebuildReservation) {
+    node.setRebuildReservation(hasRebuildReservation);
   }
 
   @Override
@@ -272,7 +272,7 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
     return caller
         .callPeer(
             member, GetMemberStateRequest.getDefaultInstance(), host.config().electionTimeout())
-        .handle((response, _) -> response instanceof MemberState state && state.getHasSurveyed());
+        .handle((response, _) -> response instanceof MemberState state && state.getHasPolled());
   }
 
   @Override
@@ -340,8 +340,8 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
       return;
     }
     isClosed = true;
-    surveyThread.interrupt();
-    joinUninterruptibly(surveyThread);
+    pollThread.interrupt();
+    joinUninterruptibly(pollThread);
     requests.closeRequests(node::stopNode);
     closeListener.run();
   }
@@ -360,9 +360,9 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
         });
   }
 
-  private static void runSurvey(RejoinPoller survey) {
+  private static void runPoll(RejoinPoller poll) {
     RaftMetrics.REJOINING_REPLICAS.inc();
-    survey.run();
+    poll.run();
     RaftMetrics.REJOINING_REPLICAS.dec();
   }
 

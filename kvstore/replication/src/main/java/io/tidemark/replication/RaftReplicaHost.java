@@ -120,13 +120,14 @@ public final class RaftReplicaHost implements ReplicaHost {
   }
 
   @Override
-  public boolean tryClaimRebuild(
+  public boolean tryReserveRebuild(
       GroupId group, List<String> members, long recordedIndex, int minVoterCount) {
-    // A stopped replica needs no claim, because it does not answer.
+    // A stopped replica needs no reservation, because it does not answer.
     Optional<RaftReplica<?>> replica = Optional.ofNullable(replicas.get(group));
-    return RebuildPrecondition.tryClaimRebuild(
+    return RebuildPrecondition.tryReserveRebuild(
         () -> RebuildPrecondition.askMembers(context, group, members),
-        hasClaim -> replica.ifPresent(running -> running.setRebuildClaim(hasClaim)),
+        hasReservation ->
+            replica.ifPresent(running -> running.setRebuildReservation(hasReservation)),
         recordedIndex,
         minVoterCount);
   }

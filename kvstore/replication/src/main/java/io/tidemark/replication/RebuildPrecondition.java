@@ -33,44 +33,46 @@ record RebuildPrecondition(String localNode, Map<String, MemberState> answers) {
   }
 
   /**
-   * Returns whether the local replica may give up its files. It announces a claim before the survey
-   * that decides, so of two concurrent claimants at least one sees the other. The one with the
-   * greater name then withdraws its claim, and the other keeps it and succeeds in a later call.
+   * Returns whether the local replica may give up its files. It announces a reservation before the
+   * poll that decides, so of two concurrent contenders at least one sees the other. The one with
+   * the greater name then withdraws its reservation, and the other keeps it and succeeds in a later
+   * call.
    *
-   * @param surveyor asks the other members anew at each call
-   * @param claimSetter sets the claim that the local replica reports to the other members
+   * @param poller asks the other members anew at each call
+   * @param reservationSetter sets the reservation that the local replica reports to the other
+   *     members
    */
-  static boolean tryClaimRebuild(
-      Supplier<RebuildPrecondition> surveyor,
-      Consumer<Boolean> claimSetter,
+  static boolean tryReserveRebuild(
+      Supplier<RebuildPrecondition> poller,
+      Consumer<Boolean> reservationSetter,
       long recordedIndex,
       int minVoterCount) {
-    boolean hasClaim = surveyor.get().canClaim(recordedIndex, minVoterCount);
-    claimSetter.accept(hasClaim);
-    if (!hasClaim) {
+    boolean hasReservation = poller.get().canReserve(recordedIndex, minVoterCount);
+    reservationSetter.accept(hasReservation);
+    if (!hasReservation) {
       return false;
     }
-    RebuildPrecondition survey = surveyor.get();
-    claimSetter.accept(survey.canClaim(recordedIndex, minVoterCount));
-    return survey.canRebuild(recordedIndex, minVoterCount);
+    RebuildPrecondition poll = poller.get();
+    reservationSetter.accept(poll.canReserve(recordedIndex, minVoterCount));
+    return poll.canRebuild(recordedIndex, minVoterCount);
   }
 
   /**
    * Returns whether there are at least {@code minVoterCount} other voters, each has all that it
-   * acknowledged, one has entry {@code recordedIndex}, and no member has a claim. An empty replica
-   * needs the same answers to rejoin.
+   * acknowledged, one has entry {@code recordedIndex}, and no member has a reservation. An empty
+   * replica needs the same answers to rejoin.
    */
   boolean canRebuild(long recordedIndex, int minVoterCount) {
-    return hasIntactVoters(recordedIndex, minVoterCount) && streamClaimants().findAny().isEmpty();
+    return hasIntactVoters(recordedIndex, minVoterCount) && streamContenders().findAny().isEmpty();
   }
 
-  private boolean canClaim(long recordedIndex, int minVoterCount) {
+  private boolean canReserve(long recordedIndex, int minVoterCount) {
     return hasIntactVoters(recordedIndex, minVoterCount)
-        && streamClaimants().allMatch(node -> node.compareTo(localNode) > 0);
+        && streamContenders().allMatch(node -> node.compareTo(localNode) > 0);
   }
 
-  private Stream<String> streamClaimants() {
-    return Maps.filterValues(answers, MemberState::getHasRebuildClaim).keySet().stream();
+  private Stream<String> streamContenders() {
+    return Maps.filterValues(answers, MemberState::getHasRebuildReservation).keySet().stream();
   }
 
   private boolean hasIntactVoters(long recordedIndex, int minVoterCount) {

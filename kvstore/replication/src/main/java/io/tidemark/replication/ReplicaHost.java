@@ -42,12 +42,12 @@ public interface ReplicaHost extends AutoCloseable {
    * Asks {@code members} whether they can rebuild this node's replica of {@code group} from an
    * empty directory. At most one replica of a group succeeds until it has been rebuilt, and the
    * caller must then stop it and set it aside. After a failure the caller must call again, because
-   * the claim may remain. It blocks for up to two election timeouts.
+   * the reservation may remain. It blocks for up to two election timeouts.
    *
    * @param recordedIndex a committed entry that this replica has stored, or 0
    * @param minVoterCount the number of other voters that the group must have
    */
-  boolean tryClaimRebuild(
+  boolean tryReserveRebuild(
       GroupId group, List<String> members, long recordedIndex, int minVoterCount);
 
   /**

@@ -73,7 +73,7 @@ final class TrialElection {
               .thenAccept(
                   response -> {
                     if (response instanceof MemberState voter
-                        && voter.getHasSurveyed()
+                        && voter.getHasPolled()
                         && voteCount.incrementAndGet() > members.size() / 2) {
                       result.complete(true);
                     }

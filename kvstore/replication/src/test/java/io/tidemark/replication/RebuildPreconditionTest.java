@@ -53,23 +53,23 @@ class RebuildPreconditionTest {
     assertThat(canRebuild(Map.of("b", older, "c", older))).isFalse();
   }
 
-  /** Runs each pair of calls in a seeded random interleaving of their surveys and claims. */
+  /** Runs each pair of calls in a seeded random interleaving of their polls and reservations. */
   @Test
-  void admitsExactlyOneOfTwoConcurrentClaimants() {
+  void admitsExactlyOneOfTwoConcurrentContenders() {
     for (int seed = 0; seed < 200; seed++) {
       var random = new Random(seed);
-      Map<String, Boolean> claims = new ConcurrentHashMap<>();
+      Map<String, Boolean> reservations = new ConcurrentHashMap<>();
       Set<String> winners = ConcurrentHashMap.newKeySet();
       for (int round = 0; round < 2 && winners.isEmpty(); round++) {
-        List<Claimant> claimants =
+        List<Contender> contenders =
             new ArrayList<>(
                 List.of(
-                    new Claimant("a", "b", claims, winners),
-                    new Claimant("b", "a", claims, winners)));
-        while (!claimants.isEmpty()) {
-          Claimant claimant = claimants.get(random.nextInt(claimants.size()));
-          if (!claimant.runStep()) {
-            claimants.remove(claimant);
+                    new Contender("a", "b", reservations, winners),
+                    new Contender("b", "a", reservations, winners)));
+        while (!contenders.isEmpty()) {
+          Contender contender = contenders.get(random.nextInt(contenders.size()));
+          if (!contender.runStep()) {
+            contenders.remove(contender);
           }
         }
       }
@@ -77,29 +77,35 @@ class RebuildPreconditionTest {
     }
   }
 
-  /** One call of {@code tryClaimRebuild} that blocks before each survey and change of its claim. */
-  private static final class Claimant {
+  /**
+   * One call of {@code tryReserveRebuild} that blocks before each poll and change of its
+   * reservation.
+   */
+  private static final class Contender {
     private final Semaphore stepPermits = new Semaphore(0);
     private final Semaphore finishedSteps = new Semaphore(0);
     private volatile boolean isRunning = true;
 
-    Claimant(String node, String peer, Map<String, Boolean> claims, Set<String> winners) {
-      Supplier<RebuildPrecondition> surveyor =
+    Contender(String node, String peer, Map<String, Boolean> reservations, Set<String> winners) {
+      Supplier<RebuildPrecondition> poller =
           () -> {
             awaitPermit();
             MemberState peerState =
-                INTACT.toBuilder().setHasRebuildClaim(claims.getOrDefault(peer, false)).build();
+                INTACT.toBuilder()
+                    .setHasRebuildReservation(reservations.getOrDefault(peer, false))
+                    .build();
             return new RebuildPrecondition(node, Map.of(peer, peerState, "c", INTACT));
           };
-      Consumer<Boolean> claimSetter =
-          hasClaim -> {
+      Consumer<Boolean> reservationSetter =
+          hasReservation -> {
             awaitPermit();
-            claims.put(node, hasClaim);
+            reservations.put(node, hasReservation);
           };
       Thread.startVirtualThread(
           () -> {
             try {
-              if (RebuildPrecondition.tryClaimRebuild(surveyor, claimSetter, RECORDED_INDEX, 2)) {
+              if (RebuildPrecondition.tryReserveRebuild(
+                  poller, reservationSetter, RECORDED_INDEX, 2)) {
                 winners.add(node);
               }
             } finally {

@@ -160,7 +160,7 @@ final class TaskDriver implements AutoCloseable {
     if (hasUnconfirmedLifecycle) {
       duties.add(OwnerDuties.nameLifecycleDuty(spec));
     }
-    if (task.intent() == TaskIntent.RUN && subscriptions.areAllNodesSilent()) {
+    if (task.intent() == TaskIntent.RUN && subscriptions.areAllNodesUnresponsive()) {
       duties.add(OwnerDuties.REPORT_DUTY);
     }
     return duties.build();

@@ -80,13 +80,13 @@ public final class SubscriptionSet implements AutoCloseable {
     return conditions;
   }
 
-  public synchronized boolean areAllNodesSilent() {
+  public synchronized boolean areAllNodesUnresponsive() {
     return !subscriptions.isEmpty()
         && subscriptions.values().stream().allMatch(NodeSubscription::isUnresponsive);
   }
 
   /** Returns the nodes that have sent no recent update from any of their addresses. */
-  private synchronized Set<String> listSilentNodes() {
+  private synchronized Set<String> listUnresponsiveNodes() {
     Map<String, Boolean> isUnresponsiveByName = HashMap.newHashMap(subscriptions.size());
     subscriptions.forEach(
         (node, subscription) ->
@@ -101,7 +101,7 @@ public final class SubscriptionSet implements AutoCloseable {
     Set<String> leaders =
         Maps.filterValues(getConditions(), condition -> condition.status().getStreamsCount() > 0)
             .keySet();
-    return Sets.difference(leaders, listSilentNodes()).immutableCopy();
+    return Sets.difference(leaders, listUnresponsiveNodes()).immutableCopy();
   }
 
   /** Cancels every subscription, and discards the pending reports. */

@@ -127,7 +127,7 @@ public final class BatchRestore {
    * Runs in parallel. A backup that cannot be proven has no page, and leaves the target as it is.
    */
   private WrittenPage writePage(RecoveryPoint point, List<Change> changes, Key resumeKey) {
-    claimTarget(point);
+    createProgress(point);
     List<Row> rows =
         changes.stream()
             .map(change -> new Row(change.key(), requireNonNull(change.value())))
@@ -157,7 +157,7 @@ public final class BatchRestore {
     }
   }
 
-  private synchronized void claimTarget(RecoveryPoint point) {
+  private synchronized void createProgress(RecoveryPoint point) {
     if (progress.isEmpty()) {
       replaceProgress(Optional.of(BatchProgress.createInitial(point)));
     }

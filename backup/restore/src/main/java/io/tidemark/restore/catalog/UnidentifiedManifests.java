@@ -14,22 +14,22 @@ import java.util.stream.Stream;
 
 /**
  * Checks the manifest of a rolling snapshot whose window entry has no file ID. Release 0.4.0 wrote
- * such entries, and stored the parts of a snapshot in the same form as its manifest. A part claims
- * fewer ranges than the task has, so any other object that shows more ranges exposes it.
+ * such entries, and stored the parts of a snapshot in the same form as its manifest. A part
+ * declares fewer ranges than the task has, so any other object that shows more ranges exposes it.
  */
 final class UnidentifiedManifests {
   private UnidentifiedManifests() {}
 
   static void checkRanges(Backup backup, SnapshotEntry entry, StoredManifest manifest) {
-    KeyRanges claimed = manifest.getTaskRanges();
-    if (claimed.equals(KeyRanges.ALL)) {
+    KeyRanges declared = manifest.getTaskRanges();
+    if (declared.equals(KeyRanges.ALL)) {
       return;
     }
     SnapshotEntry oldest = backup.window().getSnapshots(0);
     if (oldest.getSnapshotTs() < entry.getSnapshotTs()) {
       checkEnclosed(
           entry,
-          claimed,
+          declared,
           oldest.getManifestName(),
           () -> backup.readSnapshotManifest(oldest).getTaskRanges());
     }
@@ -44,7 +44,7 @@ final class UnidentifiedManifests {
           .forEach(
               file ->
                   checkEnclosed(
-                      entry, claimed, file.name(), () -> readCoveredRanges(backup, file)));
+                      entry, declared, file.name(), () -> readCoveredRanges(backup, file)));
     }
   }
 
@@ -58,10 +58,10 @@ final class UnidentifiedManifests {
   }
 
   private static void checkEnclosed(
-      SnapshotEntry entry, KeyRanges claimed, String otherName, Supplier<KeyRanges> otherRanges) {
+      SnapshotEntry entry, KeyRanges declared, String otherName, Supplier<KeyRanges> otherRanges) {
     KeyRanges omitted;
     try {
-      omitted = otherRanges.get().subtract(claimed);
+      omitted = otherRanges.get().subtract(declared);
     } catch (DamagedObjectException _) {
       return; // A damaged or deleted object is no evidence.
     }

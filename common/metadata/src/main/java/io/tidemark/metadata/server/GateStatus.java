@@ -5,9 +5,10 @@ import java.util.List;
 /**
  * Whether a metadata server takes part in its ensemble, and otherwise what it waits for.
  *
- * @param silentServers while it does not vote, the peers that did not answer its last survey
+ * @param unresponsiveServers while it does not vote, the peers that did not answer its last poll
  */
-public record GateStatus(int serverId, State state, List<Integer> silentServers, String detail) {
+public record GateStatus(
+    int serverId, State state, List<Integer> unresponsiveServers, String detail) {
   /** The stages of a start. */
   public enum State {
     /** It does not vote, and joins only a leader that the others have elected. */

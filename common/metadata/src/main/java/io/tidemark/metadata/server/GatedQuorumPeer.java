@@ -98,7 +98,7 @@ final class GatedQuorumPeer extends QuorumPeer {
       @Override
       public void toSend(Long peerId, ByteBuffer notification) {
         if (getPeerState() != ServerState.LOOKING) {
-          // This reply lets the peer join the leader, even if its survey did not arrive.
+          // This reply lets the peer join the leader, even if its poll did not arrive.
           gate.voidRecord(peerId.intValue());
         }
         super.toSend(peerId, notification);

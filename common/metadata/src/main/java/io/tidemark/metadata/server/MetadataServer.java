@@ -28,7 +28,7 @@ import org.apache.zookeeper.util.ServiceUtils;
  * settings in system properties, so a JVM can run only one.
  */
 public final class MetadataServer extends QuorumPeerMain {
-  private static final Duration SURVEY_INTERVAL = Duration.ofMillis(200);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
   private final QuorumPeerConfig config = new QuorumPeerConfig();
   private final ServerDisk disk;
@@ -71,9 +71,9 @@ public final class MetadataServer extends QuorumPeerMain {
             config.getSnapRetainCount(),
             config.getPurgeInterval());
     // The shutdown record is consumed before an election message can void it.
-    gate.surveyPeers();
+    gate.pollPeers();
     cleanup.start();
-    try (var _ = PeriodicTask.start("metadata-survey", SURVEY_INTERVAL, gate::surveyPeers)) {
+    try (var _ = PeriodicTask.start("metadata-poll", POLL_INTERVAL, gate::pollPeers)) {
       runFromConfig(config);
     } finally {
       cleanup.shutdown();

@@ -14,17 +14,17 @@ final class PeerMessages {
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
   @JsonSubTypes({
-    @JsonSubTypes.Type(value = Survey.class, name = "survey"),
+    @JsonSubTypes.Type(value = PollRequest.class, name = "poll"),
     @JsonSubTypes.Type(value = StoreRecord.class, name = "store_record"),
     @JsonSubTypes.Type(value = GetStatus.class, name = "get_status"),
     @JsonSubTypes.Type(value = OverrideGate.class, name = "override")
   })
   sealed interface Request {}
 
-  /** Consumes the sender's shutdown record, and is answered by a {@link SurveyAnswer}. */
-  record Survey(int senderId, UUID runId) implements Request {}
+  /** Consumes the sender's shutdown record, and is answered by a {@link PollResponse}. */
+  record PollRequest(int senderId, UUID runId) implements Request {}
 
-  /** Has an effect only while {@code version} is that of the latest {@link SurveyAnswer}. */
+  /** Has an effect only while {@code version} is that of the latest {@link PollResponse}. */
   record StoreRecord(int senderId, UUID version, VoterState disk) implements Request {}
 
   record GetStatus() implements Request {}
@@ -32,10 +32,10 @@ final class PeerMessages {
   record OverrideGate() implements Request {}
 
   /**
-   * The answer to a {@link Survey}.
+   * The answer to a {@link PollRequest}.
    *
    * @param electingState the peer's state, or null while it leads or follows
    */
-  record SurveyAnswer(
+  record PollResponse(
       @Nullable VoterState electingState, @Nullable VoterState shutdownRecord, UUID version) {}
 }

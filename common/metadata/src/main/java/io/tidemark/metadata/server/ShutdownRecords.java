@@ -1,8 +1,8 @@
 package io.tidemark.metadata.server;
 
+import io.tidemark.metadata.server.PeerMessages.PollRequest;
+import io.tidemark.metadata.server.PeerMessages.PollResponse;
 import io.tidemark.metadata.server.PeerMessages.StoreRecord;
-import io.tidemark.metadata.server.PeerMessages.Survey;
-import io.tidemark.metadata.server.PeerMessages.SurveyAnswer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -18,16 +18,16 @@ final class ShutdownRecords {
   private final Map<Integer, Entry> entriesByPeer = new HashMap<>();
 
   /** Returns the record to the first run that asks, and again to that run only. */
-  synchronized SurveyAnswer answerSurvey(Survey survey, @Nullable VoterState electingState) {
-    Entry entry = entriesByPeer.get(survey.senderId());
+  synchronized PollResponse answerPoll(PollRequest poll, @Nullable VoterState electingState) {
+    Entry entry = entriesByPeer.get(poll.senderId());
     VoterState disk =
         entry != null
-                && (entry.consumerRunId() == null || entry.consumerRunId().equals(survey.runId()))
+                && (entry.consumerRunId() == null || entry.consumerRunId().equals(poll.runId()))
             ? entry.disk()
             : null;
     UUID version = UUID.randomUUID();
-    entriesByPeer.put(survey.senderId(), new Entry(version, disk, survey.runId()));
-    return new SurveyAnswer(electingState, disk, version);
+    entriesByPeer.put(poll.senderId(), new Entry(version, disk, poll.runId()));
+    return new PollResponse(electingState, disk, version);
   }
 
   /** Returns false for a request that was delayed beyond the peer's next start. */

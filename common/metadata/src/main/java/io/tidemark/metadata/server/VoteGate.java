@@ -4,10 +4,10 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.metadata.server.GateStatus.State;
 import io.tidemark.metadata.server.PeerMessages.GetStatus;
 import io.tidemark.metadata.server.PeerMessages.OverrideGate;
+import io.tidemark.metadata.server.PeerMessages.PollRequest;
+import io.tidemark.metadata.server.PeerMessages.PollResponse;
 import io.tidemark.metadata.server.PeerMessages.Request;
 import io.tidemark.metadata.server.PeerMessages.StoreRecord;
-import io.tidemark.metadata.server.PeerMessages.Survey;
-import io.tidemark.metadata.server.PeerMessages.SurveyAnswer;
 import io.tidemark.runtime.concurrent.ConcurrentCalls;
 import java.net.Socket;
 import java.util.List;
@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Surveys the peers until {@link VoteRule} lets this server vote, and answers their surveys.
+ * Polls the peers until {@link VoteRule} lets this server vote, and answers their polls.
  * Thread-safe.
  */
 final class VoteGate {
@@ -40,7 +40,7 @@ final class VoteGate {
   private boolean hasRejoined;
   private boolean isOverridden;
   private @Nullable VoterState floor;
-  private Map<Integer, SurveyAnswer> answersByPeer = Map.of();
+  private Map<Integer, PollResponse> answersByPeer = Map.of();
   private String loggedDetail = "";
 
   VoteGate(Ensemble ensemble, ElectionPort port, VoterState disk, BooleanSupplier isServing) {
@@ -60,7 +60,7 @@ final class VoteGate {
     return hasRejoined ? Optional.of(VoterState.EMPTY) : Optional.ofNullable(floor);
   }
 
-  /** The peer that held the floor's position may be gone, so the next survey decides again. */
+  /** The peer that held the floor's position may be gone, so the next poll decides again. */
   synchronized void discardFloor() {
     floor = null;
   }
@@ -92,7 +92,7 @@ final class VoteGate {
   }
 
   /** Asks every peer once, unless this server has rejoined. */
-  void surveyPeers() {
+  void pollPeers() {
     if (!hasRejoined() && applyAnswers(collectAnswers(runId))) {
       floorListener.run();
     }
@@ -104,11 +104,11 @@ final class VoteGate {
    * may still have arrived, and is therefore not sent to another peer.
    */
   void writeShutdownRecord(VoterState finalDisk) {
-    List<Map.Entry<Integer, SurveyAnswer>> holders =
+    List<Map.Entry<Integer, PollResponse>> holders =
         collectAnswers(UUID.randomUUID()).entrySet().stream()
             .limit(rule.getQuorumPeerCount())
             .toList();
-    for (Map.Entry<Integer, SurveyAnswer> holder : holders) {
+    for (Map.Entry<Integer, PollResponse> holder : holders) {
       var request = new StoreRecord(ensemble.localId(), holder.getValue().version(), finalDisk);
       if (callPeer(holder.getKey(), request, Boolean.class).orElse(false)) {
         logger.info("Metadata server {} holds the shutdown record", holder.getKey());
@@ -131,25 +131,25 @@ final class VoteGate {
           List.of(),
           "it votes, and needs the votes of %d more servers".formatted(rule.getQuorumPeerCount()));
     }
-    List<Integer> silentServers =
+    List<Integer> unresponsiveServers =
         ensemble.listPeerIds().stream().filter(peer -> !answersByPeer.containsKey(peer)).toList();
     String detail =
         disk.position().hasData()
             ? "it cannot verify its disk until %d other servers answer"
-                .formatted(rule.getSurveyPeerCount())
+                .formatted(rule.getPollPeerCount())
             : "its disk is empty, so it waits until the other servers elect a leader";
     return new GateStatus(
         id,
         State.WAITING,
-        silentServers,
-        silentServers.isEmpty()
+        unresponsiveServers,
+        unresponsiveServers.isEmpty()
             ? detail
-            : "%s; servers %s do not answer".formatted(detail, silentServers));
+            : "%s; servers %s do not answer".formatted(detail, unresponsiveServers));
   }
 
   private Object handleRequest(Request request) {
     return switch (request) {
-      case Survey survey -> records.answerSurvey(survey, getElectingState());
+      case PollRequest poll -> records.answerPoll(poll, getElectingState());
       case StoreRecord store -> records.storeRecord(store);
       case GetStatus _ -> getStatus();
       case OverrideGate _ -> {
@@ -166,7 +166,7 @@ final class VoteGate {
   }
 
   /** Returns whether the floor has changed. */
-  private synchronized boolean applyAnswers(Map<Integer, SurveyAnswer> answers) {
+  private synchronized boolean applyAnswers(Map<Integer, PollResponse> answers) {
     answersByPeer = answers;
     Optional<VoterState> newFloor = rule.findFloor(disk, answers.values());
     if (isOverridden && floor == null) {
@@ -184,7 +184,7 @@ final class VoteGate {
     return hasChanged;
   }
 
-  private synchronized boolean applyOverride(Map<Integer, SurveyAnswer> answers) {
+  private synchronized boolean applyOverride(Map<Integer, PollResponse> answers) {
     if (findFloor().isPresent()) {
       return false;
     }
@@ -194,14 +194,14 @@ final class VoteGate {
     return floor != null;
   }
 
-  private Map<Integer, SurveyAnswer> collectAnswers(UUID surveyRunId) {
-    var survey = new Survey(ensemble.localId(), surveyRunId);
-    Map<Integer, SurveyAnswer> answers = new ConcurrentHashMap<>();
+  private Map<Integer, PollResponse> collectAnswers(UUID pollRunId) {
+    var poll = new PollRequest(ensemble.localId(), pollRunId);
+    Map<Integer, PollResponse> answers = new ConcurrentHashMap<>();
     ConcurrentCalls.runAll(
         ensemble.listPeerIds(),
         ensemble.peersById().size(),
         peer ->
-            callPeer(peer, survey, SurveyAnswer.class)
+            callPeer(peer, poll, PollResponse.class)
                 .ifPresent(answer -> answers.put(peer, answer)));
     return answers;
   }

@@ -1,6 +1,6 @@
 package io.tidemark.metadata.server;
 
-import io.tidemark.metadata.server.PeerMessages.SurveyAnswer;
+import io.tidemark.metadata.server.PeerMessages.PollResponse;
 import io.tidemark.metadata.zookeeper.MetadataGeneration;
 import java.util.Collection;
 import java.util.List;
@@ -22,11 +22,11 @@ record VoteRule(int serverCount) {
   }
 
   /** Returns how many peers include one from every quorum that this server was part of. */
-  int getSurveyPeerCount() {
+  int getPollPeerCount() {
     return Math.min(serverCount - 1, serverCount - getQuorumPeerCount());
   }
 
-  Optional<VoterState> findFloor(VoterState disk, Collection<SurveyAnswer> answers) {
+  Optional<VoterState> findFloor(VoterState disk, Collection<PollResponse> answers) {
     if (!disk.position().hasData()) {
       return Optional.empty();
     }
@@ -34,17 +34,17 @@ record VoteRule(int serverCount) {
         answers.stream().filter(answer -> disk.equals(answer.shutdownRecord())).count();
     return recordCount >= getQuorumPeerCount()
         ? Optional.of(disk)
-        : mergeElectingPeers(disk, answers, getSurveyPeerCount());
+        : mergeElectingPeers(disk, answers, getPollPeerCount());
   }
 
   /** Returns the newest data of a quorum, which may lack acknowledged writes. */
-  Optional<VoterState> findQuorumFloor(VoterState disk, Collection<SurveyAnswer> answers) {
+  Optional<VoterState> findQuorumFloor(VoterState disk, Collection<PollResponse> answers) {
     return mergeElectingPeers(disk, answers, getQuorumPeerCount())
         .filter(floor -> floor.position().hasData());
   }
 
   /** Returns the floor of an override, which starts a new generation. */
-  Optional<VoterState> findOverrideFloor(VoterState disk, Collection<SurveyAnswer> answers) {
+  Optional<VoterState> findOverrideFloor(VoterState disk, Collection<PollResponse> answers) {
     return findQuorumFloor(disk, answers)
         .map(
             floor ->
@@ -58,9 +58,9 @@ record VoteRule(int serverCount) {
    * that this server acknowledged and lost.
    */
   private static Optional<VoterState> mergeElectingPeers(
-      VoterState disk, Collection<SurveyAnswer> answers, int requiredCount) {
+      VoterState disk, Collection<PollResponse> answers, int requiredCount) {
     List<VoterState> states =
-        answers.stream().map(SurveyAnswer::electingState).filter(Objects::nonNull).toList();
+        answers.stream().map(PollResponse::electingState).filter(Objects::nonNull).toList();
     return states.size() < requiredCount
         ? Optional.empty()
         : Optional.of(states.stream().reduce(disk, VoterState::mergeWith));

@@ -47,7 +47,7 @@ public final class ServerRegistration implements Membership.Registration {
     this.membership = membership;
     this.member = member;
     runDocument = membership.openRunDocument(member.name());
-    run = claimName(diskId);
+    run = registerName(diskId);
     ProcessIdentity identity = context.getIdentity();
     identity.setRun(run.number());
     // An earlier process of this name may have answered any of these runs.
@@ -63,7 +63,7 @@ public final class ServerRegistration implements Membership.Registration {
     liveness.close();
   }
 
-  private MemberRun claimName(@Nullable String diskId) {
+  private MemberRun registerName(@Nullable String diskId) {
     MemberRun previous = runDocument.readValue();
     MemberRun successor =
         previous.createSuccessor(UUID.randomUUID().toString(), diskId, System.currentTimeMillis());

@@ -26,7 +26,7 @@ class VoteGateTest {
 
       ensemble.startServers(2, 3);
       ensemble.awaitLastingState(WAITING, 2);
-      assertThat(ensemble.fetchStatus(2).silentServers()).containsExactly(1);
+      assertThat(ensemble.fetchStatus(2).unresponsiveServers()).containsExactly(1);
 
       ensemble.startServers(1);
       assertThat(ensemble.readValue(2)).isEqualTo("new");

@@ -2,9 +2,9 @@ package io.tidemark.metadata.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.metadata.server.PeerMessages.PollRequest;
+import io.tidemark.metadata.server.PeerMessages.PollResponse;
 import io.tidemark.metadata.server.PeerMessages.StoreRecord;
-import io.tidemark.metadata.server.PeerMessages.Survey;
-import io.tidemark.metadata.server.PeerMessages.SurveyAnswer;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -12,12 +12,12 @@ import org.junit.jupiter.api.Test;
 class VoteRuleTest {
   private static final VoterState DISK = new VoterState(2, new LogPosition(2, 10));
   private static final UUID VERSION = new UUID(0, 0);
-  private static final SurveyAnswer NEWER_LOG =
-      new SurveyAnswer(new VoterState(3, new LogPosition(3, 20)), null, VERSION);
-  private static final SurveyAnswer HIGHER_EPOCH =
-      new SurveyAnswer(new VoterState(7, new LogPosition(1, 5)), null, VERSION);
-  private static final SurveyAnswer FOLLOWER = new SurveyAnswer(null, null, VERSION);
-  private static final SurveyAnswer HOLDER = new SurveyAnswer(null, DISK, VERSION);
+  private static final PollResponse NEWER_LOG =
+      new PollResponse(new VoterState(3, new LogPosition(3, 20)), null, VERSION);
+  private static final PollResponse HIGHER_EPOCH =
+      new PollResponse(new VoterState(7, new LogPosition(1, 5)), null, VERSION);
+  private static final PollResponse FOLLOWER = new PollResponse(null, null, VERSION);
+  private static final PollResponse HOLDER = new PollResponse(null, DISK, VERSION);
 
   @Test
   void floorHasTheNewestLogAndTheHighestEpoch() {
@@ -44,8 +44,8 @@ class VoteRuleTest {
   @Test
   void recordThatArrivesAfterTheNextStartIsRefused() {
     var records = new ShutdownRecords();
-    UUID version = records.answerSurvey(new Survey(1, new UUID(0, 1)), null).version();
-    var _ = records.answerSurvey(new Survey(1, new UUID(0, 2)), null);
+    UUID version = records.answerPoll(new PollRequest(1, new UUID(0, 1)), null).version();
+    var _ = records.answerPoll(new PollRequest(1, new UUID(0, 2)), null);
 
     assertThat(records.storeRecord(new StoreRecord(1, version, DISK))).isFalse();
   }
@@ -53,12 +53,13 @@ class VoteRuleTest {
   @Test
   void recordIsRepeatedOnlyToTheRunThatConsumedIt() {
     var records = new ShutdownRecords();
-    UUID version = records.answerSurvey(new Survey(1, new UUID(0, 1)), null).version();
+    UUID version = records.answerPoll(new PollRequest(1, new UUID(0, 1)), null).version();
     assertThat(records.storeRecord(new StoreRecord(1, version, DISK))).isTrue();
-    var survey = new Survey(1, new UUID(0, 2));
+    var poll = new PollRequest(1, new UUID(0, 2));
 
-    assertThat(records.answerSurvey(survey, null).shutdownRecord()).isEqualTo(DISK);
-    assertThat(records.answerSurvey(survey, null).shutdownRecord()).isEqualTo(DISK);
-    assertThat(records.answerSurvey(new Survey(1, new UUID(0, 3)), null).shutdownRecord()).isNull();
+    assertThat(records.answerPoll(poll, null).shutdownRecord()).isEqualTo(DISK);
+    assertThat(records.answerPoll(poll, null).shutdownRecord()).isEqualTo(DISK);
+    assertThat(records.answerPoll(new PollRequest(1, new UUID(0, 3)), null).shutdownRecord())
+        .isNull();
   }
 }

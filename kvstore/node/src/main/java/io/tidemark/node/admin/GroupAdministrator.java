@@ -111,7 +111,7 @@ public final class GroupAdministrator {
     response.setMaxStoredGroup(groups.getMaxStoredGroup());
     groups.listStoppedGroups().forEach(group -> response.addStoppedGroups(group.value()));
     groups.findDiskFailure().ifPresent(response::setDiskFailure);
-    eligibility.findDescription().ifPresent(response::setSlowness);
+    eligibility.findDescription().ifPresent(response::setIneligibilityReason);
     for (HostedGroup group : groups.listGroups()) {
       Replica<?> replica = group.getReplica();
       replica.findLeader().ifPresent(leader -> response.putLeaders(group.getId().value(), leader));
@@ -129,12 +129,13 @@ public final class GroupAdministrator {
       response.setLoad(collectLoad());
     }
     if (request.getIsReturn() && eligibility.isOverloaded()) {
-      response.setSlowness("placement has lately found it overloaded");
+      response.setIneligibilityReason("placement has lately found it overloaded");
     }
-    if (request.hasOfferedGroup() && response.getSlowness().isEmpty()) {
+    if (request.hasOfferedGroup() && response.getIneligibilityReason().isEmpty()) {
       var group = new GroupId(request.getOfferedGroup());
       if (!groups.getGroup(group).getReplica().runTrialElection().join()) {
-        response.setSlowness("no majority of group %s can save a vote in time".formatted(group));
+        response.setIneligibilityReason(
+            "no majority of group %s can save a vote in time".formatted(group));
       }
     }
     return response.build();

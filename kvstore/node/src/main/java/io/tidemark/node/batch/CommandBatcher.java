@@ -97,7 +97,7 @@ public final class CommandBatcher implements AutoCloseable {
   private final Queue<Submission> queue = new PriorityQueue<>(PROPOSAL_ORDER);
   private long nextSequence;
   private long queuedBytes;
-  private final Multiset<ProposalPriority> queuedUrgencies =
+  private final Multiset<ProposalPriority> queuedPriorities =
       EnumMultiset.create(ProposalPriority.class);
   private long outstandingBytes;
   private final Queue<Entry> entriesInFlight = new ArrayDeque<>();
@@ -181,7 +181,7 @@ public final class CommandBatcher implements AutoCloseable {
     queue.add(submission);
     queuedBytes += submission.byteCount();
     outstandingBytes += submission.byteCount();
-    queuedUrgencies.add(submission.priority());
+    queuedPriorities.add(submission.priority());
     if (submission.priority() == ProposalPriority.PACED) {
       pacer.recordCommand(System.nanoTime());
     }
@@ -224,7 +224,7 @@ public final class CommandBatcher implements AutoCloseable {
     if (queuedBytes >= TARGET_ENTRY_BYTES) {
       return ProposalPriority.IMMEDIATE;
     }
-    ProposalPriority priority = Collections.max(queuedUrgencies.elementSet());
+    ProposalPriority priority = Collections.max(queuedPriorities.elementSet());
     return priority == ProposalPriority.EXPEDITED
             && entriesInFlight.size() >= MAX_EXPEDITED_ENTRIES_IN_FLIGHT
         ? ProposalPriority.PACED
@@ -267,7 +267,7 @@ public final class CommandBatcher implements AutoCloseable {
       Submission submission = queue.remove();
       submissions.add(submission);
       entryBytes += submission.byteCount();
-      queuedUrgencies.remove(submission.priority());
+      queuedPriorities.remove(submission.priority());
     } while (!queue.isEmpty() && entryBytes + queue.element().byteCount() <= TARGET_ENTRY_BYTES);
     queuedBytes -= entryBytes;
     var entry = new Entry(System.nanoTime(), entryBytes, submissions);

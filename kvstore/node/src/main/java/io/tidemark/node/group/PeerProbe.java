@@ -53,7 +53,7 @@ public record PeerProbe(String nodeName, Function<String, Optional<Channel>> cha
                     NodeAdminGrpc.newBlockingStub(channel)
                         .withDeadlineAfter(PING_TIMEOUT)
                         .pingNode(request)
-                        .getSlowness())
+                        .getIneligibilityReason())
             .orElse("it did not answer");
     if (!slowness.isEmpty()) {
       logger.info("Node {} cannot take over group {}: {}", peer, group, slowness);

@@ -69,7 +69,7 @@ final class ReplicaRepairer {
     GroupId id = assignment.group();
     // With one other voter, the group cannot commit until the rebuild ends.
     int minVoterCount = groups.findGroup(id).isPresent() ? 2 : 1;
-    if (!replicaHost.tryClaimRebuild(id, assignment.replicas(), recordedIndex, minVoterCount)) {
+    if (!replicaHost.tryReserveRebuild(id, assignment.replicas(), recordedIndex, minVoterCount)) {
       groups.findGroup(id).ifPresent(group -> yieldLeadership(group.getReplica()));
       return;
     }

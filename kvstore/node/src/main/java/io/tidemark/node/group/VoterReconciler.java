@@ -35,7 +35,7 @@ final class VoterReconciler {
   private final Duration demotionDelay;
 
   /** How long each voter has been silent without a shutdown record. */
-  private final Map<GroupId, Map<String, Stopwatch>> silentTimes = new ConcurrentHashMap<>();
+  private final Map<GroupId, Map<String, Stopwatch>> unresponsiveTimes = new ConcurrentHashMap<>();
 
   VoterReconciler(MetadataClient metadata, Duration electionTimeout) {
     this.metadata = metadata;
@@ -44,9 +44,9 @@ final class VoterReconciler {
 
   /** Makes at most one change, and blocks until it has committed. */
   void reconcileVoters(Replica<?> replica, GroupAssignment cachedAssignment) {
-    Optional<String> silentVoter = findVoterToDemote(replica);
-    if (silentVoter.isPresent()) {
-      demoteVoter(replica, silentVoter.get());
+    Optional<String> unresponsiveVoter = findVoterToDemote(replica);
+    if (unresponsiveVoter.isPresent()) {
+      demoteVoter(replica, unresponsiveVoter.get());
     } else if (replica.isLeader()) {
       listLearners(replica, cachedAssignment).stream()
           .filter(learner -> replica.probeMember(learner).join())
@@ -70,18 +70,19 @@ final class VoterReconciler {
    * dies, the group can elect a leader as soon as it returns.
    */
   private Optional<String> findVoterToDemote(Replica<?> replica) {
-    List<String> silentVoters = allowsLearners() ? replica.listUnresponsiveMembers() : List.of();
+    List<String> unresponsiveVoters =
+        allowsLearners() ? replica.listUnresponsiveMembers() : List.of();
     Map<String, Stopwatch> times =
-        silentTimes.computeIfAbsent(replica.getGroup(), _ -> new HashMap<>());
-    times.keySet().retainAll(silentVoters);
-    for (String voter : silentVoters) {
-      Stopwatch silentTime = times.computeIfAbsent(voter, _ -> Stopwatch.createStarted());
+        unresponsiveTimes.computeIfAbsent(replica.getGroup(), _ -> new HashMap<>());
+    times.keySet().retainAll(unresponsiveVoters);
+    for (String voter : unresponsiveVoters) {
+      Stopwatch unresponsiveTime = times.computeIfAbsent(voter, _ -> Stopwatch.createStarted());
       if (StoreMetadata.of(metadata)
           .getShutdownRecords()
           .readRecord(voter, replica.getGroup())
           .isPresent()) {
         times.remove(voter);
-      } else if (silentTime.elapsed().compareTo(demotionDelay) >= 0
+      } else if (unresponsiveTime.elapsed().compareTo(demotionDelay) >= 0
           && replica.listCaughtUpMembers().size() >= MIN_VOTER_COUNT) {
         return Optional.of(voter);
       }

@@ -38,7 +38,8 @@ record FleetReport(GroupTable table, FleetView view) {
               .setState(classifyNode(node.name(), answer.isPresent()))
               .addAllFailingLinks(failingLinks.apply(node.name()))
               .setReplicaFailure(answer.map(FleetReport::describeFailure).orElse(""))
-              .setSlowness(answer.map(PingNodeResponse::getSlowness).orElse("")));
+              .setIneligibilityReason(
+                  answer.map(PingNodeResponse::getIneligibilityReason).orElse("")));
     }
     for (GroupAssignment group : plannedTable.groups()) {
       findUnsettledReason(group, diagnoseGroup(group, answers))

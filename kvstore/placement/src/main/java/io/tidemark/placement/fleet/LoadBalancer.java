@@ -80,7 +80,9 @@ final class LoadBalancer {
                   .getLoad()
                   .getGroupsMap()
                   .forEach((id, load) -> groups.put(new GroupId(id), parseLoad(node, load)));
-              if (response.hasLoad() && response.getSlowness().isEmpty() && view.isEligible(node)) {
+              if (response.hasLoad()
+                  && response.getIneligibilityReason().isEmpty()
+                  && view.isEligible(node)) {
                 availableNodes.add(node);
               }
               if (response.getLoad().getIsOverloaded()) {

@@ -47,12 +47,12 @@ record NodeProbe(ChannelPool channels) {
   /** Transfers {@code group} from its slow leader, if the successor wins a trial election. */
   void relieveLeader(GroupId group, Member leader, Member successor, boolean isOverloaded) {
     var offer = PingNodeRequest.newBuilder().setOfferedGroup(group.value()).build();
-    String slowness =
+    String reason =
         awaitAnswer(createStub(successor, TRANSFER_TIMEOUT).pingNode(offer))
-            .map(PingNodeResponse::getSlowness)
+            .map(PingNodeResponse::getIneligibilityReason)
             .orElse("it did not answer");
-    if (!slowness.isEmpty()) {
-      throw new UnavailableException("the successor cannot take over: " + slowness);
+    if (!reason.isEmpty()) {
+      throw new UnavailableException("the successor cannot take over: " + reason);
     }
     var transfer =
         TransferLeaderRequest.newBuilder()

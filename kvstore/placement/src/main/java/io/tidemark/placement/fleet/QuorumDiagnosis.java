@@ -96,11 +96,12 @@ record QuorumDiagnosis(
   }
 
   private Optional<String> describeMissingVoters(List<String> voters) {
-    List<String> silentVoters =
+    List<String> unresponsiveVoters =
         voters.stream().filter(voter -> findAnswer(voter).isEmpty()).toList();
-    return 2 * silentVoters.size() < voters.size()
+    return 2 * unresponsiveVoters.size() < voters.size()
         ? Optional.empty()
-        : Optional.of("a majority of its voters %s waits for %s".formatted(voters, silentVoters));
+        : Optional.of(
+            "a majority of its voters %s waits for %s".formatted(voters, unresponsiveVoters));
   }
 
   /** A damaged replica is rebuilt only while every other voter answers. */

@@ -20,22 +20,22 @@ import java.util.stream.Stream;
 /**
  * Derives one group per key from the regions that each group last reported. Not thread-safe.
  *
- * <p>Reports of different groups arrive in any order, so two groups can claim a moved region. The
- * later claim wins, and when a claim is withdrawn, a remaining one takes over. The map is therefore
- * exact once every group's last report is current, without region epochs.
+ * <p>Reports of different groups arrive in any order, so two groups can report a moved region. The
+ * later report wins, and when a report is withdrawn, a remaining one takes over. The map is
+ * therefore exact once every group's last report is current, without region epochs.
  *
  * <p>Indexing 600,000 regions takes seconds, and a transaction that waits for a route holds the
- * checkpoint. So a new server can store the claims first, and index single keys ahead of the rest.
+ * checkpoint. So a new server can store the reports first, and index single keys ahead of the rest.
  */
 final class RouteMap {
-  private final Map<GroupId, RegionSet> claims = new HashMap<>();
+  private final Map<GroupId, RegionSet> regionsByGroup = new HashMap<>();
   private final RangeMap<Key, GroupId> routes = TreeRangeMap.create();
 
   private final SequencedSet<GroupId> unindexedGroups = new LinkedHashSet<>();
 
   /** Stores the first report of {@code group}, and changes no route yet. */
   void addUnindexedGroup(GroupId group, RegionSet regions) {
-    claims.put(group, regions);
+    regionsByGroup.put(group, regions);
     unindexedGroups.add(group);
   }
 
@@ -64,22 +64,22 @@ final class RouteMap {
   }
 
   int countRegions() {
-    return claims.values().stream().mapToInt(RegionSet::size).sum();
+    return regionsByGroup.values().stream().mapToInt(RegionSet::size).sum();
   }
 
   RegionSet getRegions(GroupId group) {
-    return claims.getOrDefault(group, RegionSet.EMPTY);
+    return regionsByGroup.getOrDefault(group, RegionSet.EMPTY);
   }
 
   /** Changes the regions of {@code group}, and returns the resulting route changes in order. */
   List<Route> applyDifference(GroupId group, RegionSet.Difference difference) {
-    claims.put(group, getRegions(group).apply(difference));
+    regionsByGroup.put(group, getRegions(group).apply(difference));
     List<Route> changes = new ArrayList<>();
     for (KeyRange removed : difference.removed()) {
-      claims.forEach(
-          (claimant, regions) -> {
+      regionsByGroup.forEach(
+          (holder, regions) -> {
             for (KeyRange region : regions.findOverlapping(removed)) {
-              assignRange(new Route(region.intersect(removed).orElseThrow(), claimant), changes);
+              assignRange(new Route(region.intersect(removed).orElseThrow(), holder), changes);
             }
           });
     }

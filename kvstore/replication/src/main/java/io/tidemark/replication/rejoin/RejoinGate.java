@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * through three phases:
  *
  * <ol>
- *   <li><b>Surveying.</b> It asks every other voter for its term and last entry, or reads them from
+ *   <li><b>Polling.</b> It asks every other voter for its term and last entry, or reads them from
  *       that voter's shutdown record. It neither votes nor acknowledges entries: having forgotten a
  *       term, it could give a deposed leader a quorum.
  *   <li><b>Catching up.</b> Each forgotten vote went to a member that has now answered, and each
@@ -39,15 +39,15 @@ import org.jspecify.annotations.Nullable;
  *   <li><b>Rejoined.</b> Its own log is that new, so Raft's own comparison of logs suffices.
  * </ol>
  *
- * <p>The replica's own shutdown record replaces the survey, because it bounds every vote and
+ * <p>The replica's own shutdown record replaces the poll, because it bounds every vote and
  * acknowledgement of the previous run.
  *
  * <p>The argument needs a majority of intact disks. While a majority is known to have lost entries,
- * no survey completes without an operator's override.
+ * no poll completes without an operator's override.
  */
 public final class RejoinGate {
   private enum Phase {
-    SURVEYING,
+    POLLING,
     CATCHING_UP,
     REJOINED
   }
@@ -58,18 +58,18 @@ public final class RejoinGate {
   private final @Nullable MemberState shutdownState;
   private final Runnable leaderlessRejoinListener;
   private final Set<String> excludedMembers = ConcurrentHashMap.newKeySet();
-  private volatile Phase phase = Phase.SURVEYING;
-  private volatile long surveyedTerm;
+  private volatile Phase phase = Phase.POLLING;
+  private volatile long polledTerm;
   private volatile LogId requiredLogId = new LogId();
   private volatile List<String> awaitedMembers = List.of();
   private volatile boolean hasDetectedLoss;
   private volatile boolean isClosed;
 
   /**
-   * Creates a gate that is surveying.
+   * Creates a gate that is polling.
    *
    * @param leaderlessRejoinListener runs before the gate relies on logs that no confirmed leader
-   *     shows to be complete. If it throws, the survey has no effect.
+   *     shows to be complete. If it throws, the poll has no effect.
    */
   public RejoinGate(String localNode, RejoinRecords records, Runnable leaderlessRejoinListener) {
     this.localNode = localNode;
@@ -87,7 +87,7 @@ public final class RejoinGate {
    * @param stoppedStates the shutdown records of other nodes, all read before {@code answers}
    * @param termAdopter raises the replica's term; called before the gate admits any request
    */
-  public synchronized void recordSurvey(
+  public synchronized void recordPoll(
       MemberState localState,
       Map<String, MemberState> answers,
       Map<String, MemberState> stoppedStates,
@@ -107,7 +107,7 @@ public final class RejoinGate {
     // A node that is no voter has no promise that still counts, and may be replacing a lost member.
     boolean isComplete = missingMembers.isEmpty() || (!members.contains(localNode) && hasLeader);
 
-    // Each complete survey is sufficient by itself. An earlier one, or the shutdown record, may
+    // Each complete poll is sufficient by itself. An earlier one, or the shutdown record, may
     // name an uncommitted entry that has since been lost, and that no candidate could ever match.
     List<LogId> sufficientLogIds = new ArrayList<>();
     if (isComplete) {
@@ -125,7 +125,7 @@ public final class RejoinGate {
     if (phase == Phase.CATCHING_UP && getLastLogId(localState).compareTo(requiredLogId) >= 0) {
       phase = Phase.REJOINED;
     }
-    if (!hasSurveyed()) {
+    if (!hasPolled()) {
       awaitedMembers = missingMembers;
     } else if (getLastLogId(findNewestState(localState, answers)).compareTo(requiredLogId) < 0) {
       awaitedMembers = listMissingMembers(members, unrecoverableMembers, answers);
@@ -136,15 +136,15 @@ public final class RejoinGate {
 
   private void lowerRequirement(
       LogId logId, long term, boolean isLeaderless, LongConsumer termAdopter) {
-    if (hasRejoined() || (hasSurveyed() && logId.compareTo(requiredLogId) >= 0)) {
+    if (hasRejoined() || (hasPolled() && logId.compareTo(requiredLogId) >= 0)) {
       return;
     }
     if (isLeaderless) {
       leaderlessRejoinListener.run();
     }
-    if (!hasSurveyed()) {
+    if (!hasPolled()) {
       termAdopter.accept(term);
-      surveyedTerm = term;
+      polledTerm = term;
     }
     requiredLogId = logId;
     phase = Phase.CATCHING_UP;
@@ -176,8 +176,8 @@ public final class RejoinGate {
   }
 
   /** Returns whether the replica may accept entries, heartbeats and snapshots. */
-  public boolean hasSurveyed() {
-    return phase != Phase.SURVEYING;
+  public boolean hasPolled() {
+    return phase != Phase.POLLING;
   }
 
   public long getRecordedIndex() {
@@ -185,8 +185,8 @@ public final class RejoinGate {
   }
 
   /** Returns the last term in which the replica may have voted before it started. */
-  public long getSurveyedTerm() {
-    return surveyedTerm;
+  public long getPolledTerm() {
+    return polledTerm;
   }
 
   public boolean hasRejoined() {
@@ -206,9 +206,9 @@ public final class RejoinGate {
   /** Returns whether the replica may send {@code request}, or consider granting it. */
   public boolean allowsVote(RequestVoteRequest request) {
     var candidateLogId = new LogId(request.getLastLogIndex(), request.getLastLogTerm());
-    return hasSurveyed()
+    return hasPolled()
         && !isClosed
-        && request.getTerm() > surveyedTerm
+        && request.getTerm() > polledTerm
         && (hasRejoined() || candidateLogId.compareTo(requiredLogId) >= 0);
   }
 
@@ -243,7 +243,7 @@ public final class RejoinGate {
     List<MemberState> statesInTerm =
         members.stream()
             .flatMap(member -> Stream.ofNullable(answers.get(member)))
-            .filter(state -> state.getHasSurveyed() && state.getTerm() == term)
+            .filter(state -> state.getHasPolled() && state.getTerm() == term)
             .toList();
     return statesInTerm.size() > members.size() / 2
         && statesInTerm.stream().anyMatch(MemberState::getIsLeader);

@@ -23,7 +23,7 @@ public final class RejoinPoller implements Runnable {
   private static final Logger logger = LoggerFactory.getLogger(RejoinPoller.class);
   private static final int ROUNDS_PER_ELECTION_TIMEOUT = 8;
 
-  /** The operations of the local Raft node that the survey needs. */
+  /** The operations of the local Raft node that the poll needs. */
   public interface LocalMember {
     String getName();
 
@@ -78,7 +78,7 @@ public final class RejoinPoller implements Runnable {
     }
   }
 
-  /** Returns whether the survey is finished. */
+  /** Returns whether the poll is finished. */
   private boolean runRound() throws InterruptedException {
     try {
       // A stopped leader may have committed entries that only a later answer of a follower shows.
@@ -91,7 +91,7 @@ public final class RejoinPoller implements Runnable {
               .get();
       MemberState localState = localMember.getMemberState();
       List<String> previouslyAwaited = gate.listAwaitedMembers();
-      gate.recordSurvey(localState, answers, earlierStoppedStates, localMember::adoptTerm);
+      gate.recordPoll(localState, answers, earlierStoppedStates, localMember::adoptTerm);
       List<String> awaited = gate.listAwaitedMembers();
       knownNodes.addAll(awaited);
       readShutdownRecords(awaited);
@@ -100,7 +100,7 @@ public final class RejoinPoller implements Runnable {
       }
       return gate.hasRejoined() && (!isPreferredLeader || startElectionIfLeaderless(answers));
     } catch (ExecutionException | RuntimeException e) {
-      logger.warn("A survey of group {} failed and will be repeated", group, e);
+      logger.warn("A poll of group {} failed and will be repeated", group, e);
       return false;
     }
   }
@@ -113,7 +113,7 @@ public final class RejoinPoller implements Runnable {
     if (answers.isEmpty() || answers.values().stream().anyMatch(MemberState::getIsLeader)) {
       return true;
     }
-    if (!answers.values().stream().allMatch(MemberState::getHasSurveyed)) {
+    if (!answers.values().stream().allMatch(MemberState::getHasPolled)) {
       return false;
     }
     localMember.startElection(
@@ -121,7 +121,7 @@ public final class RejoinPoller implements Runnable {
     return true;
   }
 
-  /** Reads in the background, so that a slow read does not delay the survey of running members. */
+  /** Reads in the background, so that a slow read does not delay the poll of running members. */
   private void readShutdownRecords(List<String> members) {
     List<String> unreadMembers =
         members.stream().filter(member -> !stoppedStates.containsKey(member)).toList();

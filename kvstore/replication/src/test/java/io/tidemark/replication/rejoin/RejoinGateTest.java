@@ -24,16 +24,16 @@ class RejoinGateTest {
   /** The unheard member may have been elected with the vote that this replica has forgotten. */
   @Test
   void acceptsNothingFromALeaderUntilEveryOtherMemberHasAnswered() {
-    recordSurvey(EMPTY, Map.of("b", toLeader(createState(1, 10, "abc"))));
+    recordPoll(EMPTY, Map.of("b", toLeader(createState(1, 10, "abc"))));
 
-    assertThat(gate.hasSurveyed()).isFalse();
+    assertThat(gate.hasPolled()).isFalse();
     assertThat(allowsVote(2, 1, 10)).isFalse();
     assertThat(gate.listAwaitedMembers()).containsExactly("c");
   }
 
   @Test
   void votesOnlyInALaterTermAndForALogAsNewAsAnyReported() {
-    recordSurvey(EMPTY, Map.of("b", createState(4, 99, "abc"), "c", createState(5, 20, "abc")));
+    recordPoll(EMPTY, Map.of("b", createState(4, 99, "abc"), "c", createState(5, 20, "abc")));
 
     assertThat(adoptedTerms).containsExactly(5L);
     assertThat(gate.hasRejoined()).isFalse();
@@ -45,13 +45,13 @@ class RejoinGateTest {
 
   @Test
   void waitsForAnOverrideWhenAMajorityOfDisksIsErased() {
-    recordSurvey(EMPTY, Map.of("b", createState(5, 20, "abc"), "c", EMPTY));
-    assertThat(gate.hasSurveyed()).isFalse();
+    recordPoll(EMPTY, Map.of("b", createState(5, 20, "abc"), "c", EMPTY));
+    assertThat(gate.hasPolled()).isFalse();
     assertThat(gate.listAwaitedMembers()).containsExactly("c");
 
     gate.excludeMembers(List.of("c"));
-    recordSurvey(EMPTY, Map.of("b", createState(5, 20, "abc"), "c", EMPTY));
-    assertThat(gate.hasSurveyed()).isTrue();
+    recordPoll(EMPTY, Map.of("b", createState(5, 20, "abc"), "c", EMPTY));
+    assertThat(gate.hasPolled()).isTrue();
   }
 
   /** Otherwise this replica would elect a lagging member that has not restarted. */
@@ -61,57 +61,57 @@ class RejoinGateTest {
     MemberState rolledBack =
         lagging.toBuilder().setHasLostEntries(true).setRecordedIndex(20).build();
 
-    recordSurvey(rolledBack, Map.of("c", lagging));
+    recordPoll(rolledBack, Map.of("c", lagging));
     assertThat(gate.listAwaitedMembers()).containsExactly("b");
-    recordSurvey(rolledBack, Map.of("b", createState(5, 19, "abc"), "c", lagging));
+    recordPoll(rolledBack, Map.of("b", createState(5, 19, "abc"), "c", lagging));
     assertThat(gate.listAwaitedMembers()).containsExactly("a");
-    assertThat(gate.hasSurveyed()).isFalse();
+    assertThat(gate.hasPolled()).isFalse();
 
-    recordSurvey(rolledBack, Map.of("b", createState(5, 20, "abc"), "c", lagging));
-    assertThat(gate.hasSurveyed()).isTrue();
+    recordPoll(rolledBack, Map.of("b", createState(5, 20, "abc"), "c", lagging));
+    assertThat(gate.hasPolled()).isTrue();
   }
 
   @Test
   void keepsRequiringAnEntryWhoseHolderIsErasedDuringTheCatchUp() {
     MemberState lagging = createState(5, 10, "abc");
-    recordSurvey(EMPTY, Map.of("b", createState(5, 20, "abc"), "c", lagging));
+    recordPoll(EMPTY, Map.of("b", createState(5, 20, "abc"), "c", lagging));
     MemberState catchingUp =
         createState(5, 3, "abc").toBuilder().setHasLostEntries(gate.hasLostEntries(3)).build();
 
-    recordSurvey(catchingUp, Map.of("b", EMPTY, "c", lagging));
+    recordPoll(catchingUp, Map.of("b", EMPTY, "c", lagging));
 
     assertThat(allowsVote(6, 5, 10)).isFalse();
     assertThat(gate.listAwaitedMembers()).containsExactly("b");
   }
 
   @Test
-  void rejoinsAtTheSurveyedEntryEvenThoughTheGroupHasAdvanced() {
-    recordSurvey(EMPTY, Map.of("b", createState(5, 20, "abc"), "c", createState(5, 1, "abc")));
-    recordSurvey(createState(5, 20, "abc"), Map.of("b", createState(5, 90, "abc"), "c", EMPTY));
+  void rejoinsAtThePolledEntryEvenThoughTheGroupHasAdvanced() {
+    recordPoll(EMPTY, Map.of("b", createState(5, 20, "abc"), "c", createState(5, 1, "abc")));
+    recordPoll(createState(5, 20, "abc"), Map.of("b", createState(5, 90, "abc"), "c", EMPTY));
 
     assertThat(gate.hasRejoined()).isTrue();
   }
 
   @Test
   void stopsRequiringAnEntryThatNoMemberHasAnyMore() {
-    recordSurvey(EMPTY, Map.of("b", createState(5, 20, "abc"), "c", createState(5, 1, "abc")));
-    recordSurvey(EMPTY, Map.of("c", createState(5, 1, "abc")));
+    recordPoll(EMPTY, Map.of("b", createState(5, 20, "abc"), "c", createState(5, 1, "abc")));
+    recordPoll(EMPTY, Map.of("c", createState(5, 1, "abc")));
     assertThat(allowsVote(6, 5, 19)).isFalse();
 
-    recordSurvey(EMPTY, Map.of("b", createState(5, 19, "abc"), "c", createState(5, 1, "abc")));
+    recordPoll(EMPTY, Map.of("b", createState(5, 19, "abc"), "c", createState(5, 1, "abc")));
     assertThat(allowsVote(6, 5, 19)).isTrue();
   }
 
   @Test
   void takesTheMembersFromTheNewestLog() {
-    recordSurvey(createState(1, 5, "abc"), Map.of("b", createState(2, 9, "abd"), "c", EMPTY));
+    recordPoll(createState(1, 5, "abc"), Map.of("b", createState(2, 9, "abd"), "c", EMPTY));
 
     assertThat(gate.listAwaitedMembers()).containsExactly("d");
   }
 
   @Test
   void bootstrapsWhenEveryMemberIsEmpty() {
-    recordSurvey(EMPTY, Map.of("b", EMPTY, "c", EMPTY));
+    recordPoll(EMPTY, Map.of("b", EMPTY, "c", EMPTY));
 
     assertThat(gate.hasRejoined()).isTrue();
     assertThat(allowsVote(1, 0, 0)).isTrue();
@@ -120,25 +120,25 @@ class RejoinGateTest {
   @Test
   void futureMemberNeedsOnlyALeaderThatAMajorityConfirms() {
     MemberState follower = createState(3, 50, "bcd");
-    recordSurvey(EMPTY, Map.of("b", follower, "c", follower));
-    recordSurvey(EMPTY, Map.of("b", toLeader(follower)));
-    recordSurvey(EMPTY, Map.of("b", toLeader(follower), "c", createState(4, 51, "bcd")));
-    assertThat(gate.hasSurveyed()).isFalse();
+    recordPoll(EMPTY, Map.of("b", follower, "c", follower));
+    recordPoll(EMPTY, Map.of("b", toLeader(follower)));
+    recordPoll(EMPTY, Map.of("b", toLeader(follower), "c", createState(4, 51, "bcd")));
+    assertThat(gate.hasPolled()).isFalse();
 
-    recordSurvey(EMPTY, Map.of("b", toLeader(follower), "c", follower));
-    assertThat(gate.hasSurveyed()).isTrue();
+    recordPoll(EMPTY, Map.of("b", toLeader(follower), "c", follower));
+    assertThat(gate.hasPolled()).isTrue();
   }
 
   @Test
   void announcesALeaderlessRejoinOnlyWhenItLowersTheRequiredLog() {
     MemberState current = createState(5, 20, "abc");
     MemberState old = createState(5, 10, "abc");
-    recordSurvey(EMPTY, Map.of("b", toLeader(current), "c", old));
-    recordSurvey(EMPTY, Map.of("b", current, "c", old));
+    recordPoll(EMPTY, Map.of("b", toLeader(current), "c", old));
+    recordPoll(EMPTY, Map.of("b", current, "c", old));
     assertThat(leaderlessRejoinCount).hasValue(0);
 
-    recordSurvey(EMPTY, Map.of("b", old, "c", old));
-    recordSurvey(EMPTY, Map.of("b", old, "c", old));
+    recordPoll(EMPTY, Map.of("b", old, "c", old));
+    recordPoll(EMPTY, Map.of("b", old, "c", old));
     assertThat(leaderlessRejoinCount).hasValue(1);
   }
 
@@ -153,11 +153,11 @@ class RejoinGateTest {
             });
     MemberState restarted = createState(5, 10, "abc");
 
-    assertThatThrownBy(() -> recordSurvey(restarted, Map.of("b", restarted, "c", restarted)))
+    assertThatThrownBy(() -> recordPoll(restarted, Map.of("b", restarted, "c", restarted)))
         .isInstanceOf(UnavailableException.class);
-    assertThat(gate.hasSurveyed()).isFalse();
+    assertThat(gate.hasPolled()).isFalse();
 
-    recordSurvey(EMPTY, Map.of("b", EMPTY, "c", EMPTY));
+    recordPoll(EMPTY, Map.of("b", EMPTY, "c", EMPTY));
     assertThat(gate.hasRejoined()).isTrue();
   }
 
@@ -165,7 +165,7 @@ class RejoinGateTest {
   void shutdownRecordAdmitsOnlyLaterTermsAndLogsAsNew() {
     startWithRecord(createState(5, 10, "abc"));
 
-    recordSurvey(EMPTY, Map.of("b", createState(4, 8, "abc")));
+    recordPoll(EMPTY, Map.of("b", createState(4, 8, "abc")));
 
     assertThat(adoptedTerms).containsExactly(5L);
     assertThat(allowsVote(5, 5, 10)).isFalse();
@@ -181,7 +181,7 @@ class RejoinGateTest {
     startWithRecord(createState(5, 10, "abc"));
     MemberState overwritten = createState(4, 10, "abc").toBuilder().setTerm(5).build();
 
-    recordSurvey(overwritten, Map.of("b", overwritten));
+    recordPoll(overwritten, Map.of("b", overwritten));
 
     assertThat(gate.hasRejoined()).isFalse();
     assertThat(allowsVote(6, 4, 10)).isFalse();
@@ -189,7 +189,7 @@ class RejoinGateTest {
 
   @Test
   void closedGateAdmitsNoVote() {
-    recordSurvey(EMPTY, Map.of("b", EMPTY, "c", EMPTY));
+    recordPoll(EMPTY, Map.of("b", EMPTY, "c", EMPTY));
 
     gate.closeGate();
 
@@ -201,8 +201,8 @@ class RejoinGateTest {
     gate = new RejoinGate("a", records, leaderlessRejoinCount::incrementAndGet);
   }
 
-  private void recordSurvey(MemberState localState, Map<String, MemberState> answers) {
-    gate.recordSurvey(localState, answers, Map.of(), adoptedTerms::add);
+  private void recordPoll(MemberState localState, Map<String, MemberState> answers) {
+    gate.recordPoll(localState, answers, Map.of(), adoptedTerms::add);
   }
 
   private boolean allowsVote(long term, long lastLogTerm, long lastLogIndex) {
@@ -221,7 +221,7 @@ class RejoinGateTest {
         .setLastLogTerm(term)
         .setLastLogIndex(lastLogIndex)
         .addAllMembers(List.of(members.split("")))
-        .setHasSurveyed(true)
+        .setHasPolled(true)
         .build();
   }
 

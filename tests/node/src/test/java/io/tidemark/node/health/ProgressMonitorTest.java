@@ -60,7 +60,8 @@ class ProgressMonitorTest {
                   fleet.describeFleet().getNodesList().stream()
                       .anyMatch(
                           node ->
-                              node.getName().equals("node-1") && !node.getSlowness().isEmpty()));
+                              node.getName().equals("node-1")
+                                  && !node.getIneligibilityReason().isEmpty()));
     }
 
     endStall();

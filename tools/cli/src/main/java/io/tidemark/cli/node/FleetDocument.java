@@ -36,7 +36,7 @@ record FleetDocument(List<Node> nodes, List<UnsettledGroup> unsettledGroups) {
           node.getLeaderCount(),
           node.getLedRegionCount(),
           Strings.emptyToNull(node.getReplicaFailure()),
-          Strings.emptyToNull(node.getSlowness()),
+          Strings.emptyToNull(node.getIneligibilityReason()),
           node.getFailingLinksList());
     }
   }

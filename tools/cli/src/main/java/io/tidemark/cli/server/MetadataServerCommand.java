@@ -66,7 +66,7 @@ final class MetadataServerCommand extends ProcessCommand {
       for (int peerId : peersById.keySet()) {
         endpoint.addHealthCheck(
             "answer of server " + peerId,
-            () -> !server.getStatus().silentServers().contains(peerId));
+            () -> !server.getStatus().unresponsiveServers().contains(peerId));
       }
       endpoint.setServing(true);
       server.runServer();
