@@ -78,7 +78,8 @@ public record OwnerDuties(CoordinatorContext context) {
   private void checkNodes() {
     if (!context.getNodes().isEmpty()
         && NodeSample.pingNodes(context.getNodes(), context.channels()).isEmpty()) {
-      throw new UnavailableException("none answers");
+      throw new UnavailableException(
+          "none of %d nodes answers".formatted(context.getNodes().size()));
     }
   }
 

@@ -107,7 +107,8 @@ public final class BatchRestore {
   private synchronized void checkTarget(RecoveryPoint point) {
     if (progress.isPresent() && unfinished.isEmpty()) {
       throw new TidemarkException(
-          "the backup proved to be damaged after the first write; restore into an empty target");
+          "the backup proved to be damaged after %d bytes were written; restore into an empty target"
+              .formatted(writtenBytes));
     }
     if (unfinished.isPresent()) {
       unfinished.get().checkResumes(point);

@@ -111,7 +111,8 @@ record RestoreState(
   void checkNotAborting() {
     if (phase == Phase.ABORTING) {
       throw new TidemarkException(
-          "the restore is being aborted; run it with --abort to finish that");
+          "the restore of task '%s' is being aborted; run it with --abort to finish that"
+              .formatted(scope.task()));
     }
   }
 }

@@ -32,7 +32,7 @@ public record NodeInventories(Function<String, Optional<Channel>> channelResolve
       Channel channel =
           channelResolver
               .apply(node)
-              .orElseThrow(() -> new UnavailableException("its address is not registered"));
+              .orElseThrow(() -> new UnavailableException(node + " has no registered address"));
       return RpcErrors.call(
           () ->
               MetadataRebuildGrpc.newBlockingStub(channel)

@@ -107,7 +107,7 @@ public final class FloorClient {
     Channel channel =
         channelResolver
             .apply(node)
-            .orElseThrow(() -> new UnavailableException("its address is not registered"));
+            .orElseThrow(() -> new UnavailableException(node + " has no registered address"));
     return RpcErrors.call(
         () ->
             FloorSourceGrpc.newBlockingStub(channel)

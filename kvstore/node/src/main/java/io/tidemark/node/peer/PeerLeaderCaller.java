@@ -68,7 +68,7 @@ public final class PeerLeaderCaller {
       Channel channel =
           channelResolver
               .apply(node)
-              .orElseThrow(() -> new UnavailableException("its address is not registered"));
+              .orElseThrow(() -> new UnavailableException(node + " has no registered address"));
       GroupAdminResponse response = RpcErrors.call(() -> call.apply(channel));
       if (!response.hasRedirect()) {
         return;
