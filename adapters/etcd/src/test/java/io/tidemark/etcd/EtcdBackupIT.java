@@ -124,6 +124,12 @@ class EtcdBackupIT {
         .contains("--encryption-keyset none, not /k", "--retention unlimited, not 1d");
     runBackupStart("--task=etcd --storage=file://%s/.//storage/".formatted(directory))
         .checkSuccess();
+    assertThat(
+            runProgram(
+                    "cluster up --no-object-store --directory=%s --tls-directory=/t",
+                    directory.resolve("backup"))
+                .errors())
+        .contains("the existing cluster has no TLS");
     assertThat(runProgram("kv get key --cluster=%s", getConfigFile()).errors())
         .contains("only backs up " + source.getUrl());
   }

@@ -62,6 +62,7 @@ final class ClusterUpCommand extends BaseCommand {
 
   private LocalCluster reopenCluster(Path directory) {
     LocalCluster cluster = LocalCluster.open(directory);
+    newClusterOptions.checkExistingCluster(cluster.loadConfig());
     Integer nodeCount = newClusterOptions.getNodeCount();
     if (nodeCount != null && nodeCount != cluster.getNodeCount()) {
       throw new InvalidInputException(

@@ -1,5 +1,7 @@
 package io.tidemark.cli.cluster;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.store.SidecarAdapter;
 import io.tidemark.cli.option.ConfigOverrideOption;
@@ -8,6 +10,7 @@ import io.tidemark.launcher.plan.HostList;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.SplitKeys;
 import io.tidemark.launcher.tls.CertificateAuthority;
+import io.tidemark.runtime.config.ClusterConfig;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -137,6 +140,20 @@ final class NewClusterOptions {
 
   @Nullable Integer getNodeCount() {
     return nodeCount;
+  }
+
+  /** Refuses a source or a protection that the existing cluster of {@code config} lacks. */
+  void checkExistingCluster(ClusterConfig config) {
+    if (sourceUrl != null && !sourceUrl.equals(config.source())) {
+      throw new InvalidInputException(
+          "--source is %s, but the existing cluster backs up %s"
+              .formatted(sourceUrl, requireNonNullElse(config.source(), "its own store")));
+    }
+    if (tlsDirectory != null && config.tls() == null) {
+      throw new InvalidInputException(
+          "--tls-directory is %s, but the existing cluster has no TLS; see docs/security.md"
+              .formatted(tlsDirectory));
+    }
   }
 
   /** Returns the options, or throws {@link InvalidInputException} if they are inconsistent. */
