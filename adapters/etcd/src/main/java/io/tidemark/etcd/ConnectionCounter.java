@@ -10,10 +10,13 @@ import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import java.net.SocketAddress;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** Counts how often a response arrives over another connection than the previous one. */
+/** Numbers the connections of one channel. No two in this process have the same number. */
 final class ConnectionCounter implements ClientInterceptor {
+  private static final AtomicLong lastNumber = new AtomicLong();
+
   /** Compared by identity: each connection has its own object, even if it reuses a port. */
   private @Nullable SocketAddress localAddress;
 
@@ -27,7 +30,7 @@ final class ConnectionCounter implements ClientInterceptor {
   private synchronized void recordResponse(@Nullable SocketAddress address) {
     if (address != localAddress) {
       localAddress = address;
-      connectionNumber++;
+      connectionNumber = lastNumber.incrementAndGet();
     }
   }
 

@@ -1,8 +1,8 @@
 package io.tidemark.etcd;
 
+import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
-import io.grpc.ChannelCredentials;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -57,30 +57,41 @@ final class EtcdClient implements AutoCloseable {
     }
   }
 
-  private final EtcdUrl url;
-  private final List<ManagedChannel> channels;
+  private record Member(
+      HostAndPort endpoint, ManagedChannel channel, ConnectionCounter connections) {}
+
+  private final List<Member> members;
   private final AtomicInteger memberIndex = new AtomicInteger();
-  private final ConnectionCounter connections = new ConnectionCounter();
 
   /** etcd limits a page by rows, so the limit in bytes is met through the previous page's mean. */
   private volatile long meanRowBytes = 64 << 10;
 
   EtcdClient(EtcdUrl url) {
-    this.url = url;
-    ChannelCredentials credentials = url.loadCredentials();
+    this(url.endpoints().stream().map(endpoint -> connectMember(endpoint, url)).toList());
+  }
+
+  private EtcdClient(List<Member> members) {
+    this.members = members;
+  }
+
+  private static Member connectMember(HostAndPort endpoint, EtcdUrl url) {
     // A member that has no leader then refuses calls and cancels watches, instead of stalling.
     var headers = new Metadata();
     headers.put(Metadata.Key.of("hasleader", Metadata.ASCII_STRING_MARSHALLER), "true");
-    channels =
-        url.endpoints().stream()
-            .<ManagedChannel>map(
-                endpoint ->
-                    Grpc.newChannelBuilderForAddress(
-                            endpoint.getHost(), endpoint.getPort(), credentials)
-                        .maxInboundMessageSize(MAX_WATCH_RESPONSE_BYTES)
-                        .intercept(MetadataUtils.newAttachHeadersInterceptor(headers), connections)
-                        .build())
-            .toList();
+    var connections = new ConnectionCounter();
+    return new Member(
+        endpoint,
+        Grpc.newChannelBuilderForAddress(
+                endpoint.getHost(), endpoint.getPort(), url.loadCredentials())
+            .maxInboundMessageSize(MAX_WATCH_RESPONSE_BYTES)
+            .intercept(MetadataUtils.newAttachHeadersInterceptor(headers), connections)
+            .build(),
+        connections);
+  }
+
+  /** Returns a client of only the member that answered last. The caller must not close it. */
+  EtcdClient pinMember() {
+    return new EtcdClient(List.of(members.get(memberIndex.get())));
   }
 
   /**
@@ -94,10 +105,18 @@ final class EtcdClient implements AutoCloseable {
     return readRange(request, revision, SHORT_TIMEOUT).getHeader();
   }
 
-  /** Returns whether a compaction has passed {@code revision}. */
+  /**
+   * Throws {@link HistoryUnavailableException} if the member has compacted {@code revision}. Unlike
+   * a linearizable read, it does not wait for the writes that a watch's backlog holds up.
+   */
+  void checkRetained(long revision) {
+    var request = RangeRequest.newBuilder().setKey(ZERO_BYTE).setCountOnly(true);
+    var _ = readRange(request.setSerializable(true), revision, LONG_TIMEOUT);
+  }
+
   boolean isCompacted(long revision) {
     try {
-      readHeader(revision);
+      checkRetained(revision);
       return false;
     } catch (HistoryUnavailableException _) {
       return true;
@@ -121,9 +140,9 @@ final class EtcdClient implements AutoCloseable {
                 .status(StatusRequest.getDefaultInstance()));
   }
 
-  /** Returns a number that changes whenever a response arrives over another connection. */
+  /** Returns the number of the latest connection to the member that answered last. */
   long getConnectionNumber() {
-    return connections.getConnectionNumber();
+    return members.get(memberIndex.get()).connections().getConnectionNumber();
   }
 
   List<Row> scanRows(long revision, KeyRange range, int maxBytes) {
@@ -171,7 +190,7 @@ final class EtcdClient implements AutoCloseable {
   <T> T callMember(Duration timeout, Function<KVGrpc.KVBlockingStub, T> call) {
     for (int attempt = 1; ; attempt++) {
       int index = memberIndex.get();
-      ManagedChannel channel = channels.get(index);
+      ManagedChannel channel = members.get(index).channel();
       try {
         return call.apply(
             KVGrpc.newBlockingStub(channel)
@@ -183,8 +202,8 @@ final class EtcdClient implements AutoCloseable {
           throw failure;
         }
         channel.resetConnectBackoff();
-        memberIndex.compareAndSet(index, (index + 1) % channels.size());
-        if (attempt == channels.size()) {
+        memberIndex.compareAndSet(index, (index + 1) % members.size());
+        if (attempt == members.size()) {
           throw failure;
         }
       }
@@ -193,7 +212,7 @@ final class EtcdClient implements AutoCloseable {
 
   /** Opens a watch stream to the member that answered last. */
   BlockingClientCall<WatchRequest, WatchResponse> openWatch() {
-    return WatchGrpc.newBlockingV2Stub(channels.get(memberIndex.get())).watch();
+    return WatchGrpc.newBlockingV2Stub(members.get(memberIndex.get()).channel()).watch();
   }
 
   private TidemarkException convertStatus(Status status, int index) {
@@ -201,7 +220,7 @@ final class EtcdClient implements AutoCloseable {
     String message =
         "etcd at %s: %s%s"
             .formatted(
-                url.endpoints().get(index),
+                members.get(index).endpoint(),
                 description,
                 status.getCause() == null ? "" : ": " + status.getCause().getMessage());
     // etcd's clients also tell its errors apart by their text.
@@ -221,6 +240,6 @@ final class EtcdClient implements AutoCloseable {
 
   @Override
   public void close() {
-    channels.forEach(ManagedChannel::shutdownNow);
+    members.forEach(member -> member.channel().shutdownNow());
   }
 }

@@ -80,13 +80,15 @@ final class EtcdSource implements ChangeSource {
 
   @Override
   public CommitReader openReader(int partition, SourceWatermark after) {
-    RangeResponse response = client.countKeys(after.version());
+    client.readHeader(after.version());
+    EtcdClient member = client.pinMember();
+    RangeResponse response = member.countKeys(after.version());
     String clusterId = formatClusterId(response.getHeader());
     if (!clusterId.equals(after.historyId())) {
       throw new HistoryUnavailableException(
           "etcd has the cluster ID %s; expected %s".formatted(clusterId, after.historyId()));
     }
-    return new WatchReader(client, after.version(), response.getCount());
+    return new WatchReader(member, fingerprints, after.version(), response.getCount());
   }
 
   @Override

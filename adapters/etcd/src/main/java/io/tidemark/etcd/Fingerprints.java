@@ -1,8 +1,7 @@
 package io.tidemark.etcd;
 
+import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.UncheckedExecutionException;
@@ -17,6 +16,7 @@ import io.tidemark.etcd.proto.KeyValue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 
 /**
  * Hashes the events of a revision. One connection reaches one etcd process and therefore one
@@ -27,15 +27,13 @@ final class Fingerprints {
   private static final long INITIAL_REVISION = 1;
 
   private static final int SCAN_PAGE_BYTES = 8 << 20;
-  private static final int MAX_CACHED_COUNT = 64;
+  private static final int MAX_CACHED_COUNT = 4096;
 
   private record CacheKey(long connectionNumber, long revision) {}
 
   private final EtcdClient client;
-  private final LoadingCache<CacheKey, Fingerprint> cache =
-      CacheBuilder.newBuilder()
-          .maximumSize(MAX_CACHED_COUNT)
-          .build(CacheLoader.from(this::loadFingerprint));
+  private final Cache<CacheKey, Fingerprint> cache =
+      CacheBuilder.newBuilder().maximumSize(MAX_CACHED_COUNT).build();
 
   Fingerprints(EtcdClient client) {
     this.client = client;
@@ -47,10 +45,24 @@ final class Fingerprints {
    * @throws HistoryUnavailableException if a compaction has passed {@code revision}
    */
   Fingerprint getFingerprint(long revision) {
+    EtcdClient member = client.pinMember();
+    // Only a response shows which connection is current.
+    var _ = member.readStatus();
+    var key = new CacheKey(member.getConnectionNumber(), revision);
     try {
-      return cache.getUnchecked(new CacheKey(client.getConnectionNumber(), revision));
-    } catch (UncheckedExecutionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+      return cache.get(key, () -> loadFingerprint(member, key));
+    } catch (ExecutionException | UncheckedExecutionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+    }
+  }
+
+  /** Throws unless a watch's {@code revision} is the one that a watermark had, if that is known. */
+  void checkRevision(Revision revision) {
+    Fingerprint known =
+        cache.getIfPresent(new CacheKey(client.getConnectionNumber(), revision.number()));
+    if (known != null && !areEqual(known, hashRevision(revision))) {
+      throw new HistoryUnavailableException(
+          "two members of etcd have different events at revision " + revision.number());
     }
   }
 
@@ -62,30 +74,34 @@ final class Fingerprints {
             || first.getDeleteHash().equals(second.getDeleteHash()));
   }
 
-  private Fingerprint loadFingerprint(CacheKey key) {
+  private static Fingerprint loadFingerprint(EtcdClient member, CacheKey key) {
     Fingerprint fingerprint;
     try {
-      fingerprint = hashEvents(key.revision());
+      fingerprint = readFingerprint(member, key.revision());
     } catch (HistoryUnavailableException _) {
-      fingerprint = hashStoredPuts(key.revision());
+      fingerprint = hashStoredPuts(member, key.revision());
     }
-    if (client.getConnectionNumber() != key.connectionNumber()) {
+    if (member.getConnectionNumber() != key.connectionNumber()) {
       throw new UnavailableException(
           "the connection to etcd changed while revision %d was read".formatted(key.revision()));
     }
     return fingerprint;
   }
 
-  private Fingerprint hashEvents(long number) {
+  private static Fingerprint readFingerprint(EtcdClient member, long number) {
     var revision = new Revision(number, List.of());
     if (number > INITIAL_REVISION) {
-      client.readHeader(number - 1);
-      try (var watch = new RevisionWatch(client, number - 1)) {
+      member.checkRetained(number - 1);
+      try (var watch = new RevisionWatch(member, number - 1)) {
         revision = watch.readRevision();
       }
       // Only a read after the events shows that no compaction has dropped a delete from them.
-      client.readHeader(number - 1);
+      member.checkRetained(number - 1);
     }
+    return hashRevision(revision);
+  }
+
+  private static Fingerprint hashRevision(Revision revision) {
     return Fingerprint.newBuilder()
         .setPutHash(hashPairs(revision.listPairs(Event.Type.PUT)))
         .setDeleteHash(hashPairs(revision.listPairs(Event.Type.DELETE)))
@@ -93,14 +109,14 @@ final class Fingerprints {
   }
 
   /** A compaction at {@code revision} keeps its puts, but a watch cannot show that it has none. */
-  private Fingerprint hashStoredPuts(long revision) {
+  private static Fingerprint hashStoredPuts(EtcdClient member, long revision) {
     List<KeyValue> puts = new ArrayList<>();
-    List<KeyValue> page = client.scanPairs(revision, KeyRange.ALL, SCAN_PAGE_BYTES);
+    List<KeyValue> page = member.scanPairs(revision, KeyRange.ALL, SCAN_PAGE_BYTES);
     while (!page.isEmpty()) {
       page.stream().filter(pair -> pair.getModRevision() == revision).forEach(puts::add);
       var remaining =
           new KeyRange(Key.of(page.getLast().getKey()).getSuccessor(), KeyRange.ALL.endKey());
-      page = client.scanPairs(revision, remaining, SCAN_PAGE_BYTES);
+      page = member.scanPairs(revision, remaining, SCAN_PAGE_BYTES);
     }
     return Fingerprint.newBuilder().setPutHash(hashPairs(puts)).build();
   }

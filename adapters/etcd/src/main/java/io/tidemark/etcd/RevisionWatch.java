@@ -44,7 +44,7 @@ final class RevisionWatch implements AutoCloseable {
    */
   private boolean isFragmented;
 
-  /** Watches the revisions above {@code afterRevision} over the client's current connection. */
+  /** Watches the revisions above {@code afterRevision} on the one member of {@code client}. */
   RevisionWatch(EtcdClient client, long afterRevision) {
     this.client = client;
     connectionNumber = client.getConnectionNumber();
@@ -74,7 +74,7 @@ final class RevisionWatch implements AutoCloseable {
     return new Revision(revision, revisionEvents);
   }
 
-  /** Throws {@link UnavailableException} if another etcd process has answered the client. */
+  /** Throws {@link UnavailableException} if the member may have restarted since the watch began. */
   void checkSameConnection() {
     if (client.getConnectionNumber() != connectionNumber) {
       throw new UnavailableException(
@@ -107,7 +107,7 @@ final class RevisionWatch implements AutoCloseable {
         return response;
       } catch (TimeoutException _) {
         // The member may be paused, or a compaction may have dropped the only events.
-        client.readHeader(returnedRevision);
+        client.checkRetained(returnedRevision);
         checkSameConnection();
       } catch (StatusException e) {
         if (isFragmented || e.getStatus().getCode() != Status.Code.RESOURCE_EXHAUSTED) {
@@ -152,6 +152,14 @@ final class RevisionWatch implements AutoCloseable {
   public void close() {
     if (call != null) {
       call.cancel("the watch is closed", null);
+      try {
+        // The call frees the buffer of a received response only when that is read.
+        while (call.read(PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS) != null) {}
+      } catch (StatusException | TimeoutException _) {
+        // The cancellation has ended the call.
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
       call = null;
     }
   }

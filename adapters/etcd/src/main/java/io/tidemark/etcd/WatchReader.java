@@ -16,13 +16,16 @@ final class WatchReader implements CommitReader {
   private static final int BATCH_BYTES = 4 << 20;
 
   private final EtcdClient client;
+  private final Fingerprints fingerprints;
   private final RevisionWatch watch;
   private final Deque<Revision> revisions = new ArrayDeque<>();
 
   /** The number of keys at the watch's returned revision. */
   private long keyCount;
 
-  WatchReader(EtcdClient client, long afterRevision, long keyCount) {
+  /** {@code client} has one member. */
+  WatchReader(EtcdClient client, Fingerprints fingerprints, long afterRevision, long keyCount) {
+    this.fingerprints = fingerprints;
     this.client = client;
     this.keyCount = keyCount;
     watch = new RevisionWatch(client, afterRevision);
@@ -37,6 +40,7 @@ final class WatchReader implements CommitReader {
         checkKeyCount(lastRevision);
       }
       watch.checkSameConnection();
+      fingerprints.checkRevision(revisions.getLast());
     }
     return revisions.isEmpty() || revisions.getFirst().number() > untilVersion
         ? Optional.empty()

@@ -1,10 +1,9 @@
 package io.tidemark.etcd;
 
+import static io.tidemark.etcd.Programs.runTidemark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.base.Splitter;
-import com.google.errorprone.annotations.FormatMethod;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
 import io.tidemark.api.Timestamps;
@@ -30,7 +29,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Backs up a three-member etcd under load and faults, through the documented commands alone. */
 class EtcdBackupIT {
-  private static final String PROGRAM = Path.of("../../bin/tidemark").toAbsolutePath().toString();
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int LARGE_VALUE_BYTES = 1_500_000;
 
@@ -45,7 +43,7 @@ class EtcdBackupIT {
   @AfterEach
   void stopProcesses() {
     for (String cluster : List.of("backup", "bundled")) {
-      runProgram("cluster down --directory=%s", directory.resolve(cluster));
+      runTidemark("cluster down --directory=%s", directory.resolve(cluster));
     }
     source.close();
   }
@@ -80,8 +78,9 @@ class EtcdBackupIT {
     checkRefusedCommands();
     checkRestoreIntoEtcd(samples.get(0));
     checkRestoreIntoBundledStore(samples.get(1));
-    runProgram("backup compact %s --snapshot --grace-period=0s", getBackupOptions()).checkSuccess();
-    runProgram("backup verify %s", getBackupOptions()).checkSuccess();
+    runTidemark("backup compact %s --snapshot --grace-period=0s", getBackupOptions())
+        .checkSuccess();
+    runTidemark("backup verify %s", getBackupOptions()).checkSuccess();
     checkResumedRestore(samples.get(2));
     checkCompactions();
     checkErasedSource();
@@ -112,7 +111,7 @@ class EtcdBackupIT {
   }
 
   private Result runBackupStart(String options) {
-    return runProgram(
+    return runTidemark(
         "backup start --source=%s %s --directory=%s",
         source.getUrl(), options, directory.resolve("backup"));
   }
@@ -125,12 +124,12 @@ class EtcdBackupIT {
     runBackupStart("--task=etcd --storage=file://%s/.//storage/".formatted(directory))
         .checkSuccess();
     assertThat(
-            runProgram(
+            runTidemark(
                     "cluster up --no-object-store --directory=%s --tls-directory=/t",
                     directory.resolve("backup"))
                 .errors())
         .contains("the existing cluster has no TLS");
-    assertThat(runProgram("kv get key --cluster=%s", getConfigFile()).errors())
+    assertThat(runTidemark("kv get key --cluster=%s", getConfigFile()).errors())
         .contains("only backs up " + source.getUrl());
   }
 
@@ -195,22 +194,22 @@ class EtcdBackupIT {
 
   private void checkRestoreIntoBundledStore(Sample sample) {
     Path cluster = directory.resolve("bundled");
-    runProgram(
+    runTidemark(
             "cluster up --directory=%s --nodes=1 --metadata-servers=1 --placement-servers=1"
                 + " --coordinators=0 --compactors=0 --no-object-store --lightweight",
             cluster)
         .checkSuccess();
     String options = "%s --to=%s".formatted(getBackupOptions(), sample.time());
     String target = "--cluster=" + cluster.resolve("cluster.toml");
-    assertThat(runProgram("restore %s %s --dry-run", options, target).errors())
+    assertThat(runTidemark("restore %s %s --dry-run", options, target).errors())
         .contains("cannot hold key 'large/", LARGE_VALUE_BYTES + " bytes");
-    runProgram("restore %s %s --range=..large/", options, target).checkSuccess();
+    runTidemark("restore %s %s --range=..large/", options, target).checkSuccess();
 
     long revision =
-        runProgram("backup resolve %s --json", options).checkSuccess().getNumber("source_version");
+        runTidemark("backup resolve %s --json", options).checkSuccess().getNumber("source_version");
     assertThat(revision).isBetween(sample.minRevision(), sample.maxRevision());
     SortedMap<Key, ByteString> actual = new TreeMap<>();
-    runProgram("kv scan %s --encoding=hex", target)
+    runTidemark("kv scan %s --encoding=hex", target)
         .checkSuccess()
         .output()
         .lines()
@@ -221,7 +220,7 @@ class EtcdBackupIT {
                     ByteString.fromHex(Programs.findField(line, "value"))));
     assertThat(actual)
         .containsExactlyEntriesOf(source.readState("", revision).headMap(Key.ofUtf8("large/")));
-    runProgram("cluster down --directory=%s", cluster).checkSuccess();
+    runTidemark("cluster down --directory=%s", cluster).checkSuccess();
   }
 
   /** A compaction fails a paused task only if it passes the task's cursor. */
@@ -255,7 +254,7 @@ class EtcdBackupIT {
     startBackup();
     String incarnation = readStatus().getField("incarnation");
     assertThat(
-            runProgram("export %s --incarnation=%s --to=latest", getBackupOptions(), incarnation)
+            runTidemark("export %s --incarnation=%s --to=latest", getBackupOptions(), incarnation)
                 .checkSuccess()
                 .output())
         .isEqualTo("{\"key\":\"new\",\"value\":\"\"}\n");
@@ -284,7 +283,7 @@ class EtcdBackupIT {
         .isBefore(restoreTime.plusSeconds(2));
     String incarnation = readStatus().getField("incarnation");
     assertThat(
-            runProgram(
+            runTidemark(
                     "backup resolve %s --incarnation=%s --to=latest --json",
                     getBackupOptions(), incarnation)
                 .checkSuccess()
@@ -325,28 +324,28 @@ class EtcdBackupIT {
   private void killAndReplace(String name) {
     sendSignal(name, "KILL");
     waitUntilRestorable();
-    runProgram("cluster start-process %s --directory=%s", name, directory.resolve("backup"))
+    runTidemark("cluster start-process %s --directory=%s", name, directory.resolve("backup"))
         .checkSuccess();
   }
 
   private void sendSignal(String name, String signal) {
     String status =
-        runProgram("cluster status --directory=%s --json", directory.resolve("backup")).output();
+        runTidemark("cluster status --directory=%s --json", directory.resolve("backup")).output();
     String pid = Programs.findField(status.substring(status.indexOf('"' + name + '"')), "pid");
-    Programs.runCommand(List.of("bash", "-c", "kill -%s %s".formatted(signal, pid))).checkSuccess();
+    Programs.sendSignal(Long.parseLong(pid), signal);
   }
 
   private Result restoreInto(EtcdCluster target, String time) {
-    return runProgram(
+    return runTidemark(
         "restore %s --to=%s --target=%s --json", getBackupOptions(), time, target.getUrl());
   }
 
   private Result readStatus() {
-    return runProgram("task status etcd --json --cluster=%s", getConfigFile());
+    return runTidemark("task status etcd --json --cluster=%s", getConfigFile());
   }
 
   private Result runTask(String arguments) {
-    return runProgram("task %s --json --cluster=%s", arguments, getConfigFile()).checkSuccess();
+    return runTidemark("task %s --json --cluster=%s", arguments, getConfigFile()).checkSuccess();
   }
 
   private Path getConfigFile() {
@@ -355,19 +354,5 @@ class EtcdBackupIT {
 
   private String getBackupOptions() {
     return "--storage=file://%s --task=etcd".formatted(directory.resolve("storage"));
-  }
-
-  @FormatMethod
-  private static Result runProgram(String format, Object... values) {
-    List<String> command = new ArrayList<>(List.of(PROGRAM));
-    command.addAll(Splitter.on(' ').splitToList(format.formatted(values)));
-    long startNanos = System.nanoTime();
-    Result result = Programs.runCommand(command);
-    System.out.printf(
-        "%5d ms, status %d: %s%n",
-        Duration.ofNanos(System.nanoTime() - startNanos).toMillis(),
-        result.status(),
-        String.join(" ", command.subList(1, 3)));
-    return result;
   }
 }

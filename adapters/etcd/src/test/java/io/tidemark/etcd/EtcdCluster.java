@@ -119,6 +119,10 @@ final class EtcdCluster implements AutoCloseable {
     throw new AssertionError("no member of " + getUrl() + " leads");
   }
 
+  void signalMembers(String signal) {
+    processes.values().forEach(process -> Programs.sendSignal(process.pid(), signal));
+  }
+
   void restartMembers(String... newOptions) {
     killMembers();
     options = List.of(newOptions);

@@ -96,6 +96,25 @@ class EtcdSourceTest {
     assertThat(source.isContinuation(earlier, readWatermark())).isTrue();
   }
 
+  /** Both clusters answer under one URL, as after a member was restored beside a live cluster. */
+  @Test
+  void detectsWatchOnOtherHistoryThanWatermark(@TempDir Path directory) throws IOException {
+    try (var other = new EtcdCluster(directory, 1);
+        ChangeSource split =
+            new EtcdAdapter().openSource(etcd.getUrl() + other.getUrl().replace("etcd://", ","));
+        CommitReader reader = split.openReader(0, split.readWatermark())) {
+      writeKeys("first");
+      other.commitWrites(Map.of(Key.ofUtf8("other"), EMPTY_VALUE));
+      etcd.signalMembers("STOP");
+      SourceWatermark watermark = split.addFingerprint(split.readWatermark());
+      etcd.signalMembers("CONT");
+
+      assertThatThrownBy(() -> reader.readCommit(watermark.version()))
+          .isInstanceOf(HistoryUnavailableException.class)
+          .hasMessageContaining("different events at revision 2");
+    }
+  }
+
   /** A second read would lack the delete. */
   @Test
   void readsFingerprintOnceForEachConnection() {
