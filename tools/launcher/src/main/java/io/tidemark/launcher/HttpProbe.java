@@ -1,5 +1,6 @@
 package io.tidemark.launcher;
 
+import javax.net.ssl.SSLHandshakeException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.UnavailableException;
@@ -29,7 +30,14 @@ final class HttpProbe {
 
   /** Checks that the process has bound its ports, although it may still be starting. */
   void checkListening(ProcessSpec process) {
-    requestStatusCode(process);
+    try {
+      requestStatusCode(process);
+    } catch (UnavailableException e) {
+      // A process that presents an untrusted certificate listens, but is never healthy.
+      if (!(e.getCause() instanceof SSLHandshakeException)) {
+        throw e;
+      }
+    }
   }
 
   void checkHealthy(ProcessSpec process) {
