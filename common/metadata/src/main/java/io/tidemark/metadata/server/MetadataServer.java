@@ -22,6 +22,7 @@ import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig.ConfigException;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 import org.apache.zookeeper.util.ServiceUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A ZooKeeper server with the settings that Tidemark's elections need. ZooKeeper keeps some
@@ -29,11 +30,13 @@ import org.apache.zookeeper.util.ServiceUtils;
  */
 public final class MetadataServer extends QuorumPeerMain {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final Duration DUPLICATE_CHECK_INTERVAL = Duration.ofSeconds(2);
 
   private final QuorumPeerConfig config = new QuorumPeerConfig();
   private final ServerDisk disk;
   private final VoteGate gate;
   private final GatedQuorumPeer peer;
+  private volatile @Nullable String duplicateAddress;
 
   public MetadataServer(ServerSettings settings, Ensemble ensemble) throws IOException {
     if (!settings.insecure() && settings.config().tls() == null) {
@@ -62,8 +65,14 @@ public final class MetadataServer extends QuorumPeerMain {
     TextFiles.writeText(dataDirectory.resolve("initialize"), "");
   }
 
-  /** Serves until the calling thread is interrupted. */
+  /**
+   * Serves until the calling thread is interrupted.
+   *
+   * @throws InvalidInputException if another process has this server's ID and configured address
+   */
   public void runServer() throws IOException, AdminServerException {
+    rejectDuplicate(gate.findDuplicateAddress().orElse(null));
+    Thread serverThread = Thread.currentThread();
     var cleanup =
         new DatadirCleanupManager(
             config.getDataDir(),
@@ -73,13 +82,19 @@ public final class MetadataServer extends QuorumPeerMain {
     // The shutdown record is consumed before an election message can void it.
     gate.pollPeers();
     cleanup.start();
-    try (var _ = PeriodicTask.start("metadata-poll", POLL_INTERVAL, gate::pollPeers)) {
+    try (var _ = PeriodicTask.start("metadata-poll", POLL_INTERVAL, gate::pollPeers);
+        var _ =
+            PeriodicTask.start(
+                "metadata-duplicate-check",
+                DUPLICATE_CHECK_INTERVAL,
+                () -> interruptIfDuplicate(serverThread))) {
       runFromConfig(config);
     } finally {
       cleanup.shutdown();
     }
     close();
     Uninterruptibles.joinUninterruptibly(peer);
+    rejectDuplicate(duplicateAddress);
   }
 
   /** Lets the next start vote while a peer is dead. Call it after {@link #runServer}. */
@@ -110,6 +125,23 @@ public final class MetadataServer extends QuorumPeerMain {
   public boolean isInQuorum() {
     ZooKeeperServer server = peer.getActiveServer();
     return server != null && server.isRunning();
+  }
+
+  private void interruptIfDuplicate(Thread serverThread) {
+    if (duplicateAddress == null) {
+      duplicateAddress = gate.findDuplicateAddress().orElse(null);
+      if (duplicateAddress != null) {
+        serverThread.interrupt();
+      }
+    }
+  }
+
+  private void rejectDuplicate(@Nullable String address) {
+    if (address != null) {
+      throw new InvalidInputException(
+          "--id %d is in use by the metadata server at %s"
+              .formatted(config.getServerId(), address));
+    }
   }
 
   private static void recordServerId(Path dataDirectory, int serverId) {

@@ -16,6 +16,8 @@ final class PeerMessages {
   @JsonSubTypes({
     @JsonSubTypes.Type(value = PollRequest.class, name = "poll"),
     @JsonSubTypes.Type(value = StoreRecord.class, name = "store_record"),
+    @JsonSubTypes.Type(value = GetRun.class, name = "get_run"),
+    @JsonSubTypes.Type(value = FindRun.class, name = "find_run"),
     @JsonSubTypes.Type(value = GetStatus.class, name = "get_status"),
     @JsonSubTypes.Type(value = OverrideGate.class, name = "override")
   })
@@ -26,6 +28,15 @@ final class PeerMessages {
 
   /** Has an effect only while {@code version} is that of the latest {@link PollResponse}. */
   record StoreRecord(int senderId, UUID version, VoterState disk) implements Request {}
+
+  /** Is answered by the ID of the recipient's run. */
+  record GetRun() implements Request {}
+
+  /** Makes the recipient send {@link GetRun} to its configured address of {@code serverId}. */
+  record FindRun(int serverId) implements Request {}
+
+  /** The answer to {@link FindRun}. {@code runId} is null if nothing answers at {@code address}. */
+  record FoundRun(String address, @Nullable UUID runId) {}
 
   record GetStatus() implements Request {}
 

@@ -2,6 +2,9 @@ package io.tidemark.metadata.server;
 
 import io.tidemark.api.UnavailableException;
 import io.tidemark.metadata.server.GateStatus.State;
+import io.tidemark.metadata.server.PeerMessages.FindRun;
+import io.tidemark.metadata.server.PeerMessages.FoundRun;
+import io.tidemark.metadata.server.PeerMessages.GetRun;
 import io.tidemark.metadata.server.PeerMessages.GetStatus;
 import io.tidemark.metadata.server.PeerMessages.OverrideGate;
 import io.tidemark.metadata.server.PeerMessages.PollRequest;
@@ -99,6 +102,18 @@ final class VoteGate {
   }
 
   /**
+   * Returns the configured address of this server, if a peer reaches another process there.
+   * ZooKeeper would count both as the same voter, so two quorums need not overlap. The peers ask,
+   * because a cloned machine can resolve the host name to itself.
+   */
+  Optional<String> findDuplicateAddress() {
+    return callPeers(new FindRun(ensemble.localId()), FoundRun.class).values().stream()
+        .filter(found -> found.runId() != null && !found.runId().equals(runId))
+        .map(FoundRun::address)
+        .findAny();
+  }
+
+  /**
    * Leaves {@code finalDisk} with exactly the peers that a quorum needs. Every later start reaches
    * one of them and consumes its copy, so the record cannot vouch for an old disk. A failed request
    * may still have arrived, and is therefore not sent to another peer.
@@ -151,6 +166,11 @@ final class VoteGate {
     return switch (request) {
       case PollRequest poll -> records.answerPoll(poll, getElectingState());
       case StoreRecord store -> records.storeRecord(store);
+      case GetRun _ -> runId;
+      case FindRun(int serverId) ->
+          new FoundRun(
+              ensemble.getElectionAddress(serverId),
+              callPeer(serverId, new GetRun(), UUID.class).orElse(null));
       case GetStatus _ -> getStatus();
       case OverrideGate _ -> {
         if (applyOverride(collectAnswers(runId))) {
@@ -195,14 +215,16 @@ final class VoteGate {
   }
 
   private Map<Integer, PollResponse> collectAnswers(UUID pollRunId) {
-    var poll = new PollRequest(ensemble.localId(), pollRunId);
-    Map<Integer, PollResponse> answers = new ConcurrentHashMap<>();
+    return callPeers(new PollRequest(ensemble.localId(), pollRunId), PollResponse.class);
+  }
+
+  private <T> Map<Integer, T> callPeers(Request request, Class<T> responseType) {
+    Map<Integer, T> answers = new ConcurrentHashMap<>();
     ConcurrentCalls.runAll(
         ensemble.listPeerIds(),
         ensemble.peersById().size(),
         peer ->
-            callPeer(peer, poll, PollResponse.class)
-                .ifPresent(answer -> answers.put(peer, answer)));
+            callPeer(peer, request, responseType).ifPresent(answer -> answers.put(peer, answer)));
     return answers;
   }
 

@@ -13,10 +13,12 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -38,6 +40,7 @@ final class TestEnsemble implements AutoCloseable {
   private final Map<Integer, String> peersById = new HashMap<>();
   private final Map<Integer, String> clientAddresses = new HashMap<>();
   private final Map<Integer, Run> runs = new HashMap<>();
+  private final List<Run> clones = new ArrayList<>();
 
   TestEnsemble(Path directory, int serverCount) throws IOException {
     this.directory = directory;
@@ -56,23 +59,10 @@ final class TestEnsemble implements AutoCloseable {
 
   void startServers(int... ids) throws IOException {
     for (int id : ids) {
-      var settings =
-          new ServerSettings(
-              "metadata-" + id,
-              config,
-              getDataDirectory(id),
-              clientAddresses.get(id),
-              null,
-              "127.0.0.1:0",
-              false);
-      var server = new MetadataServer(settings, new Ensemble(id, peersById));
-      var task =
-          new FutureTask<>(
-              () -> {
-                server.runServer();
-                return true;
-              });
-      runs.put(id, new Run(server, Thread.ofPlatform().start(task), task));
+      Run run =
+          startRun(new Ensemble(id, peersById), getDataDirectory(id), clientAddresses.get(id));
+      runs.put(id, run);
+      FutureTask<Boolean> task = run.task();
       await()
           .atMost(TIMEOUT)
           .ignoreExceptions()
@@ -81,6 +71,45 @@ final class TestEnsemble implements AutoCloseable {
         throw new IOException("server %d did not start".formatted(id), task.exceptionNow());
       }
     }
+  }
+
+  /** Starts a copy of server {@code id}, as on another machine: the peers keep its old address. */
+  Future<Boolean> startClone(int id) throws IOException {
+    copyDisk(id);
+    Map<Integer, String> clonePeers = new HashMap<>(peersById);
+    clonePeers.put(id, "127.0.0.1:%d:%d".formatted(findFreePort(), findFreePort()));
+    Run run =
+        startRun(
+            new Ensemble(id, clonePeers),
+            directory.resolve("copy-" + id),
+            "127.0.0.1:" + findFreePort());
+    clones.add(run);
+    return run.task();
+  }
+
+  boolean isAnyCloneServing() {
+    return clones.stream().anyMatch(run -> run.server().isInQuorum());
+  }
+
+  private Run startRun(Ensemble ensemble, Path dataDirectory, String clientAddress)
+      throws IOException {
+    var settings =
+        new ServerSettings(
+            "metadata-" + ensemble.localId(),
+            config,
+            dataDirectory,
+            clientAddress,
+            null,
+            "127.0.0.1:0",
+            false);
+    var server = new MetadataServer(settings, ensemble);
+    var task =
+        new FutureTask<>(
+            () -> {
+              server.runServer();
+              return true;
+            });
+    return new Run(server, Thread.ofPlatform().start(task), task);
   }
 
   /** Stops the servers without shutdown records. */
@@ -150,6 +179,10 @@ final class TestEnsemble implements AutoCloseable {
 
   @Override
   public void close() throws Exception {
+    for (Run clone : clones) {
+      clone.thread().interrupt();
+      clone.thread().join();
+    }
     crashServers(runs.keySet().stream().mapToInt(id -> id).toArray());
     System.setProperties(systemProperties);
   }

@@ -3,9 +3,12 @@ package io.tidemark.metadata.server;
 import static io.tidemark.metadata.server.GateStatus.State.SERVING;
 import static io.tidemark.metadata.server.GateStatus.State.WAITING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.tidemark.metadata.zookeeper.MetadataGeneration;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,6 +53,39 @@ class VoteGateTest {
       ensemble.restoreDisk(2);
       ensemble.startServers(2);
       ensemble.awaitLastingState(WAITING, 2);
+    }
+  }
+
+  @Test
+  void cloneOfARunningServerExitsWithoutJoining() throws Exception {
+    try (var ensemble = new TestEnsemble(directory, 3)) {
+      ensemble.writeValue(1, "kept");
+
+      Future<Boolean> clone = ensemble.startClone(2);
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> clone.isDone() || ensemble.isAnyCloneServing());
+      assertThat(ensemble.isAnyCloneServing()).isFalse();
+      assertThat(clone.exceptionNow()).hasMessageContaining("--id 2 is in use");
+      assertThat(ensemble.readValue(2)).isEqualTo("kept");
+    }
+  }
+
+  @Test
+  void cloneExitsWhenTheServerAtTheConfiguredAddressReturns() throws Exception {
+    try (var ensemble = new TestEnsemble(directory, 3)) {
+      ensemble.writeValue(1, "kept");
+      ensemble.crashServers(2);
+      ensemble.awaitLastingState(SERVING, 1);
+      Future<Boolean> clone = ensemble.startClone(2);
+      await().atMost(Duration.ofMinutes(1)).until(ensemble::isAnyCloneServing);
+
+      ensemble.startServers(2);
+
+      await().atMost(Duration.ofSeconds(30)).until(clone::isDone);
+      assertThat(clone.exceptionNow()).hasMessageContaining("--id 2 is in use");
+      assertThat(ensemble.readValue(2)).isEqualTo("kept");
     }
   }
 

@@ -80,8 +80,8 @@ final class FaultPlanner {
       case DEAD_NODE_AND_RESTART, DEAD_NODE_AND_CRASH -> role == NODE;
       case ISOLATE_FROM_PEERS -> role == NODE || role == METADATA;
       case METADATA_ROLLBACK, METADATA_BIT_FLIP, METADATA_PARTITION -> role == METADATA;
-      case NEW_PORT, CLONE, CLONE_DURING_PAUSE, FOREIGN_PROCESS ->
-          role != OBJECT_STORE && role != METADATA;
+      case CLONE, CLONE_DURING_PAUSE -> role != OBJECT_STORE;
+      case NEW_PORT, FOREIGN_PROCESS -> role != OBJECT_STORE && role != METADATA;
       case CUT_FROM_CLIENTS -> role == PLACEMENT || role == NODE;
       case CUT_FROM_NODES, CUT_FROM_SOME_NODES, ISOLATE_EXCEPT_METADATA ->
           role == PLACEMENT || role == COORDINATOR;

@@ -22,7 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * A local cluster whose processes reach storage, ZooKeeper and each other through proxies in this
  * JVM. Clients connect directly by default.
  *
- * @param cloneNamesByPort the RPC ports of the clones that faults have started
+ * @param cloneNamesByPort the ports of the clones that faults have started
  */
 public record FaultCluster(
     LocalCluster cluster,

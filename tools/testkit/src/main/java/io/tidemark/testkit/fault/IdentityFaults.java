@@ -99,11 +99,16 @@ record IdentityFaults(FaultCluster faultCluster, Duration duration) {
   private Process launchClone(String name, Path dataDirectory, Path configFile) throws IOException {
     LocalCluster cluster = faultCluster.cluster();
     ProcessSpec process = cluster.getProcess(name);
-    int port = findFreePort();
-    faultCluster.cloneNamesByPort().put(port, name);
+    int port = reserveClonePort(name);
     List<String> arguments = new ArrayList<>(cluster.listServerArguments(name));
     arguments.removeIf(
         argument -> argument.matches("--(cluster|data-directory|listen|advertise|http-listen)=.*"));
+    if (process.role() == ProcessRole.METADATA) {
+      // As on another machine, the clone binds other ports, and the peers keep the original's.
+      String peerPorts = ":%d:%d".formatted(reserveClonePort(name), reserveClonePort(name));
+      String originalPorts = ":%d:\\d+$".formatted(FaultCluster.getQuorumPort(process));
+      arguments.replaceAll(argument -> argument.replaceFirst(originalPorts, peerPorts));
+    }
     arguments.add("--cluster=" + configFile);
     arguments.add("--data-directory=" + dataDirectory);
     arguments.add("--listen=127.0.0.1:" + port);
@@ -121,8 +126,9 @@ record IdentityFaults(FaultCluster faultCluster, Duration duration) {
     return builder.start();
   }
 
-  private static int findFreePort() throws IOException {
+  private int reserveClonePort(String name) throws IOException {
     try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      faultCluster.cloneNamesByPort().put(socket.getLocalPort(), name);
       return socket.getLocalPort();
     }
   }
