@@ -1,6 +1,5 @@
 package io.tidemark.launcher;
 
-import javax.net.ssl.SSLHandshakeException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.UnavailableException;
@@ -14,6 +13,7 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.util.List;
 import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLHandshakeException;
 import org.apache.commons.io.function.IOFunction;
 import org.jspecify.annotations.Nullable;
 

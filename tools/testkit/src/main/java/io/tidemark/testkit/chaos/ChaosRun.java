@@ -25,6 +25,7 @@ import io.tidemark.testkit.fault.Fault;
 import io.tidemark.testkit.fault.FaultCluster;
 import io.tidemark.testkit.fault.FaultInjector;
 import io.tidemark.testkit.fault.FaultKind;
+import io.tidemark.testkit.fault.Leaders;
 import io.tidemark.testkit.recording.LifecycleEvent.Bounds;
 import io.tidemark.testkit.recording.LifecycleEvent.Task;
 import io.tidemark.testkit.recording.Recorder;

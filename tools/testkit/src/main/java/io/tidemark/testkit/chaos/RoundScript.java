@@ -5,6 +5,7 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.runtime.text.Durations;
 import io.tidemark.testkit.fault.Fault;
 import io.tidemark.testkit.fault.FaultKind;
+import io.tidemark.testkit.fault.Leaders;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;

@@ -82,7 +82,7 @@ record ConfigFaults(LocalCluster cluster, Duration duration) {
     } catch (TidemarkException e) {
       logger.info("{} has refused its settings: {}", replacement, e.getMessage());
     }
-    Thread.sleep(duration);
+    new Leaders(cluster).promoteAndWait(replacement, duration);
     processFaults.restartProcess(original);
   }
 }

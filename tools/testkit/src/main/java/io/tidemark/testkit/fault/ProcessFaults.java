@@ -144,7 +144,7 @@ record ProcessFaults(LocalCluster cluster, Duration duration) {
                 "1",
                 "FAKETIME_FORCE_MONOTONIC_FIX",
                 "0")));
-    Thread.sleep(duration);
+    new Leaders(cluster).promoteAndWait(process, duration);
     restartProcess(process);
   }
 
