@@ -48,7 +48,7 @@ record Tenant(TidemarkClient client, int keyCount) {
     List<Integer> transactions =
         IntStream.range(0, transactionCount)
             .boxed()
-            .sorted(Comparator.comparing(index -> index % stride))
+            .sorted(Comparator.comparingInt(index -> index % stride))
             .toList();
     ConcurrentCalls.runAll(
         transactions,
