@@ -61,11 +61,12 @@ public final class LedgerWorkload {
     Duration burst = requireNonNullElse(options.stress().burst(), Duration.ZERO);
     int burstCount =
         (int) (Durations.toSeconds(burst) * load.writesPerSecond() / WRITES_PER_PAYMENT);
+    int maxConcurrency =
+        Math.clamp(inFlightLimit, MIN_IN_FLIGHT_LIMIT, MAX_IN_FLIGHT_LIMIT) + burstCount;
     try (var client = TidemarkClient.connect(config);
-        var executor =
-            new OpenLoopExecutor(
-                Math.clamp(inFlightLimit, MIN_IN_FLIGHT_LIMIT, MAX_IN_FLIGHT_LIMIT) + burstCount,
-                this::requestStop)) {
+        var executor = new OpenLoopExecutor(maxConcurrency, this::requestStop);
+        // The queue of a saturated shared key would otherwise fill the limit of all payments.
+        var sharedExecutor = new OpenLoopExecutor(maxConcurrency, this::requestStop)) {
       var schedule = new Schedule(load.getTotalDuration(), stopSignal);
       new StressTransactions(
               config,
@@ -78,13 +79,20 @@ public final class LedgerWorkload {
       for (long nanos = drawNextArrival(0, random);
           schedule.sleepUntil(nanos);
           nanos = drawNextArrival(nanos, random)) {
-        startPayment(client, executor, schedule, nanos, random);
-        for (; nanos >= burstNanos && burstCount > 0; burstCount--) {
-          startPayment(client, executor, schedule, nanos, random);
+        int paymentCount = 1;
+        if (nanos >= burstNanos) {
+          paymentCount += burstCount;
+          burstCount = 0;
+        }
+        for (int index = 0; index < paymentCount; index++) {
+          boolean isShared = sharedProbability > 0 && random.nextDouble() < sharedProbability;
+          startPayment(
+              client, isShared ? sharedExecutor : executor, isShared, schedule, nanos, random);
         }
       }
       long endNanos = schedule.getElapsedNanos();
       executor.awaitTasks();
+      sharedExecutor.awaitTasks();
       return statistics.buildResult(endNanos);
     }
   }
@@ -118,10 +126,10 @@ public final class LedgerWorkload {
   private void startPayment(
       TidemarkClient client,
       OpenLoopExecutor executor,
+      boolean isShared,
       Schedule schedule,
       long arrivalNanos,
       RandomGenerator random) {
-    boolean isShared = sharedProbability > 0 && random.nextDouble() < sharedProbability;
     Payment payment =
         Payment.createRandom(
             isShared
