@@ -38,6 +38,7 @@ public final class Transaction implements AutoCloseable {
   private final boolean isFirstAttempt;
   private Snapshot snapshot;
   private boolean isStartTsFixed;
+  private boolean hasRead;
 
   /** Null if the attempt is urgent, or if its caller has no retry loop. */
   private final @Nullable TransactionAdmission admission;
@@ -81,6 +82,7 @@ public final class Transaction implements AutoCloseable {
     checkActive();
     List<Key> storedKeys = keys.stream().filter(key -> !mutations.containsKey(key)).toList();
     storedKeys.forEach(key -> Limits.checkKeySize(key.size()));
+    hasRead |= !storedKeys.isEmpty();
     Map<Key, ByteString> values = runCall(storedKeys, () -> getSnapshot().getAll(storedKeys));
     for (Key key : keys) {
       Mutation mutation = mutations.get(key);
@@ -137,9 +139,14 @@ public final class Transaction implements AutoCloseable {
       }
     }
     state = State.FINISHED;
-    return protocol == null
-        ? new CommitResult.Committed(getStartTs())
-        : runCall(List.of(), protocol::commitKeys);
+    if (protocol == null) {
+      return new CommitResult.Committed(getStartTs());
+    }
+    // A successor's read waits for this commit, but a prewrite without a read could overtake it.
+    if (hasRead) {
+      protocol.passHotKey();
+    }
+    return runCall(List.of(), protocol::commitKeys);
   }
 
   /** Discards the writes and releases any locks. Does nothing after {@link #commit}. */

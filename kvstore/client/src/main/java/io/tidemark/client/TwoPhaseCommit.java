@@ -107,7 +107,6 @@ final class TwoPhaseCommit {
   /** Commits the primary, and then the other keys in the background. */
   CommitResult commitKeys() {
     Deadline deadline = context.createOperationDeadline();
-    passHotKey();
     while (true) {
       long commitTs;
       try {
@@ -155,7 +154,7 @@ final class TwoPhaseCommit {
    * reaches placement a round trip after the request for the commit timestamp. If it overtakes that
    * request nevertheless, its prewrite conflicts.
    */
-  private void passHotKey() {
+  void passHotKey() {
     if (priority.isUrgent() && primaryKey.equals(priority.reservedKey())) {
       context
           .background()
