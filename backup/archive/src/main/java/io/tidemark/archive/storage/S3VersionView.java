@@ -2,6 +2,7 @@ package io.tidemark.archive.storage;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.tidemark.api.InvalidInputException;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -40,7 +41,22 @@ final class S3VersionView implements ReadOnlyObjectStore {
 
   @Override
   public Optional<StoredObject> getObject(String name) {
-    return findVersionId(name).flatMap(versionId -> bucket.getObject(name, versionId));
+    Optional<String> foundId = findVersionId(name);
+    if (foundId.isEmpty() && name.endsWith(ObjectStores.CHECKPOINT_NAME) && isUnversioned(name)) {
+      throw new InvalidInputException(
+          "--as-of needs a versioned bucket, but %s was written without versioning after %s"
+              .formatted(name, time));
+    }
+    return foundId.flatMap(versionId -> bucket.getObject(name, versionId));
+  }
+
+  /** S3 gives the ID "null" to an object that was written while versioning was off. */
+  private boolean isUnversioned(String name) {
+    return bucket
+        .listVersionPages(name, "", ListObjectVersionsRequest.builder())
+        .limit(1)
+        .flatMap(page -> page.versions().stream())
+        .anyMatch(version -> "null".equals(version.versionId()));
   }
 
   @Override

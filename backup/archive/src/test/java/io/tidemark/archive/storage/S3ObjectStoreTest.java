@@ -3,12 +3,14 @@ package io.tidemark.archive.storage;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.tidemark.api.InvalidInputException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -85,6 +87,21 @@ class S3ObjectStoreTest extends ObjectStoreContract {
   @Override
   ObjectStore openStore() {
     return ObjectStores.open("s3://backups/a b+c%20&é/" + UUID.randomUUID(), settings);
+  }
+
+  @Test
+  void earlierStateOfAnUnversionedBucketIsNotReportedAsDamage() {
+    String url = "s3://backups/" + UUID.randomUUID();
+    String name = "task/" + ObjectStores.CHECKPOINT_NAME;
+    try (ObjectStore store = ObjectStores.open(url, settings);
+        ObjectStore view =
+            ObjectStores.open(ObjectStores.formatUrlAsOf(url, Instant.EPOCH), settings)) {
+      store.putImmutable(name, new byte[1]);
+
+      assertThatThrownBy(() -> view.getObject(name))
+          .isInstanceOf(InvalidInputException.class)
+          .hasMessageContaining("needs a versioned bucket");
+    }
   }
 
   @Test
