@@ -55,7 +55,16 @@ bucket can confirm a guessed value in a narrow range. And the runbook restarted 
 
 The same reading found that the sample policy of the coordinators had not followed their objects. It denied a snapshot's parts, its manifest pages
 and a second owner's manifest, so a large base snapshot could never complete. The policy's test took a snapshot of one key under one owner, which
-writes none of them. That stalls and loses nothing, but only at the size where it matters.
+writes none of them. That loses nothing, but it stalls at just the size where the policy is used.
+
+The manual's commands were then run from a fresh clone and from its archive, with mistakes as well. Three errors misled:
+
+- `task wait` timed out without saying why. It now names the first blocker.
+- A restore into the live source said to remove the task, which would have ended the backup and still left a target that is not empty.
+- `--as-of` on a bucket without versions reported a missing checkpoint with exit status 3, which the runbook reads as "try an earlier time".
+
+The same script ran against release 0.4.0 and this one. No JSON field, option, configuration key or metric of 0.4.0 had gone. The one command that behaved
+differently was the key rotation, which the changelog lists.
 
 ## The other rows
 
