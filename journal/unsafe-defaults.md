@@ -24,8 +24,8 @@ that was 10 s old. A jump longer than the retention gives up everything before i
 The compactor writes one log for any gap in the segments, so a jump is always one long log. So is an outage, which therefore lengthens the window by
 its duration. That errs toward keeping data.
 
-The storage's clock is still needed for a cluster clock that runs fast. The new rule also caught the planted bug `retention-trusts-one-clock`
-in its old test, so that bug now has a test with a fast clock.
+The storage's clock is still needed for a cluster clock that runs fast. The new rule also covers the jump that used to expose the planted bug
+`retention-trusts-one-clock`, so that bug now has a test with a fast clock, which catches it.
 
 ## Other local users could read the data
 
