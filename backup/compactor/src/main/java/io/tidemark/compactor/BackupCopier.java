@@ -10,6 +10,7 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointCodec;
 import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.CompactedLogEntry;
@@ -120,11 +121,6 @@ public record BackupCopier(
             .map(base -> CopyTransitions.extendWindow(base, source.window()))
             .orElseGet(() -> CopyTransitions.createWindow(source.window()));
     CopyTransitions.checkContinuity(window, source.window());
-    if (CopyTransitions.getCompactedTs(window) > next.getFloorTs()) {
-      throw new UnavailableException(
-          "another round has extended the copy's window past the source's checkpoint "
-              + Timestamps.format(next.getFloorTs()));
-    }
     if (current.isEmpty() && source.dependsOnParent()) {
       copyAncestors(source, copied);
     }
@@ -206,10 +202,27 @@ public record BackupCopier(
       objects.copySegments("");
       verifyCopy(staged, segments, staged.getCheckpointTs());
     }
+    long endTs = Math.max(staged.getEarliestTs(), staged.getCompactedTs());
     verifyCopy(
-        staged,
+        withCheckpointTs(staged, endTs),
         new VerificationPosition(snapshotTs, compactedTs, "", 0),
-        Math.max(staged.getEarliestTs(), staged.getCompactedTs()));
+        endTs);
+  }
+
+  /**
+   * Returns a view for reading compacted files up to {@code checkpointTs}. They can be past the
+   * real checkpoint, if the source is a copy whose round was killed or another round is ahead.
+   */
+  private static Backup withCheckpointTs(Backup staged, long checkpointTs) {
+    Checkpoint real = staged.checkpoint();
+    var publication =
+        new Publication(checkpointTs, staged.getPublication().snapshot(), real.streams());
+    var checkpoint =
+        new Checkpoint(
+            real.task(), real.revision(), real.owner(), real.lifecycle(), Optional.of(publication));
+    return new Backup(
+            staged.store(), staged.layout(), staged.encryption(), checkpoint, staged.window())
+        .pinWindow(staged.window());
   }
 
   private void verifyCopy(Backup staged, VerificationPosition position, long toTs) {

@@ -321,6 +321,23 @@ class BackupCopierTest extends MaintenanceFixture {
   }
 
   @Test
+  void copyWhoseWindowIsPastItsCheckpointCanBeCopied() {
+    source.runWorkload(2, 2);
+    assertCopyCatchesUp();
+    source.runWorkload(6, 2);
+    compactWithSnapshot();
+    copyWithoutCheckpoint();
+    assertThat(openCopy().getCompactedTs()).isGreaterThan(openCopy().getCheckpointTs());
+    var third = new InMemoryObjectStore();
+
+    source.assertWindowIsExact(copyBackup(destination, third, Optional.empty()).copy());
+
+    source.runWorkload(2, 2);
+    assertCopyCatchesUp();
+    source.assertWindowIsExact(copyBackup(destination, third, Optional.empty()).copy());
+  }
+
+  @Test
   void roundThatMeetsALaterWindowIsRepeatable() {
     source.runWorkload(2, 2);
     assertCopyCatchesUp();
@@ -361,13 +378,14 @@ class BackupCopierTest extends MaintenanceFixture {
         .closeIncarnation(new BackupCatalog(destination).readCheckpoint(source.layout));
   }
 
-  /** Kills the first round between the writes of the window and of the checkpoint. */
+  /** Kills a round between the writes of the window and of the checkpoint. */
   private void copyWithoutCheckpoint() {
     ObjectStore faulty =
         Reflection.newProxy(
             ObjectStore.class,
             (_, method, arguments) -> {
-              if (method.getName().equals("replaceObject")) {
+              if (method.getName().equals("replaceObject")
+                  && arguments[0].equals(source.layout.getCheckpointName())) {
                 throw new ProcessKilledException();
               }
               return method.invoke(destination, arguments);
