@@ -95,6 +95,10 @@ class ContinuedBackupTest extends MaintenanceFixture {
     store.clock = source::getNow;
 
     assertThat(runMaintenance(10).getEarliestTs()).isEqualTo(getTimestamp(7));
+    // The write itself stops at the pin, which can be newer than any check before it.
+    assertThat(
+            BackupMaintainer.raiseEarliestTs(source.openBackup(), getTimestamp(8)).getEarliestTs())
+        .isEqualTo(getTimestamp(7));
     assertThatThrownBy(
             () -> createMaintainer().truncateWindow(source.openBackup(), getTimestamp(8)))
         .isInstanceOf(InvalidInputException.class)
@@ -269,6 +273,18 @@ class ContinuedBackupTest extends MaintenanceFixture {
     parent.runWorkload(1, 1);
     assertThatThrownBy(() -> selector.selectForTime(OptionalLong.empty()))
         .hasMessageContaining("several incarnations");
+  }
+
+  @Test
+  void childThatHasOnlyItsSnapshotLeftIsNotReplacedByItsParent() {
+    source.runWorkload(3, 2);
+    startChild();
+    store.deleteObjects(source.listNames(source.layout.getLogDirectory()));
+    overwriteObject(source.layout.getCheckpointName(), null);
+    var selector = new IncarnationSelector(store, "memory", source.layout.task(), Optional.empty());
+
+    assertThatThrownBy(() -> selector.selectForTime(OptionalLong.empty()))
+        .hasMessageContaining("checkpoint.json is missing");
   }
 
   /** Replaces {@code source} with a published child of its checkpoint. */

@@ -82,6 +82,12 @@ class BackupCommandsIT {
   }
 
   @Test
+  void asOfIsRefusedIfTheBucketLacksTheVersionsOfThatTime() {
+    runRestore("--to=latest", "--dry-run", "--as-of", goodTs)
+        .assertFailure(ExitCode.FAILURE, "was not versioned");
+  }
+
+  @Test
   void restoresTheSourcesStateOnceAndRefusesNonEmptyTarget() {
     Cli targetCli = Cli.forCluster(target);
     targetCli.run("kv", "put", "k/kept", "newer than the backup").assertSuccess();

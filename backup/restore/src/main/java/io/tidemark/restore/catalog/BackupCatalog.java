@@ -45,7 +45,8 @@ public final class BackupCatalog {
             layout ->
                 store.getObject(layout.getCheckpointName()).isPresent()
                     || store.getObject(layout.getWindowName()).isPresent()
-                    || store.listObjects(layout.getLogDirectory()).findAny().isPresent())
+                    || Stream.of(layout.getLogDirectory(), layout.getSnapshotRootDirectory())
+                        .anyMatch(directory -> store.listObjects(directory).findAny().isPresent()))
         .toList();
   }
 

@@ -6,6 +6,7 @@ import com.google.common.collect.Range;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TaskName;
+import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.storage.ObjectStore;
@@ -80,6 +81,23 @@ public record IncarnationSelector(
    */
   public BackupLayout selectOnly() {
     return selectCandidate(_ -> _ -> true);
+  }
+
+  /**
+   * Checks that this selector's store, a view of {@code currentStore} at {@code viewTs}, has every
+   * incarnation that had started by then. Otherwise an older one would be selected in its place.
+   */
+  public void checkView(ObjectStore currentStore, long viewTs) {
+    var catalog = new BackupCatalog(currentStore);
+    for (BackupLayout layout : catalog.listIncarnations(task)) {
+      if (requested.map(layout.incarnation()::equals).orElse(true)
+          && !store.containsObject(layout.getCheckpointName())
+          && catalog.summarizeBackup(layout).hasStartedBy(Range.singleton(viewTs))) {
+        throw new InvalidInputException(
+            "the bucket has no version of %s from %s, although that incarnation had started: the bucket was not versioned, or the version has expired; try a later --as-of, or another --incarnation"
+                .formatted(layout.getCheckpointName(), Timestamps.toInstant(viewTs)));
+      }
+    }
   }
 
   /**

@@ -12,6 +12,7 @@ import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.restore.window.IncarnationEnd;
 import io.tidemark.runtime.text.Durations;
+import io.tidemark.runtime.text.InputChecks;
 import io.tidemark.runtime.text.JsonTimestamp;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ final class BackupCloseCommand extends BaseCommand {
 
   @Override
   protected void execute() throws InterruptedException {
+    InputChecks.checkPositive("--wait", waitTime);
     try (ObjectStore store = backupOptions.openStore()) {
       BackupLayout layout = backupOptions.createSelector(store).selectOnly();
       var catalog = new BackupCatalog(store);

@@ -69,7 +69,9 @@ public final class BackupOptions extends StorageOption {
   }
 
   IncarnationSelector createSelector(ObjectStore store) {
-    return new IncarnationSelector(store, getStorageUrl(), task, getIncarnation());
+    var selector = new IncarnationSelector(store, getStorageUrl(), task, getIncarnation());
+    checkView(selector);
+    return selector;
   }
 
   /** Selects the incarnation that can serve {@code timestamp}, or any time if that is empty. */

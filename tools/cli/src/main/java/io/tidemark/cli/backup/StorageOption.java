@@ -8,6 +8,7 @@ import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.cli.option.TimestampConverter;
+import io.tidemark.restore.catalog.IncarnationSelector;
 import java.time.Instant;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -52,6 +53,15 @@ public class StorageOption {
 
   public final ObjectStore openStore() {
     return ObjectStores.open(getStorageUrl());
+  }
+
+  /** Throws unless the bucket still has the versions that {@code --as-of} selects among. */
+  final void checkView(IncarnationSelector selector) {
+    if (asOfTs.isPresent()) {
+      try (ObjectStore currentStore = ObjectStores.open(storageUrl)) {
+        selector.checkView(currentStore, asOfTs.get());
+      }
+    }
   }
 
   /** Writes an audit entry if the credentials allow it, whatever {@code --as-of} says. */
