@@ -112,16 +112,30 @@ class OwnerChangeIT {
     waitUntil(
         "the claim",
         () -> fixture.readCheckpoint(layout).owner().orElseThrow().name().equals(successor));
-    Checkpoint claimed = fixture.readCheckpoint(layout);
 
     release.countDown();
     waitUntil("the late publish", () -> findWrite(latePublish).isPresent());
     assertThat(findWrite(latePublish).orElseThrow().status()).isEqualTo(HTTP_PRECON_FAILED);
     waitForFlushes(hiddenNode);
-    // The owner may record the offsets of segments that it has found, but not a later time.
-    assertThat(fixture.readCheckpoint(layout).publication().orElseThrow().checkpointTs())
-        .as("checkpoint without coverage of %s", hiddenNode)
-        .isEqualTo(claimed.publication().orElseThrow().checkpointTs());
+    // The owner may record the offsets of segments that it has found, and nothing else.
+    Checkpoint stalled = fixture.readCheckpoint(layout);
+    Checkpoint deposed =
+        listAcceptedVersions().stream()
+            .filter(version -> version.owner().map(Owner::name).equals(Optional.of(owner)))
+            .toList()
+            .getLast();
+    assertThat(stalled.publication().orElseThrow())
+        .as("publication without coverage of %s", hiddenNode)
+        .usingRecursiveComparison()
+        .ignoringFields("streams")
+        .isEqualTo(deposed.publication().orElseThrow());
+    deposed
+        .streams()
+        .forEach(
+            (group, offsets) ->
+                assertThat(stalled.streams().get(group))
+                    .as("offsets of group %s", group)
+                    .matches(found -> found.span(offsets).equals(found), "encloses " + offsets));
 
     fixture.faults.network().removePartition(partition);
     fixture.cluster.resumeProcess(owner);
@@ -155,13 +169,16 @@ class OwnerChangeIT {
     waitUntil("flushes of " + node, () -> segmentCounts.count(node) >= initialCount + 4);
   }
 
+  private List<Checkpoint> listAcceptedVersions() {
+    return checkpointWrites.stream()
+        .filter(StorageWrite::isAccepted)
+        .map(write -> CheckpointCodec.decodeCheckpoint("write", write.request().body()))
+        .sorted(comparingLong(Checkpoint::revision))
+        .toList();
+  }
+
   private void assertAcceptedWritesNeverRegress() {
-    List<Checkpoint> versions =
-        checkpointWrites.stream()
-            .filter(StorageWrite::isAccepted)
-            .map(write -> CheckpointCodec.decodeCheckpoint("write", write.request().body()))
-            .sorted(comparingLong(Checkpoint::revision))
-            .toList();
+    List<Checkpoint> versions = listAcceptedVersions();
     assertThat(versions).map(Checkpoint::revision).doesNotHaveDuplicates();
     assertThat(versions).map(Checkpoint::getFloorTs).isSorted();
     assertThat(versions).map(version -> version.owner().map(Owner::epoch).orElse(0L)).isSorted();
