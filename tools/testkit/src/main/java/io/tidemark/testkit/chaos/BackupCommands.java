@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Prepares the processes of commands that read the backup of {@code task}. */
-record BackupCommands(LocalCluster cluster, String task, Recording recording) {
+public record BackupCommands(LocalCluster cluster, String task, Recording recording) {
   /** The process has one output stream. */
   ProcessBuilder createProcess(List<String> command, String... options) {
     List<String> arguments = new ArrayList<>(command);

@@ -13,11 +13,11 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Kills {@code backup copy --follow} at random times, and records the copy after each kill. */
-record CopyWorkload(BackupCommands commands, Recording recording) {
+public record CopyWorkload(BackupCommands commands, Recording recording) {
   private static final int MAX_LIFETIME_MILLIS = 15_000;
 
   /** Returns whether a last, uninterrupted run has succeeded. */
-  boolean runCopies(Random random, BooleanSupplier isRunning)
+  public boolean runCopies(Random random, BooleanSupplier isRunning)
       throws IOException, InterruptedException {
     Files.createDirectories(getDestination());
     for (int index = 0; isRunning.getAsBoolean(); index++) {
