@@ -54,6 +54,7 @@ The other entries follow by topic.
 - [Safety audit of 0.3.0](audit-0.3.0.md)
 - [Safety audit of 0.4.0](audit-0.4.0.md)
 - [Safety audit of 0.5.0](audit-0.5.0.md)
+- [Audit of continuation, copies and the backup lifecycle](audit-continuation.md)
 - [Using the product at its limits](limits.md)
 - [Why long and bulk transactions did not commit](lock-expiry.md)
 

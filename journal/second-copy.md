@@ -12,7 +12,18 @@ The test that kills a round at every write first had only 6 kill points, because
 the number of kill points found that. `chaos` now kills `backup copy --follow` at random times and checks what each kill left. One
 2-minute run (seed 5, encrypted, all fault kinds) recorded 12 states of the copy and had no violation.
 
-The [measured](../docs/copy.md#speed-and-lag) 17 to 29 MB/s is far below the hardware's limit. Every byte is decoded twice, before the
+## Speed and lag
+
+These figures are from one MinIO on a 32-core machine that other work overloaded, with a load average of up to 72.
+
+| Measurement | Result |
+|---|---|
+| First copy of 385 MB of segments, three runs | 14.5, 16.7 and 22.8 s |
+| The same data after compaction, two runs | 13.4 and 18.1 s |
+| Age of the copy just before it advances, at 2,000 writes a second, `--interval 1s` | Median 7.0 s, maximum 14.7 s in 13 rounds |
+| The same with the default interval | 21 to 23 s in 3 rounds |
+
+The measured 17 to 29 MB/s is far below the hardware's limit. Every byte is decoded twice, before the
 upload and after it. A copy of 385 MB took 64 to 70 CPU seconds as segments, and 22 to 29 as compacted files. It has not been profiled.
 
 ## Checkpoint versions under a 30-day lock
