@@ -13,7 +13,6 @@ import io.tidemark.restore.catalog.WindowRepair;
 import io.tidemark.restore.proof.UnprovenTimeException;
 import io.tidemark.restore.scan.BackupScan;
 import io.tidemark.restore.scan.DamagedSnapshotException;
-import io.tidemark.restore.scan.FooterScanner;
 import io.tidemark.restore.scan.LocalFileScanner;
 import io.tidemark.restore.scan.ScanObserver;
 import io.tidemark.restore.sort.SortResources;
@@ -137,7 +136,7 @@ final class ProvableTimeSearch {
             SortResources.forProcess(),
             _ -> {})) {
       KeyRanges ranges = view.selectRanges(requestedRanges);
-      var scan = new BackupScan(view, ranges, new FooterScanner(scanner), ScanObserver.NONE);
+      var scan = new BackupScan(view, ranges, scanner.selectFooters(), ScanObserver.NONE);
       long provenTs = proveLog(scan, snapshot.getSnapshotTs(), limitTs);
       if (provenTs < minTs) {
         return Optional.empty();

@@ -96,7 +96,7 @@ public final class BackupScan {
           new BackupScan(
               backup.openParent(),
               ranges,
-              new AncestorScanner(scanner, link.incarnation()),
+              scanner.selectAncestor(link.incarnation()),
               parentObserver);
       DeferredFiles deferredFiles = scan.scanState(link.restoredTs(), shouldDefer);
       inheritedTotals = inheritedTotals.plus(scan.getTotals());

@@ -1,5 +1,6 @@
 package io.tidemark.restore.scan;
 
+import io.tidemark.api.IncarnationId;
 import io.tidemark.restore.proto.ScanRequest;
 import io.tidemark.restore.proto.ScanResponse;
 import java.util.function.BooleanSupplier;
@@ -19,4 +20,21 @@ public interface FileScanner {
 
   /** Returns the number of parts that keep records separately. */
   int getPartitionCount();
+
+  /** Returns a scanner that reads only footers, and so proves what intact blocks would prove. */
+  default FileScanner selectFooters() {
+    return new RewritingScanner(this, request -> request.toBuilder().clearRanges().build());
+  }
+
+  /**
+   * Returns a scanner of the files of {@code ancestor}, or of an earlier one that a request names.
+   */
+  default FileScanner selectAncestor(IncarnationId ancestor) {
+    return new RewritingScanner(
+        this,
+        request ->
+            request.hasAncestor()
+                ? request
+                : request.toBuilder().setAncestor(ancestor.value()).build());
+  }
 }

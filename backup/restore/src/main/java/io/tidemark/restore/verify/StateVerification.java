@@ -12,7 +12,6 @@ import io.tidemark.restore.catalog.HistoryPeriod;
 import io.tidemark.restore.catalog.Inventory;
 import io.tidemark.restore.scan.BackupScan;
 import io.tidemark.restore.scan.CompactedState;
-import io.tidemark.restore.scan.FooterScanner;
 import io.tidemark.restore.scan.LocalFileScanner;
 import io.tidemark.restore.scan.ScanObserver;
 import io.tidemark.restore.scan.ScanTotals;
@@ -91,7 +90,7 @@ final class StateVerification {
       return;
     }
     try (var scanner = new LocalFileScanner(source, resources, _ -> {})) {
-      new BackupScan(source, ranges, new FooterScanner(scanner), ScanObserver.NONE)
+      new BackupScan(source, ranges, scanner.selectFooters(), ScanObserver.NONE)
           .scanSnapshot(snapshot);
     }
   }

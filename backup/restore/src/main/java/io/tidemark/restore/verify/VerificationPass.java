@@ -11,7 +11,6 @@ import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.Inventory;
 import io.tidemark.restore.scan.BackupScan;
 import io.tidemark.restore.scan.FileScanner;
-import io.tidemark.restore.scan.FooterScanner;
 import io.tidemark.restore.scan.LocalFileScanner;
 import io.tidemark.restore.scan.ScanObserver;
 import io.tidemark.restore.scan.ScanTotals;
@@ -176,8 +175,7 @@ final class VerificationPass {
         finishReads(0); // The sort needs the memory.
         // Every shard reads it: one that starts later may find these times in a compacted log.
         submitRead(
-            () ->
-                isFull() ? sortLog(log, ranges) : scanLog(log, ranges, new FooterScanner(scanner)),
+            () -> isFull() ? sortLog(log, ranges) : scanLog(log, ranges, scanner.selectFooters()),
             position -> position.finishLog(log.untilTs()));
       }
     }
@@ -238,7 +236,7 @@ final class VerificationPass {
   /** A full verification has read the files, and still has to prove that they cover the ranges. */
   private ScanTotals checkSnapshot(SnapshotEntry entry, KeyRanges ranges, FileScanner scanner) {
     if (isFull()) {
-      new BackupScan(backup, ranges, new FooterScanner(scanner), ScanObserver.NONE)
+      new BackupScan(backup, ranges, scanner.selectFooters(), ScanObserver.NONE)
           .scanSnapshot(entry);
     } else {
       Inventory.checkSnapshot(backup, entry);

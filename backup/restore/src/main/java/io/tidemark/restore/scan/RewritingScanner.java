@@ -3,15 +3,14 @@ package io.tidemark.restore.scan;
 import io.tidemark.restore.proto.ScanRequest;
 import io.tidemark.restore.proto.ScanResponse;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 
-/**
- * Selects no records, so that a scan reads only footers. The scan then proves what the files would
- * prove if all their blocks were intact.
- */
-public record FooterScanner(FileScanner scanner) implements FileScanner {
+/** Passes each request to {@code scanner} after {@code rewriter} has changed it. */
+record RewritingScanner(FileScanner scanner, UnaryOperator<ScanRequest> rewriter)
+    implements FileScanner {
   @Override
   public ScanResponse scanFiles(ScanRequest request, int partition, BooleanSupplier isCanceled) {
-    return scanner.scanFiles(request.toBuilder().clearRanges().build(), partition, isCanceled);
+    return scanner.scanFiles(rewriter.apply(request), partition, isCanceled);
   }
 
   @Override
