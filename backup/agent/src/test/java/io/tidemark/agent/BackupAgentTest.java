@@ -517,9 +517,7 @@ class BackupAgentTest {
             storageUrl,
             1,
             KeyRanges.ALL,
-            flushInterval,
-            null,
-            null);
+            flushInterval);
     updateRegistry(state -> state.registerTask(spec));
     return spec;
   }

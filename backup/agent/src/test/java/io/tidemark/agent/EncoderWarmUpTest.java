@@ -50,9 +50,7 @@ class EncoderWarmUpTest {
             "file://" + arguments[0],
             1,
             KeyRanges.ALL,
-            Duration.ofHours(1),
-            null,
-            null);
+            Duration.ofHours(1));
     var environment =
         new AgentEnvironment(
             "node-1",

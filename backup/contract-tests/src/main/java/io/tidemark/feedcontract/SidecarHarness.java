@@ -85,9 +85,7 @@ final class SidecarHarness implements StoreHarness, AutoCloseable {
             "file:///unused",
             timeline.beginSnapshot(),
             KeyRanges.ALL,
-            TaskSpec.DEFAULT_FLUSH_INTERVAL,
-            /* retention= */ null,
-            /* keysetPath= */ null);
+            TaskSpec.DEFAULT_FLUSH_INTERVAL);
     TaskRecord task =
         TaskRegistry.of(metadata).registerTask(spec).findTask(incarnation).orElseThrow();
     return new Task(incarnation, task.registryVersion(), spec.startTs());

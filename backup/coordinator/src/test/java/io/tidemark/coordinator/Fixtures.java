@@ -37,9 +37,7 @@ public final class Fixtures {
           "file:///backups",
           START_TS,
           KeyRanges.ALL,
-          Duration.ofSeconds(2),
-          null,
-          null);
+          Duration.ofSeconds(2));
 
   private Fixtures() {}
 

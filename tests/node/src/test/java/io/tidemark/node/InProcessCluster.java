@@ -221,9 +221,7 @@ public final class InProcessCluster implements BeforeAllCallback, AfterAllCallba
             directory.toUri().toString(),
             client.fetchTimestamp(),
             KeyRanges.ALL,
-            Duration.ofSeconds(2),
-            null,
-            null);
+            Duration.ofSeconds(2));
     return TaskRegistry.of(metadata).registerTask(spec).findTask(incarnation).orElseThrow();
   }
 

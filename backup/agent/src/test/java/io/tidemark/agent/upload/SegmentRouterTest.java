@@ -132,9 +132,7 @@ class SegmentRouterTest {
             "file://" + directory,
             1,
             KeyRanges.ALL,
-            Duration.ofMinutes(1),
-            null,
-            null);
+            Duration.ofMinutes(1));
     layout = new BackupLayout(spec.name(), spec.incarnation());
     store = ObjectStores.open(spec.storageUrl());
     for (int number = 1; number <= NODE_COUNT; number++) {

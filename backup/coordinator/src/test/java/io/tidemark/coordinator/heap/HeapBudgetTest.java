@@ -153,9 +153,7 @@ class HeapBudgetTest {
                   SPEC.storageUrl(),
                   SPEC.startTs(),
                   taskRanges.get(index),
-                  SPEC.flushInterval(),
-                  /* retention= */ null,
-                  /* keysetPath= */ null));
+                  SPEC.flushInterval()));
     }
     return registry;
   }

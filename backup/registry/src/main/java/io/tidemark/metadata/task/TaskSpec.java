@@ -68,6 +68,17 @@ public record TaskSpec(
         name, incarnation, storageUrl, startTs, ranges, flushInterval, retention, keysetPath, null);
   }
 
+  /** Creates the settings of an unencrypted task that keeps everything. */
+  public TaskSpec(
+      TaskName name,
+      IncarnationId id,
+      String url,
+      long startTs,
+      KeyRanges ranges,
+      Duration interval) {
+    this(name, id, url, startTs, ranges, interval, /* retention= */ null, /* keysetPath= */ null);
+  }
+
   /**
    * Returns the default flush interval of a busy cluster. A large one waits for the slowest of many
    * groups, and needs a shorter interval for a lag of 1 s. See journal/one-second-lag.md.

@@ -154,9 +154,7 @@ class RegistryStateTest {
         "file:///backup",
         startTs,
         ranges,
-        Duration.ofSeconds(2),
-        null,
-        null);
+        Duration.ofSeconds(2));
   }
 
   @Test

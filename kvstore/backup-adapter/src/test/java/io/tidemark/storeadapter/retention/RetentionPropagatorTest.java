@@ -76,8 +76,6 @@ class RetentionPropagatorTest {
         "file:///backup",
         START_TS,
         KeyRanges.ALL,
-        Duration.ofSeconds(1),
-        null,
-        null);
+        Duration.ofSeconds(1));
   }
 }

@@ -117,14 +117,7 @@ public final class Tasks {
                 KeyRanges.of(KeyRange.ofUtf8("", "b"), KeyRange.ofUtf8("e", ""))));
     var incarnation = new IncarnationId("incarnation-" + backups.size());
     return new TaskSpec(
-        name,
-        incarnation,
-        "s3://simulated",
-        startTs,
-        ranges,
-        Duration.ofSeconds(2),
-        /* retention= */ null,
-        /* keysetPath= */ null);
+        name, incarnation, "s3://simulated", startTs, ranges, Duration.ofSeconds(2));
   }
 
   private void raiseRetention(Duration historyWindow) {
