@@ -26,10 +26,7 @@ import io.tidemark.api.feed.WatermarkWithLocks;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointCodec;
-import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointStore;
-import io.tidemark.archive.checkpoint.Lifecycle;
-import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
@@ -279,13 +276,7 @@ final class AgentWrittenBackup {
         new Publication(
             nowTs, layout.toRelativeName(layout.getManifestName(task.startTs())), publishedStreams);
     byte[] content =
-        CheckpointCodec.encodeCheckpoint(
-            new Checkpoint(
-                task,
-                1,
-                Optional.of(new Owner("coordinator", 1)),
-                new Lifecycle(CheckpointState.RUNNING, 0),
-                Optional.of(publication)));
+        CheckpointCodec.encodeCheckpoint(Checkpoint.createSynthetic(task, publication));
     String name = layout.getCheckpointName();
     assertThat(
             store

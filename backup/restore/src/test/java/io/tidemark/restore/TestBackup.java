@@ -22,7 +22,6 @@ import io.tidemark.api.feed.Watermark;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointCodec;
-import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.encryption.Encryption;
@@ -118,12 +117,7 @@ public final class TestBackup {
             encryption.isEnabled());
     String snapshot = LAYOUT.toRelativeName(LAYOUT.getManifestName(START_TS));
     var checkpoint =
-        new Checkpoint(
-            task,
-            1,
-            Optional.of(new Owner("coordinator-1", 1)),
-            Checkpoint.createInitial(task).lifecycle(),
-            Optional.of(new Publication(checkpointTs, snapshot, flushedStreams)));
+        Checkpoint.createSynthetic(task, new Publication(checkpointTs, snapshot, flushedStreams));
     store.deleteObjects(List.of(LAYOUT.getCheckpointName()));
     store.putImmutable(LAYOUT.getCheckpointName(), CheckpointCodec.encodeCheckpoint(checkpoint));
   }

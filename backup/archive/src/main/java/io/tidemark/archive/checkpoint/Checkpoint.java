@@ -38,6 +38,12 @@ public record Checkpoint(
     this(task, revision, owner, lifecycle, publication, Map.of());
   }
 
+  /** Returns the checkpoint of a backup that was generated without a cluster. */
+  public static Checkpoint createSynthetic(TaskDescriptor task, Publication publication) {
+    var owner = new Owner("synthetic", 1);
+    return new Checkpoint(task, 1, Optional.of(owner), Lifecycle.INITIAL, Optional.of(publication));
+  }
+
   /** Returns the unclaimed, unpublished checkpoint of a new incarnation. */
   public static Checkpoint createInitial(TaskDescriptor task) {
     return new Checkpoint(task, 0, Optional.empty(), Lifecycle.INITIAL, Optional.empty());

@@ -20,7 +20,6 @@ import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointCodec;
-import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.encryption.Encryption;
@@ -101,13 +100,8 @@ class ParserFuzzTest {
             Optional.of(Duration.ofDays(1)),
             false);
     var checkpoint =
-        new Checkpoint(
-            task,
-            1,
-            Optional.of(new Owner("owner", 1)),
-            Checkpoint.createInitial(task).lifecycle(),
-            Optional.of(
-                new Publication(2, "manifest", Map.of(new GroupId(1), new OffsetRange(0, 5)))));
+        Checkpoint.createSynthetic(
+            task, new Publication(2, "manifest", Map.of(new GroupId(1), new OffsetRange(0, 5))));
     String json = new String(CheckpointCodec.encodeCheckpoint(checkpoint), UTF_8);
     return Stream.of(Arguments.of(json.substring(0, json.indexOf(",\"checksum\""))));
   }

@@ -4,12 +4,10 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.cli.command.BaseCommand;
-import io.tidemark.cli.workload.SeedOption;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.text.InputChecks;
 import io.tidemark.testkit.bench.compact.CompactionBenchmark;
 import io.tidemark.testkit.restore.LedgerBackupGenerator;
-import io.tidemark.testkit.workload.LoadProfile;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -26,24 +24,6 @@ import picocli.CommandLine.Option;
     },
     footer = "  tidemark bench compact --nodes 300 --regions 600000 --rate 400000 --duration 1m")
 final class CompactCommand extends BaseCommand {
-  @Option(
-      names = "--nodes",
-      paramLabel = "N",
-      description = "Simulated nodes. Default: ${DEFAULT-VALUE}.")
-  private int nodeCount = 300;
-
-  @Option(
-      names = "--regions",
-      paramLabel = "R",
-      description = "Regions. Default: ${DEFAULT-VALUE}.")
-  private int regionCount = 600_000;
-
-  @Option(
-      names = "--rate",
-      paramLabel = "WRITES_PER_S",
-      description = "The write rate of the log. Default: ${DEFAULT-VALUE}.")
-  private int rate = 400_000;
-
   @Option(
       names = "--duration",
       paramLabel = "DURATION",
@@ -63,13 +43,12 @@ final class CompactCommand extends BaseCommand {
   private Optional<String> storageUrl = Optional.empty();
 
   @Mixin private WorkingDirectoryOption directory;
-  @Mixin private SeedOption seed;
+  @Mixin private GeneratorOptions generatorOptions;
 
   @Override
   protected void execute() throws IOException, InterruptedException {
     InputChecks.checkPositive("--compaction-interval", compactionInterval);
-    var load = new LoadProfile(rate, Duration.ZERO, duration, /* stepFactor= */ 1);
-    var generator = new LedgerBackupGenerator(nodeCount, regionCount, load, seed.getSeed());
+    LedgerBackupGenerator generator = generatorOptions.createGenerator(duration);
     CompactionBenchmark.Result result =
         directory.runInDirectory(
             path -> {
@@ -102,7 +81,7 @@ final class CompactCommand extends BaseCommand {
     if (!result.restoreExact()) {
       throw new TidemarkException(
           "the compacted backup differs from the generated log of %d records (seed %d)"
-              .formatted(result.recordCount(), seed.getSeed()));
+              .formatted(result.recordCount(), generator.seed()));
     }
   }
 }

@@ -5,11 +5,9 @@ import io.tidemark.api.TaskName;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.backup.StorageOption;
 import io.tidemark.cli.command.BaseCommand;
-import io.tidemark.cli.workload.SeedOption;
 import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.runtime.text.JsonTimestamp;
 import io.tidemark.testkit.restore.LedgerBackupGenerator;
-import io.tidemark.testkit.workload.LoadProfile;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -40,24 +38,6 @@ final class GenerateBackupCommand extends BaseCommand {
   private TaskName task;
 
   @Option(
-      names = "--nodes",
-      paramLabel = "N",
-      description = "The segments per flush interval of 250ms. Default: ${DEFAULT-VALUE}.")
-  private int nodeCount = 300;
-
-  @Option(
-      names = "--regions",
-      paramLabel = "R",
-      description = "The regions that the footers report. Default: ${DEFAULT-VALUE}.")
-  private int regionCount = 600_000;
-
-  @Option(
-      names = "--rate",
-      paramLabel = "WRITES_PER_S",
-      description = "The simulated write rate. Default: ${DEFAULT-VALUE}.")
-  private int rate = 400_000;
-
-  @Option(
       names = "--duration",
       required = true,
       paramLabel = "DURATION",
@@ -67,12 +47,11 @@ final class GenerateBackupCommand extends BaseCommand {
   @ArgGroup(exclusive = false)
   private @Nullable SnapshotPartsOptions snapshot;
 
-  @Mixin private SeedOption seed;
+  @Mixin private GeneratorOptions generatorOptions;
 
   @Override
   protected void execute() {
-    var load = new LoadProfile(rate, Duration.ZERO, duration, /* stepFactor= */ 1);
-    var generator = new LedgerBackupGenerator(nodeCount, regionCount, load, seed.getSeed());
+    LedgerBackupGenerator generator = generatorOptions.createGenerator(duration);
     try (ObjectStore store = storage.openStore()) {
       // Otherwise a later restore of that task could select the synthetic incarnation.
       if (snapshot == null && !new BackupCatalog(store).listIncarnations(task).isEmpty()) {

@@ -18,7 +18,6 @@ import io.tidemark.api.feed.Watermark;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointCodec;
-import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.encryption.Encryption;
@@ -152,15 +151,14 @@ public final class SyntheticBackupWriter {
 
   /** Creates or replaces the checkpoint. The manifest of the base snapshot must be in storage. */
   public void writeCheckpoint(long checkpointTs, Optional<Duration> retention) {
-    var initial =
-        Checkpoint.createInitial(
-            new TaskDescriptor(
-                layout.task(),
-                layout.incarnation(),
-                "synthetic",
-                startTs,
-                retention,
-                /* encrypted= */ false));
+    var task =
+        new TaskDescriptor(
+            layout.task(),
+            layout.incarnation(),
+            "synthetic",
+            startTs,
+            retention,
+            /* encrypted= */ false);
     var publication =
         new Publication(
             checkpointTs,
@@ -168,13 +166,7 @@ public final class SyntheticBackupWriter {
             lastReports.entrySet().stream()
                 .collect(
                     Collectors.toMap(Map.Entry::getKey, entry -> getOffsets(entry.getValue()))));
-    var published =
-        new Checkpoint(
-            initial.task(),
-            1,
-            Optional.of(new Owner("synthetic", 1)),
-            initial.lifecycle(),
-            Optional.of(publication));
+    var published = Checkpoint.createSynthetic(task, publication);
     String name = layout.getCheckpointName();
     byte[] content = CheckpointCodec.encodeCheckpoint(published);
     store
