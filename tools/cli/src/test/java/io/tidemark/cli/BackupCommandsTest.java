@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.Change;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.RegionSet;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
@@ -16,10 +17,15 @@ import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
+import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.archive.window.DamageReports;
 import io.tidemark.cli.command.ExitCode;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.BackupCatalog;
+import io.tidemark.restore.read.BackupReader;
+import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.text.Json;
 import io.tidemark.testkit.restore.SyntheticBackupWriter;
 import java.io.IOException;
@@ -236,6 +242,35 @@ class BackupCommandsTest {
         .lines()
         .map(line -> Json.MAPPER.readTree(line).get(field).stringValue())
         .toList();
+  }
+
+  @Test
+  void generatedBackupNeedsEveryPartAndHasThePrintedChecksum() {
+    String[] generateBackup = {
+      "generate-backup", "--nodes=2", "--regions=4", "--rate=400", "--duration=1s"
+    };
+    assertThat(runGenerator("generate-snapshot", "--keys=1001", "--part=1")).isZero();
+    assertThat(runGenerator(generateBackup)).isNotZero();
+    assertThat(err.toString()).contains("part 0");
+
+    assertThat(runGenerator("generate-snapshot", "--keys=1001", "--part=0")).isZero();
+    assertThat(runGenerator(generateBackup)).isZero();
+
+    try (ObjectStore store = ObjectStores.open("file://" + directory)) {
+      var layout = new BackupCatalog(store).listIncarnations(new TaskName("payments")).getFirst();
+      Backup backup = Backup.open(store, layout, Encryption.NONE);
+      var checksum =
+          new BackupReader(backup, SortResources.forProcess())
+              .computeChecksum(backup.getCheckpointTs(), KeyRanges.ALL);
+      assertThat(checksum.keyCount()).isGreaterThan(1001);
+      assertThat(out.toString()).contains("Wrote 1,401 records", checksum.toString());
+    }
+  }
+
+  private int runGenerator(String... arguments) {
+    String[] options = {"--start-ts=2026-01-01T00:00:00Z", "--parts=2"};
+    return runCommand(
+        ObjectArrays.concat("bench", ObjectArrays.concat(arguments, options, String.class)));
   }
 
   private int runCommand(String... arguments) {
