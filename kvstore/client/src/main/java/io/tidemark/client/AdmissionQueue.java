@@ -5,11 +5,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 
 /**
- * The transactions that wait for room in one node's send window before their first operation,
- * oldest first. Thread-safe; no method blocks.
+ * The transactions that wait for room in a send window, or in the client's limit, before their
+ * first operation, oldest first. Thread-safe; no method blocks.
  */
 final class AdmissionQueue {
   private final IntSupplier freeSlotCount;
@@ -50,7 +51,16 @@ final class AdmissionQueue {
 
   /** Call this whenever the number of free slots may have grown. */
   void admitTransactions() {
-    while (hasWaiters() && hasFreeSlot()) {
+    admitWhile(this::hasFreeSlot);
+  }
+
+  /** Admits every waiter, whatever the number of free slots. */
+  void admitAllTransactions() {
+    admitWhile(() -> true);
+  }
+
+  private void admitWhile(BooleanSupplier condition) {
+    while (hasWaiters() && condition.getAsBoolean()) {
       Map.Entry<Long, CompletableFuture<Boolean>> oldest = waiters.pollFirstEntry();
       if (oldest != null) {
         admittedCount.incrementAndGet();

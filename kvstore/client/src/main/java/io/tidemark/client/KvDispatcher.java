@@ -220,6 +220,8 @@ final class KvDispatcher implements AutoCloseable {
           return result.get();
         }
         if (!call.connection().hasAnsweredWithin(config.attemptTimeout())) {
+          // A silent node frees no slot, and its waiters must look for another leader too.
+          call.connection().getAdmissionQueue().admitAllTransactions();
           return createErrorResult(call, KvError.Code.UNAVAILABLE, "no response");
         }
         if (deadline.isExpired()) {

@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
 
 /**
@@ -87,14 +88,11 @@ final class TransactionAdmission {
       finishCall();
       NodeConnection connection = next.get();
       try {
-        boolean hasSlot = awaitNodeSlot(connection, deadline);
+        awaitNodeSlot(connection, deadline);
         // Under load every window is full, so only a backlog beyond it is worth another wait.
         var others = new ArrayList<>(context.dispatcher().listConnections(keys, deadline));
-        boolean isStillLeader = others.removeIf(connection::equals);
-        if (hasSlot || !isStillLeader || isUnresponsive(connection)) {
-          others.removeIf(this::isUnresponsive);
-          next = findBusiest(others, NodeConnection::countBacklogWindows);
-        }
+        others.removeIf(other -> other.equals(connection) || isUnresponsive(other));
+        next = findBusiest(others, NodeConnection::countBacklogWindows);
         if (next.isEmpty()) {
           var _ = awaitClientSlot(deadline);
           afterWait.run();
@@ -128,16 +126,20 @@ final class TransactionAdmission {
     callTime.start();
   }
 
-  /** Returns false after the attempt timeout, because the leader may have changed. */
-  private boolean awaitNodeSlot(NodeConnection connection, Deadline deadline) {
-    Deadline nextCheck = Deadlines.createDeadline(context.config().attemptTimeout());
-    Optional<Boolean> admission =
-        Deadlines.awaitResult(
-            connection.getAdmissionQueue().enterQueue(transactionId), deadline.minimum(nextCheck));
+  /**
+   * Also returns if the node is silent. A waiter checks that only once, because a long queue would
+   * spend the client's CPU on it. Later, the first operation that times out admits all waiters.
+   */
+  private void awaitNodeSlot(NodeConnection connection, Deadline deadline) {
+    CompletableFuture<Boolean> admission = connection.getAdmissionQueue().enterQueue(transactionId);
+    Deadline check = Deadlines.createDeadline(context.config().attemptTimeout());
+    if (Deadlines.awaitResult(admission.copy(), deadline.minimum(check)).isEmpty()
+        && !isUnresponsive(connection)) {
+      var _ = Deadlines.awaitResult(admission, deadline);
+    }
     if (deadline.isExpired()) {
       throw createTimeoutException();
     }
-    return admission.isPresent();
   }
 
   /** The dispatcher finds the successor of a silent leader only for a transaction that runs. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
@@ -185,6 +186,38 @@ class NodeLoadTest {
           LongStream.range(0, 4 * SendWindow.INITIAL_SIZE)
               .mapToObj(_ -> client.runTransactionAsync(transaction -> transaction.delete(KEY)))
               .toList();
+
+      assertThat(results)
+          .map(CompletableFuture::join)
+          .hasOnlyElementsOfType(CommitResult.Committed.class);
+    } finally {
+      endOfTest.complete(KvResult.getDefaultInstance());
+    }
+  }
+
+  @Test
+  void waitingTransactionsLeaveALeaderThatFallsSilentLater() {
+    var endOfTest = new CompletableFuture<KvResult>();
+    var isSilent = new AtomicBoolean();
+    // Prewrites fill the first node's window, while it still sends responses to heartbeats.
+    cluster.handler =
+        (node, operation) -> {
+          if (node.equals("second")) {
+            return FakeCluster.createSuccess(operation);
+          }
+          return isSilent.get() ? endOfTest.join() : null;
+        };
+    try (var client = cluster.connectClient(Map.of())) {
+      var results =
+          LongStream.range(0, 4 * SendWindow.INITIAL_SIZE)
+              .mapToObj(_ -> client.runTransactionAsync(transaction -> transaction.delete(KEY)))
+              .toList();
+      await()
+          .during(Duration.ofSeconds(3))
+          .atMost(TIMEOUT)
+          .until(() -> !cluster.listOperations(KvOperation::hasHeartbeat).isEmpty());
+
+      isSilent.set(true);
 
       assertThat(results)
           .map(CompletableFuture::join)
