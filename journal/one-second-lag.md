@@ -100,7 +100,7 @@ in three of them, and the last run's machines expired before I had copied its re
 The stage means were: locks 149 ms, close 20, seal and encode 4, upload 95, publish 24. A rehearsal showed a 2.7 s stall when a node led its first group: its first
 segment took 2 s to encode. The agent now encodes an empty one at the start.
 
-A burst of 15 s of load cut the rate from 397,000 to about 75,000 writes a second, and it stayed near 100,000 without the task. On 30 nodes overload had leveled off. The cause was not traced.
+A burst of 15 s of load cut the rate from 397,000 to about 75,000 writes a second, and it stayed near 100,000 without the task. On 30 nodes overload had leveled off. A [scale model](thrashing.md) later showed the likely cause.
 
 ## Two hours on one machine
 

@@ -1,8 +1,83 @@
 # Thrashing after a burst
 
 ## Problem
-At 300 nodes, a burst of 15 s of load cut the rate from 397,000 to 71,000-107,000 writes a second, and it stayed there.
+At 300 nodes, a burst of 15 s of load cut the rate from 397,000 to 71,000-107,000 writes a second, and it stayed there. On 4 and 30 nodes overload had
+[leveled off](admission.md). No large cluster was available for this work, so **the cause at full size is inferred, and the fix has not run there**.
+
+## Reproduction
+Earlier small runs differed in two ways. Their clients had spare CPU. And the ledger spreads a small load over the same 262,144 ranges, so that only a third of its postings
+go to accounts as busy as those at full size.
+
+A scale model had 1/64 of the ranges, 6 nodes and 1,500 payments a second. It had 36 clients in one JVM on two cores, a batch interval of 15 ms, and round trips of 3 ms through
+a proxy. It ran on a shared machine with the C1 compiler only, and is not committed. These are rates a second in a typical 4 s of one run:
+
+| | Commits | Retries | Checks and resolutions | Heartbeats | `OVERLOADED` | Raft entry | Timestamp RPCs |
+|---|---|---|---|---|---|---|---|
+| Before the burst | 1,537 | 258 | 2,107 | 1 | 0 | 9 ms | 628 |
+| 20 s after it | 598 | 1,740 | 10,430 | 5,301 | 327 | 15 ms | 87 |
+| The same with the limit | 1,796 | 370 | 2,760 | 1 | 0 | 9 ms | 471 |
 
 ## Cause
-A scale model on one machine collapsed in the same way, from 1,500 to about 500 payments a second, once its clients were short of CPU. Nothing bounded
-the transactions that had begun. With a [limit](../kvstore/client/src/main/java/io/tidemark/client/TransactionLimit.java) on them it committed about 2,000.
+Admission waited only for room in a send window, and a window shrinks only when a node refuses. But the nodes were fast. The transactions waited elsewhere: for the client's CPU,
+for a timestamp, for a lock or in a backoff. None of that takes room in a window, so most of the backlog began at once.
+
+By Little's law each attempt then took seconds. Three in four conflicted, each conflict cost a check, a rollback and a reservation, and every attempt sent heartbeats. That work took more of the
+client's CPU, and new arrivals replaced each transaction that timed out.
+
+Two controls support this. With spare client CPU the nodes refused work, and the rate held, at 0.4-0.9 retries for each commit. With uniformly random accounts there were no conflicts, so the limit
+only grew, and the backlog drained at 3,200-3,800 payments a second although each sent a heartbeat.
+
+## Options
+
+| Option | Decision |
+|---|---|
+| Limit a client's transactions by their latency | Not built. A distant cluster, a slow disk or a busy host would throttle a client that harms nobody. |
+| By their conflicts | Not built. An application with a few busy keys would be throttled on an idle cluster. |
+| A limit for each node | Not built. At full size a client has four transactions in progress for each node, which is too few to adapt. |
+| No limit until the first conflicts | Not built. The burst has begun by then. |
+| **By attempts that are slow and conflict** | Built. The limit stays within four times the running transactions, or 256, so it is in force when a burst arrives. |
+
+[Admission](admission.md) had rejected such a limit, because a slow node or a pause in the application would take all its slots. So a transaction counts only inside a call of the client, and not while it
+waits for a node's window or searches for a leader. The constants were chosen by calculation and were not tuned.
+
+## Results
+These are three alternating runs on a quiet 32-core VM, beside two other clusters on other cores. The cluster and the backup always matched the histories.
+[Performance](../docs/performance.md#overload-and-hot-keys-on-one-machine) has the commands. With the burst, 15,388 writes a second are offered on average.
+
+| Commit | Burst: writes/s | Payments aborted or dropped | Retries | 150,000 offered, clients on 8 cores: writes/s |
+|---|---|---|---|---|
+| 812a4a1 | 5,124; 5,603; 7,524 | 42,883; 35,344; 13,877 | 38,897; 33,230; 58,753 | 33,100; 41,433; 47,753 |
+| 866bb94, with the limit | 12,702; 14,602; 14,433 | 0; 0; 0 | 19,760; 19,791; 19,376 | 36,803; 41,842; 48,915 |
+
+The scale model had 2,949, 2,435 and 3,043 writes a second before, and 6,980, 6,491 and 5,528 after. In the last run the host was so busy that the rate only just met the load before the burst.
+It then stayed at 1,250-1,550 of 1,500 payments a second, and **the backlog hardly drained**: retries still cost a fifth more attempts. With the nodes as the bottleneck, one run each, the drain rose from about 2,000 to 2,800 payments a second.
+
+**Seven times the capacity was a miss.** With three clients on five cores, 330,000 offered writes a second gave 13,954, 27,674 and 23,505, against 37,539, 45,996 and 47,390 at 50,000 offered. Only 3% of the attempts
+conflicted, and the nodes had idle time. The likely cause is the clients' CPU, spent on 82,000 arrivals a second and 150,000 waiting threads while they were still compiling.
+
+One such cost was found by reading, and removed afterward. Every waiter woke every 2 s to see whether its node had fallen silent. It now looks once, and after that the first operation that times out admits all waiters.
+With 50,000 waiters, in one run each on the shared machine, the client took 0.45-0.68 ms for each commit instead of 0.57-0.86. The sevenfold overload was not run again.
+
+## Saturated keys starved other payments
+This was the workload's own limit on payments in flight, which the waiters of two keys filled: 73 of 900 other payments a second committed. With a separate limit for shared keys, about 900 did.
+
+## The cycle of a hot key
+With round trips of 8 ms the model's shared keys committed 10-12 times a second, about as at full size. A cycle of 83 ms was a start timestamp (11), the reads (28), the prewrites (29) and the handover (15).
+The prewrites, the commit timestamp and the commit take 67 ms, and no handover can beat that. **The cycle was not shortened.** A clear margin over 15 a second needs a commit that the prewrites decide, which is another protocol.
+
+| Option | Result |
+|---|---|
+| Four expedited entries in flight instead of two | 8.2 and 10.2 commits a second, against 12.0 and 10.2. Dropped. |
+| A handover within a client, with both timestamps in one call | Not built. It would save 19%, but by estimate a closed timestamp raises one commit in eight above that start timestamp. |
+| No early handover by a holder that has read nothing | Built; see below |
+
+The early handover had never been measured with keys that are only written. On loopback the successor's prewrite overtook the commit, and one attempt in seven was lost. Twenty such keys committed 31-41 times a second
+at 866bb94, where [da636ba](hot-keys.md#results) had 89-98, though on more cores and without other clusters beside it. These are commits a second of each of five keys, on the shared machine:
+
+| | Early handover | Handover with the commit |
+|---|---|---|
+| Only written, loopback | 39; 40 | **50; 55** |
+| Only written, 3 ms round trips | 32; 36 | **31; 34; 31** |
+| Read and written, loopback | **35; 33** | 34; 38 |
+
+The bold cells are today's behavior. In the last row the successor's start timestamp overtakes the commit timestamp in one cycle of eight, which cancels the gain. Separate machines [do gain](hot-keys.md#shortening-the-cycle).
