@@ -9,11 +9,12 @@ import io.tidemark.runtime.config.TlsConfig;
 import io.tidemark.runtime.rpc.Role;
 import io.tidemark.runtime.rpc.TlsCredentials;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.util.List;
 import javax.net.ssl.HttpsURLConnection;
-import javax.net.ssl.SSLHandshakeException;
 import org.apache.commons.io.function.IOFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +34,9 @@ final class HttpProbe {
     try {
       requestStatusCode(process);
     } catch (UnavailableException e) {
-      // A process that presents an untrusted certificate listens, but is never healthy.
-      if (!(e.getCause() instanceof SSLHandshakeException)) {
+      // A process with other TLS settings listens, but is never healthy.
+      if (e.getCause() instanceof ConnectException
+          || e.getCause() instanceof SocketTimeoutException) {
         throw e;
       }
     }
