@@ -7,6 +7,8 @@ readonly tools_directory=${XDG_CACHE_HOME:-${HOME:-$root_directory}/.cache}/tide
 readonly common_java_options=(
   --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
   -XX:+UseCompactObjectHeaders
+  # Otherwise each thread keeps a native buffer as large as the largest file transfer that it made.
+  -Djdk.nio.maxCachedBufferSize=1048576
   # These libraries would otherwise load Flight Recorder, and search every JAR file for Groovy.
   -Dio.grpc.netty.shaded.io.netty.jfr.enabled=false -Dpicocli.disable.closures=true
   # By default the JVM prints its warnings to stdout, where they would corrupt JSON output.

@@ -38,6 +38,7 @@ public final class JavaCommand {
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
           "-XX:+UseCompactObjectHeaders",
+          "-Djdk.nio.maxCachedBufferSize=1048576",
           "-Xlog:disable",
           "-Xlog:all=warning,aot*=off,cds*=off:stderr",
           "--class-path=" + CLASS_PATH);
