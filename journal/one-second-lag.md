@@ -106,4 +106,4 @@ A burst of 15 s of load cut the rate from 397,000 to about 75,000 writes a secon
 
 Commit 7b3b454 ran 1,500 writes a second with churn, compaction and retention on three nodes with 1 GiB heaps. Threads, file descriptors and the memory of all
 other roles leveled off. **The nodes' resident memory did not**: 1,050–1,103 MiB after 20 minutes, 1,275–1,357 after 60, and 1,414–1,651 after 119.
-Their heap and RocksDB budgets add up to 1,536 MiB, so this run cannot tell filling caches from a leak.
+Their heap and RocksDB budgets add up to 1,536 MiB, so this run cannot tell filling caches from a leak. [Later runs](node-memory.md) found no leak.

@@ -66,3 +66,12 @@ Any segment that was listed before its parent also caused a second scan, from th
 Log compaction remains one process, measured earlier at three times the target's write rate on 8 cores. Two ways to divide it were estimated and not built.
 By key range, every process still decodes every segment, so three gain about 2.2 times. By time, each must replay the footers of the spans before its own,
 and `backup repair` would take a log that starts after the compacted time as evidence of a later window.
+
+### A day, measured
+
+`bench compact --nodes 1 --regions 100 --rate 100` caught up with 6, 12 and 24 hours of segments in 28, 46 and 74 CPU-seconds, and deleted them in 9, 16 and 28. The day had
+345,600 segments and 144 logs. That is linear, with a fixed cost for the compiler.
+
+At the target's shape, `bench compact --duration 1m` took 106 CPU-seconds for 24 million records. Only the proof runs on one thread, and that thread used 6.1 s. So one process is limited to about
+3.9 million records a second on any number of cores, ten times the target, and below that it is limited by cores. I did not divide it among processes. The machine was too
+loaded to confirm that bound by elapsed time.

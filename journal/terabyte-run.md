@@ -42,7 +42,39 @@ MinIO was saturated at about 0.7 GB/s, and the one server that the owner used an
 
 My wrong guess was that the owner would catch up once the nodes had finished uploading. I waited 13 minutes for that, while they uploaded duplicates.
 
+## The product had a part in it
+
+The missing `checkpoint.json` was the store's failure. But reading the code with a saturated store in mind showed three ways in which a base snapshot could waste that store's bandwidth,
+or never finish. Three nodes with 630 MB then wrote a snapshot of 409 MB through a throttling proxy, once for each cell.
+
+| Condition | Before | After |
+|---|---|---|
+| A link of 2 MB/s | 819 MB sent in 416 s, and no file stored | Complete in 215 s, with 413 MB sent |
+| `snapshot_bytes_per_second = 250000` | No file in 672 s | Complete in 843 s |
+| `SlowDown` for every snapshot file, for 60 s | 218 refused attempts; complete in 83 s | 66 refused attempts; complete in 91 s |
+
+1. **Uploads had a deadline**, which assumed 500 KB/s for each. Below that share, all of them timed out after 73 s and started again. With 300 nodes, any store
+   under 280 MB/s would have received nothing. Downloads had the same rule. A transfer of over 1 MiB now times out only when no byte moves. Doubling the deadline after each failure
+   would also have ended the collapse, but discards the first attempts of every file.
+2. **The owner ended a scan after five minutes without a file**, so a low rate limit, the operator's remedy for a slow store, never produced one. That timer is gone:
+   the keepalive detects a dead node, and a stalled node loses its groups.
+3. **A scan that ended early lost the files whose footers the owner had not read yet.** Repeating a failed read had removed only one cause of that. A leader transfer was another.
+   The owner now finishes those reads before it assigns the rest.
+
+A node also backs off for up to 20 s after failed snapshot uploads, instead of 1 s, and a new owner's status counts the bytes that it has loaded.
+The offered load was bounded all along, at two uploads for each node. It is not shared fairly with the logs of other tasks, except as TCP does.
+
+## The whole sequence at 9.3 GB
+
+Commit 441e8146 ran it once, on four nodes and one MinIO that shared a disk; the peak was 25.5 GiB. Other work kept the 32-core machine at a load average of 170 to 370, so **the times show little**.
+
+| Step | Result |
+|---|---|
+| Restore of 44.6 million records, with a node killed after 73 s and restarted | The generator's checksum, in 150 s and two attempts. The nodes used 9.0 µs of CPU time a record, start-ups included. |
+| Base snapshot beside 2,000 offered writes a second, with the owner killed at 44% | Restorable after 163 s. It stored 5,766 MiB, and the source snapshot with its log had 5,771, so next to nothing was duplicated. |
+| The payments meanwhile | 91% committed, which would make a lag run invalid. The client dropped the others, and the p99 was 9 s. |
+| `backup verify` | 44.8 million records in 30 s, with the checksum that `kv checksum` gave on the live cluster |
+
 ## What remains
 
-Neither fix has run at this size. A repeat needs a store with parity and about twice the throughput. The base snapshot limits each node's rate, but does not
-slow down when storage throttles the task as a whole.
+No terabyte backup has been completed or verified. A repeat needs a store with parity, and about twice the throughput.

@@ -37,6 +37,21 @@ sequential requests, about 2 to 4 minutes. These two figures are computed, not m
 The compactor reads each new object once and repeats only the structural check. Reading everything in a cycle would make its
 work follow the size of the backup: 350 TB in 35 days is 116 MB/s more.
 
+## The checksum from the same read
+
+The command read the last snapshot and its log twice: once file by file, and again through the sort of `export`, to compute the checksum. Passing the first read into that sort would
+have needed disk space for the whole state. The merge that builds a snapshot needs none, so it now verifies that last part, in parallel key slices. It meets damage in key order, so
+after a failure the ordinary steps run too, and name the earliest.
+
+These runs alternated on a backup of 6.1 GB, with threads for 4 cores on a heavily loaded machine.
+
+| | GB read | CPU-seconds | Seconds |
+|---|---|---|---|
+| Two reads | 12.2 | 78, 84, 97 | 48, 63, 88 |
+| One | 6.1 | 41, 44, 51 | 30, 28, 40 |
+
+The merge keeps the manifest entries of that part in the heap, as the compactor does. A merge cannot be divided by file or resumed, so `--shard` and `--progress-file` still give no checksum.
+
 ## The latest provable time
 
 The search read the data of every view: each snapshot with all the log after it, and the base snapshot with the segments. The
