@@ -119,6 +119,7 @@ The other entries follow by topic.
 - [Thrashing after a burst](thrashing.md)
 - [What a write costs one replica](store-write-cost.md)
 - [Bounding the memory of indexes and filters](index-memory.md)
+- [A node's resident memory](node-memory.md)
 
 ## Running a cluster
 

@@ -61,12 +61,14 @@ or never finish. Three nodes with 630 MB then wrote a snapshot of 409 MB through
 3. **A scan that ended early lost the files whose footers the owner had not read yet.** Repeating a failed read had removed only one cause of that. A leader transfer was another.
    The owner now finishes those reads before it assigns the rest.
 
+With six moves and two leader transfers during a snapshot at 4 MB/s, it finished in 148 s with the right checksum, and stored 21% more than necessary.
+
 A node also backs off for up to 20 s after failed snapshot uploads, instead of 1 s, and a new owner's status counts the bytes that it has loaded.
 The offered load was bounded all along, at two uploads for each node. It is not shared fairly with the logs of other tasks, except as TCP does.
 
 ## The whole sequence at 9.3 GB
 
-Commit 441e8146 ran it once, on four nodes and one MinIO that shared a disk; the peak was 25.5 GiB. Other work kept the 32-core machine at a load average of 170 to 370, so **the times show little**.
+Commit 355b4597, with the [separate memory budgets](node-memory.md), ran it once, on four nodes and one MinIO that shared a disk; the peak was 25.5 GiB. Other work kept the 32-core machine at a load average of 170 to 370, so **the times show little**.
 
 | Step | Result |
 |---|---|
