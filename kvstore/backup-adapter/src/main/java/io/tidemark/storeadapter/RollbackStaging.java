@@ -16,6 +16,7 @@ import io.tidemark.api.proto.RollbackWrites;
 import io.tidemark.api.restore.RollbackTarget;
 import io.tidemark.client.admin.RollbackAdmin;
 import io.tidemark.runtime.concurrent.Deadlines;
+import io.tidemark.runtime.concurrent.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,15 +35,21 @@ final class RollbackStaging implements RollbackTarget.Staging {
   private static final int MAX_BUFFERED_BYTES = 32 << 20;
   private static final int MAX_BATCH_BYTES = 512 << 10;
 
+  /** Up to two regions, so that the groups of consecutive regions stage at the same time. */
+  private static final int MAX_QUEUED_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 16, 4 << 20, 192 << 20);
+
+  private static final int MUTATION_OVERHEAD_BYTES = 100;
+
   /** Two full chunks of the store. */
   private static final int MAX_BATCH_WRITES = 2048;
 
   /**
-   * The time to apply a chunk, over the time to stage a batch. Each is one Raft entry, so both
-   * follow the group's disks, network and load. A group that takes longer holds the checkpoint back
-   * by the difference. See journal/rollback.md.
+   * The time to apply a chunk, over the time to stage a batch. Both follow the group's disks,
+   * network and load. A group that takes longer holds the checkpoint back by the difference. See
+   * journal/rollback.md.
    */
-  private static final double APPLY_TIME_RATIO = 1.0;
+  private static final double APPLY_TIME_RATIO = 1.75;
 
   /** Covers a few round trips, and a leader that has to resume the commit. */
   private static final Duration MIN_COMMIT_TIME = Duration.ofSeconds(1);
@@ -70,31 +78,41 @@ final class RollbackStaging implements RollbackTarget.Staging {
     }
 
     void sendBatch() {
-      var _ = awaitProgress();
+      int byteCount = batchBytes + MUTATION_OVERHEAD_BYTES * batch.getMutationsCount();
+      if (!Deadlines.tryAcquire(
+          queueSpace, byteCount, Deadlines.createDeadline(admin.timeout().multipliedBy(2)))) {
+        throw new UnavailableException("the groups accept no more writes of the rollback");
+      }
+      if (lastCall.isCompletedExceptionally()) {
+        var _ = awaitProgress();
+      }
       var step = RollbackStep.newBuilder().setStage(batch);
+      // After a failure the group's later batches are skipped, because they would leave a gap.
       lastCall =
-          CompletableFuture.supplyAsync(
-              () -> {
-                long startNanos = System.nanoTime();
-                RollbackProgress progress = admin.runStep(group, step);
-                batchNanos.add(System.nanoTime() - startNanos);
-                return progress;
-              },
-              Thread::startVirtualThread);
+          lastCall
+              .thenApplyAsync(_ -> stageBatch(step), Thread::startVirtualThread)
+              .whenComplete((_, _) -> queueSpace.release(byteCount));
       batch = RollbackWrites.newBuilder();
       batchBytes = 0;
     }
 
+    private RollbackProgress stageBatch(RollbackStep.Builder step) {
+      long startNanos = System.nanoTime();
+      RollbackProgress progress = admin.runStep(group, step);
+      batchNanos.add(System.nanoTime() - startNanos);
+      return progress;
+    }
+
+    /** Every call of the queue has a timeout. */
     RollbackProgress awaitProgress() {
-      return Deadlines.awaitResult(
-              lastCall, Deadlines.createDeadline(admin.timeout().multipliedBy(2)))
-          .orElseThrow(() -> new UnavailableException("group " + group + " does not answer"));
+      return Futures.awaitResult(lastCall);
     }
   }
 
   private final RollbackAdmin admin;
   private final List<Route> routes;
   private final Map<GroupId, GroupQueue> queuesByGroup = new TreeMap<>();
+  private final Semaphore queueSpace = new Semaphore(MAX_QUEUED_BYTES);
   private int routeIndex;
 
   /** {@code routes} are fenced, and in key order. */
