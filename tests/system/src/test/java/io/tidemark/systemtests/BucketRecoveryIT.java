@@ -237,7 +237,8 @@ class BucketRecoveryIT {
             .toList();
     Instant threshold = Instant.now().plus(Duration.ofDays(2));
     assertThat(lockEnds.stream().filter(threshold::isBefore).count())
-        .isBetween(3L, lockEnds.size() / 5L);
+        .isGreaterThanOrEqualTo(3)
+        .isLessThanOrEqualTo(lockEnds.size() / 5);
   }
 
   /** Returns the incarnation, once it has published. */
