@@ -45,7 +45,7 @@ class ClusterCommandsIT {
     runClusterCommand("up", "--nodes", "4")
         .assertFailure(ExitCode.FAILURE, "--nodes is 4", "has 3");
     runClusterCommand("up", "--tls-directory", "tls")
-        .assertFailure(ExitCode.FAILURE, "was created without TLS");
+        .assertFailure(ExitCode.FAILURE, "the existing cluster has no TLS");
     runClusterCommand("up").assertSuccess();
 
     JsonNode status = runClusterCommand("status").readJson();

@@ -28,7 +28,7 @@ public record PeerProbe(String nodeName, Function<String, Optional<Channel>> cha
   private static final Duration STORAGE_PROBE_TIMEOUT = Duration.ofSeconds(10);
 
   /**
-   * Returns whether {@code peer} is another node that reports no slowness and wins a trial election
+   * Returns whether {@code peer} is another node that is eligible to lead and wins a trial election
    * in {@code group}.
    */
   public boolean canTakeOver(String peer, GroupId group) {
@@ -46,7 +46,7 @@ public record PeerProbe(String nodeName, Function<String, Optional<Channel>> cha
     }
     var request =
         PingNodeRequest.newBuilder().setOfferedGroup(group.value()).setIsReturn(isReturn).build();
-    String slowness =
+    String reason =
         callNode(
                 peer,
                 channel ->
@@ -55,10 +55,10 @@ public record PeerProbe(String nodeName, Function<String, Optional<Channel>> cha
                         .pingNode(request)
                         .getIneligibilityReason())
             .orElse("it did not answer");
-    if (!slowness.isEmpty()) {
-      logger.info("Node {} cannot take over group {}: {}", peer, group, slowness);
+    if (!reason.isEmpty()) {
+      logger.info("Node {} cannot take over group {}: {}", peer, group, reason);
     }
-    return slowness.isEmpty();
+    return reason.isEmpty();
   }
 
   /** Returns the storage errors of {@code node} by task name, or empty if it does not answer. */

@@ -69,11 +69,6 @@ final class ClusterUpCommand extends BaseCommand {
           "--nodes is %d, but the cluster in %s has %d; add a node with 'server node'"
               .formatted(nodeCount, directory, cluster.getNodeCount()));
     }
-    if (newClusterOptions.requestsTls() && cluster.loadConfig().tls() == null) {
-      throw new InvalidInputException(
-          "--tls-directory is given, but the cluster in %s was created without TLS; create a new cluster in another --directory"
-              .formatted(directory));
-    }
     printProgress(
         "%s already holds a cluster, which keeps the options that it was created with."
             .formatted(directory));

@@ -134,10 +134,6 @@ final class NewClusterOptions {
           "Allow ports without TLS on --hosts: MinIO's, and without --tls-directory all others. Anyone who can connect to those others has full access.")
   private boolean insecure;
 
-  boolean requestsTls() {
-    return tlsDirectory != null;
-  }
-
   @Nullable Integer getNodeCount() {
     return nodeCount;
   }
@@ -151,7 +147,7 @@ final class NewClusterOptions {
     }
     if (tlsDirectory != null && config.tls() == null) {
       throw new InvalidInputException(
-          "--tls-directory is %s, but the existing cluster has no TLS; see docs/security.md"
+          "--tls-directory is %s, but the existing cluster has no TLS; create a new cluster in another --directory"
               .formatted(tlsDirectory));
     }
   }
