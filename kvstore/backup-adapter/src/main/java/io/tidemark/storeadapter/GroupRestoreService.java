@@ -4,12 +4,12 @@ import com.google.common.base.Ticker;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.proto.BeginRestoreRequest;
-import io.tidemark.api.proto.ClaimDiskSpaceRequest;
-import io.tidemark.api.proto.ClaimDiskSpaceResponse;
 import io.tidemark.api.proto.EndRestoreRequest;
 import io.tidemark.api.proto.GroupAdminResponse;
 import io.tidemark.api.proto.GroupRestoreGrpc;
 import io.tidemark.api.proto.IngestFileRequest;
+import io.tidemark.api.proto.LeaseDiskSpaceRequest;
+import io.tidemark.api.proto.LeaseDiskSpaceResponse;
 import io.tidemark.node.admin.GroupRollbackService;
 import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroups;
@@ -69,12 +69,12 @@ public final class GroupRestoreService extends GroupRestoreGrpc.GroupRestoreImpl
   }
 
   @Override
-  public void claimDiskSpace(
-      ClaimDiskSpaceRequest request, StreamObserver<ClaimDiskSpaceResponse> observer) {
+  public void leaseDiskSpace(
+      LeaseDiskSpaceRequest request, StreamObserver<LeaseDiskSpaceResponse> observer) {
     RpcErrors.respond(
         observer,
         () ->
-            ClaimDiskSpaceResponse.newBuilder()
+            LeaseDiskSpaceResponse.newBuilder()
                 .setGranted(diskSpaceLeases.tryAcquireLease(request.getByteCount()))
                 .build());
   }

@@ -39,7 +39,8 @@ final class NodeDirectory implements Closeable {
     Path identityPath = Files.createDirectories(path).resolve("identity");
     var directory = new NodeDirectory(path, FileChannel.open(identityPath, CREATE, READ, WRITE));
     try {
-      directory.claimIdentity("format_version=1 cluster=%s node=%s".formatted(clusterId, nodeName));
+      directory.recordIdentity(
+          "format_version=1 cluster=%s node=%s".formatted(clusterId, nodeName));
       LocalFiles.restrictDirectory(directory.getRaftDirectory());
       LocalFiles.restrictDirectory(directory.getStoreDirectory());
       return directory;
@@ -74,7 +75,7 @@ final class NodeDirectory implements Closeable {
     identityFile.close();
   }
 
-  private void claimIdentity(String expected) throws IOException {
+  private void recordIdentity(String expected) throws IOException {
     if (identityFile.tryLock() == null) {
       throw new InvalidInputException(
           "--data-directory %s is in use by another process".formatted(path));

@@ -4,8 +4,8 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Channel;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
-import io.tidemark.api.proto.ClaimDiskSpaceRequest;
 import io.tidemark.api.proto.GroupRestoreGrpc;
+import io.tidemark.api.proto.LeaseDiskSpaceRequest;
 import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.runtime.concurrent.RetryPolicy;
@@ -30,8 +30,8 @@ public final class FileReplicator {
   private static final RetryPolicy FOLLOWER_POLLING =
       RetryPolicy.forPolling(Duration.ofSeconds(2), Duration.ofMillis(10));
 
-  private static final Duration CLAIM_CALL_TIMEOUT = Duration.ofSeconds(2);
-  private static final RetryPolicy CLAIM_POLLING =
+  private static final Duration LEASE_CALL_TIMEOUT = Duration.ofSeconds(2);
+  private static final RetryPolicy LEASE_POLLING =
       RetryPolicy.forPolling(
           DiskSpaceLeases.LEASE_DURATION.multipliedBy(5), Duration.ofMillis(100));
 
@@ -50,7 +50,7 @@ public final class FileReplicator {
     replicatingBytes.acquireUninterruptibly(permits); // Every holder has a timeout.
     try {
       waitForFollowers(ledGroup, fileBytes);
-      ledGroup.getReplica().listCaughtUpMembers().forEach(node -> claimDiskSpace(node, fileBytes));
+      ledGroup.getReplica().listCaughtUpMembers().forEach(node -> leaseDiskSpace(node, fileBytes));
       return ledGroup.executeCommand(command, ProposalPriority.IMMEDIATE);
     } finally {
       replicatingBytes.release(permits);
@@ -69,24 +69,24 @@ public final class FileReplicator {
                     <= HostedGroup.MAX_OUTSTANDING_BYTES);
   }
 
-  private void claimDiskSpace(String node, int fileBytes) {
-    if (!CLAIM_POLLING.waitUntil(() -> requestDiskSpace(node, fileBytes))) {
-      throw new UnavailableException("other files keep claiming the disk space of node " + node);
+  private void leaseDiskSpace(String node, int fileBytes) {
+    if (!LEASE_POLLING.waitUntil(() -> requestDiskSpace(node, fileBytes))) {
+      throw new UnavailableException("other files keep leasing the disk space of node " + node);
     }
   }
 
   /** A node that does not answer cannot object: the group goes on without it. */
   private boolean requestDiskSpace(String node, int fileBytes) {
-    var request = ClaimDiskSpaceRequest.newBuilder().setByteCount(fileBytes).build();
+    var request = LeaseDiskSpaceRequest.newBuilder().setByteCount(fileBytes).build();
     try {
       return findChannel
           .apply(node)
           .map(GroupRestoreGrpc::newBlockingStub)
-          .map(stub -> stub.withDeadlineAfter(CLAIM_CALL_TIMEOUT))
-          .map(stub -> RpcErrors.call(() -> stub.claimDiskSpace(request)).getGranted())
+          .map(stub -> stub.withDeadlineAfter(LEASE_CALL_TIMEOUT))
+          .map(stub -> RpcErrors.call(() -> stub.leaseDiskSpace(request)).getGranted())
           .orElse(true);
     } catch (UnavailableException e) {
-      logger.debug("Cannot claim disk space on {}: {}", node, e.getMessage());
+      logger.debug("Cannot lease disk space on {}: {}", node, e.getMessage());
       return true;
     } catch (TidemarkException e) {
       throw new TidemarkException(
