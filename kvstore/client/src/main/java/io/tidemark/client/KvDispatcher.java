@@ -82,7 +82,7 @@ final class KvDispatcher implements AutoCloseable {
   KvResult executeAtGroup(
       GroupId firstGroup, Supplier<KvOperation.Builder> factory, Deadline deadline) {
     GroupId group = firstGroup;
-    try (var retries = new RequestRetries(transactionLimit, deadline)) {
+    try (var retries = new RequestRetries(transactionLimit, config.attemptTimeout(), deadline)) {
       while (true) {
         List<KvResult> results =
             attemptOperations(
@@ -105,7 +105,7 @@ final class KvDispatcher implements AutoCloseable {
       KeyedRequest request, Collection<Key> keys, LockHandler lockHandler, Deadline deadline) {
     List<Reply> replies = new ArrayList<>();
     List<Key> pendingKeys = List.copyOf(keys);
-    try (var retries = new RequestRetries(transactionLimit, deadline)) {
+    try (var retries = new RequestRetries(transactionLimit, config.attemptTimeout(), deadline)) {
       while (!pendingKeys.isEmpty()) {
         List<List<Key>> partitions = new ArrayList<>();
         List<KvOperation.Builder> operations = new ArrayList<>();

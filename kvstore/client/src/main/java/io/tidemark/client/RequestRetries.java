@@ -4,25 +4,26 @@ import io.grpc.Deadline;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.KvError;
 import io.tidemark.api.proto.KvResult;
+import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.concurrent.RetryLoop;
 import io.tidemark.runtime.concurrent.RetryPolicy;
-import java.util.EnumSet;
+import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 
 /**
- * The retries of one request. Once it has to search for a leader or a region, it frees a slot of
- * the {@link TransactionLimit} until it is closed. Not thread-safe.
+ * The retries of one request. It frees a slot of the {@link TransactionLimit} until it is closed,
+ * once it waits for something that may take arbitrarily long: a leader, a region, an overloaded
+ * group, or a lock whose owner runs application code. Not thread-safe.
  */
 final class RequestRetries implements AutoCloseable {
-  private static final Set<KvError.Code> ROUTING_ERRORS =
-      EnumSet.of(KvError.Code.UNAVAILABLE, KvError.Code.NOT_LEADER, KvError.Code.WRONG_GROUP);
-
   private final TransactionLimit limit;
   private final RetryLoop backoff;
+  private final Deadline slotDeadline;
   private boolean hasFreedSlot;
 
-  RequestRetries(TransactionLimit limit, Deadline deadline) {
+  /** A request that only locks block keeps its slot for {@code slotTimeout}. */
+  RequestRetries(TransactionLimit limit, Duration slotTimeout, Deadline deadline) {
+    this.slotDeadline = Deadlines.createDeadline(slotTimeout);
     this.limit = limit;
     this.backoff = RetryPolicy.CLIENT_TRAFFIC.startLoop(deadline);
   }
@@ -33,7 +34,8 @@ final class RequestRetries implements AutoCloseable {
    * @throws UnavailableException at the deadline
    */
   void awaitRetry(List<KvResult> results) {
-    if (!hasFreedSlot && results.stream().anyMatch(RequestRetries::isRoutingError)) {
+    if (!hasFreedSlot
+        && (slotDeadline.isExpired() || results.stream().anyMatch(RequestRetries::isRefused))) {
       hasFreedSlot = true;
       limit.freeSlot();
     }
@@ -47,7 +49,7 @@ final class RequestRetries implements AutoCloseable {
     }
   }
 
-  private static boolean isRoutingError(KvResult result) {
-    return result.hasError() && ROUTING_ERRORS.contains(result.getError().getCode());
+  private static boolean isRefused(KvResult result) {
+    return result.hasError() && result.getError().getCode() != KvError.Code.LOCKED;
   }
 }

@@ -121,6 +121,8 @@ public final class Transaction implements AutoCloseable {
     if (!mutations.isEmpty()) {
       checkContention();
       protocol = runCall(mutations.keySet(), this::prewriteKeys);
+    } else if (hasRead) {
+      recordOutcome(/* hasConflicted= */ false);
     }
     state = State.PREPARED;
   }

@@ -69,7 +69,7 @@ final class TransactionAdmission {
     }
   }
 
-  /** Reports the outcome of the attempt's prewrites. */
+  /** Reports the outcome of the attempt's prewrites, or the end of a read-only attempt. */
   void recordOutcome(boolean hasConflicted) {
     limit.recordAttempt(callTime.elapsed(), hasConflicted);
   }

@@ -12,8 +12,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * <p>The limit falls only for attempts that are both slow and lost to a conflict. Slow attempts
  * alone may come from a distant cluster, and conflicts alone from an idle one.
  *
- * <p>A transaction counts only while it waits for a cluster that answers. So neither application
- * code nor a failed node holds other transactions back.
+ * <p>A transaction counts only while it waits for a cluster that accepts its requests. A lock or a
+ * silent node holds its slot for about the attempt timeout; see {@link RequestRetries}.
  */
 final class TransactionLimit {
   static final int MIN_LIMIT = 8;

@@ -69,6 +69,10 @@ final class FakeCluster implements AutoCloseable {
     config = ClusterConfig.create("test", List.of(), placementAddresses, List.of());
   }
 
+  ClusterConfig getConfig() {
+    return config;
+  }
+
   TidemarkClient connectClient(Map<String, String> overrides) {
     return TidemarkClient.connect(config.withOverrides(overrides));
   }

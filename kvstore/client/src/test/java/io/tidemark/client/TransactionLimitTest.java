@@ -11,6 +11,7 @@ import io.tidemark.api.proto.KvError;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.LockInfo;
+import io.tidemark.runtime.rpc.ChannelPool;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -20,17 +21,25 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Checks that a client bounds its running transactions, and which ones count. */
 class TransactionLimitTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final int TRANSACTION_COUNT = 2 * INITIAL_LIMIT;
+  private static final Key OTHER_GROUP_KEY = Key.ofUtf8("z");
+  private static final KvResult YOUNGER_LOCK =
+      FakeCluster.createError(
+          KvError.Code.LOCKED,
+          error -> error.addLocks(LockInfo.newBuilder().setStartTs(Long.MAX_VALUE)));
 
   @AutoClose private final FakeCluster cluster = new FakeCluster();
 
   @AutoClose
   private final TidemarkClient client =
-      cluster.connectClient(Map.of("client.operation_timeout", "2m"));
+      cluster.connectClient(
+          Map.of("client.operation_timeout", "2m", "client.attempt_timeout", "2m"));
 
   @Test
   void fallsOnlyForAttemptsThatAreSlowAndConflict() {
@@ -58,16 +67,29 @@ class TransactionLimitTest {
   }
 
   @Test
-  void transactionsThatWaitForLocksHoldBackNewOnes() {
-    KvResult youngerLock =
-        FakeCluster.createError(
-            KvError.Code.LOCKED,
-            error -> error.addLocks(LockInfo.newBuilder().setStartTs(Long.MAX_VALUE)));
-    cluster.handler =
-        (_, operation) ->
-            operation.hasPrewrite() ? youngerLock : FakeCluster.createSuccess(operation);
+  void readOnlyTransactionsRaiseTheLimit() {
+    try (var channels = new ChannelPool(cluster.getConfig());
+        var context = ClientContext.open(cluster.getConfig(), channels)) {
+      TransactionLimit limit = context.transactionLimit();
+      recordAttempts(limit, SLOW_ATTEMPT_DURATION, /* hasConflicted= */ true);
 
-    var results = startTransactions(Transaction::delete);
+      for (int index = 0; index < 8; index++) {
+        try (var attempts = new TransactionAttempts(context);
+            var transaction = attempts.beginTransaction()) {
+          assertThat(transaction.get(OTHER_GROUP_KEY)).isEmpty();
+          assertThat(transaction.commit()).isInstanceOf(CommitResult.Committed.class);
+        }
+      }
+
+      assertThat(limit.getLimit()).isGreaterThan(MIN_LIMIT);
+    }
+  }
+
+  @Test
+  void transactionsThatWaitForLocksHoldBackNewOnes() {
+    failPrewritesOfFirstGroup(YOUNGER_LOCK);
+
+    var results = startTransactions(client, Transaction::delete);
     await().atMost(TIMEOUT).until(() -> countPrewrittenKeys() >= INITIAL_LIMIT);
 
     // Threads that find the last slot free at the same moment all take it.
@@ -79,20 +101,22 @@ class TransactionLimitTest {
     assertAllCommit(results);
   }
 
+  /** The owner of the lock may be a prepared transaction whose thread runs another one. */
   @Test
-  void transactionsOfALeaderlessGroupHoldBackNoOthers() {
-    KvResult notLeader = FakeCluster.createError(KvError.Code.NOT_LEADER, error -> error);
-    cluster.handler =
-        (_, operation) ->
-            operation.getGroup() == 1 ? notLeader : FakeCluster.createSuccess(operation);
+  void lockWaitsBeyondTheAttemptTimeoutHoldBackNoOthers() {
+    failPrewritesOfFirstGroup(YOUNGER_LOCK);
 
-    var results = startTransactions(Transaction::delete);
-    await().atMost(TIMEOUT).until(() -> countPrewrittenKeys() == TRANSACTION_COUNT);
+    try (var defaultClient = cluster.connectClient(Map.of("client.operation_timeout", "2m"))) {
+      assertOtherGroupCommits(defaultClient);
+    }
+  }
 
-    assertThat(client.runTransaction(transaction -> transaction.delete(Key.ofUtf8("z"))))
-        .isInstanceOf(CommitResult.Committed.class);
-    cluster.handler = (_, operation) -> FakeCluster.createSuccess(operation);
-    assertAllCommit(results);
+  @ParameterizedTest
+  @EnumSource(names = {"NOT_LEADER", "OVERLOADED"})
+  void transactionsOfAGroupThatRefusesHoldBackNoOthers(KvError.Code code) {
+    failPrewritesOfFirstGroup(FakeCluster.createError(code, error -> error));
+
+    assertOtherGroupCommits(client);
   }
 
   @Test
@@ -102,6 +126,7 @@ class TransactionLimitTest {
 
     assertAllCommit(
         startTransactions(
+            client,
             (transaction, key) -> {
               assertThat(transaction.get(key)).isEmpty();
               if (readCount.incrementAndGet() == TRANSACTION_COUNT) {
@@ -112,8 +137,26 @@ class TransactionLimitTest {
             }));
   }
 
-  private List<CompletableFuture<CommitResult>> startTransactions(
-      BiConsumer<Transaction, Key> body) {
+  private void failPrewritesOfFirstGroup(KvResult error) {
+    cluster.handler =
+        (_, operation) ->
+            operation.hasPrewrite() && operation.getGroup() == 1
+                ? error
+                : FakeCluster.createSuccess(operation);
+  }
+
+  private void assertOtherGroupCommits(TidemarkClient client) {
+    var results = startTransactions(client, Transaction::delete);
+    await().atMost(TIMEOUT).until(() -> countPrewrittenKeys() == TRANSACTION_COUNT);
+
+    assertThat(client.runTransaction(transaction -> transaction.delete(OTHER_GROUP_KEY)))
+        .isInstanceOf(CommitResult.Committed.class);
+    cluster.handler = (_, operation) -> FakeCluster.createSuccess(operation);
+    assertAllCommit(results);
+  }
+
+  private static List<CompletableFuture<CommitResult>> startTransactions(
+      TidemarkClient client, BiConsumer<Transaction, Key> body) {
     return IntStream.range(0, TRANSACTION_COUNT)
         .mapToObj(index -> Key.ofUtf8("a" + index))
         .map(key -> client.runTransactionAsync(transaction -> body.accept(transaction, key)))
