@@ -37,7 +37,7 @@ cannot be stored, and `backup.stored_locks=false` uses them for everything.
 - **The second pass of a proof reads only footers.** It could have used a report whose lock frame was damaged, so it skips those.
 
 ## The model
-The design was first modelled with locks that never expire. Expiry changes what a read joins and what compaction may drop, so
+The protocol was first modelled with locks that never expire. Expiry changes what a read joins and what compaction may drop, so
 `stored-locks.pml` models the protocol as built. It holds for five timestamps, in 702,195 states. Each of these changes gives a wrong restore:
 
 - A late record gates only until its commit timestamp.
