@@ -47,13 +47,17 @@ Both ran once, at a load average of 250 to 350 on 32 cores. The first guess, tha
 wrong. The log of that run also showed that a canceled watch leaked its buffers. Parallel watches at steps of 1,000
 revisions would share the passes; they were not built, because each holds a response in etcd's memory.
 
+They are the next step. With one key in each revision and 1,000 writes/s, the reader went from about revision 40,000 to 166,031 in 120 s,
+while etcd reached 413,037: no gain on the writers. With 500-byte values and 100 keys in a revision, the first version had no trouble
+either: it caught up in 3.5 s against 5.5 s, with the same lag (p99 0.89 against 0.92 s; one run each, on an overloaded machine).
+
 ## One contract suite
 
 An adapter runs the embedded store's suites through a real sidecar feed and an in-process metadata server, in place of
 tests of its own. The suites had assumed one record for each offset, and that the delete of an absent key is logged. A
 file-based store with gaps in its versions, written from the integration guide in a project of its own, passed as well.
 
-## Measurements
+## Measurements of the first version
 
 One run each, both at once on a shared 32-core machine with a load average of 27. Source and target have three
 members of etcd 3.4.16, values have 500 bytes, and storage is a directory. Lag was read from `checkpoint.json` every
