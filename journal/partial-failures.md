@@ -138,3 +138,16 @@ each of a standby's nine probes takes a second.
 What 0.4.0 lacked comes on top: one loop and 180 lines for placement and its clock, one loop per channel pool and 530 lines
 for relays, and 150 lines for deposing a stopped leader. **There are fewer detectors and timers for the old job, but more lines.** I found nothing to delete: without the
 30 s between resignations, an overloaded owner would hand off to an idle standby without end.
+
+## The count of detectors, timers and lines
+The aim was fewer of each than in 0.4.0. Lines are those of whole source files, and timers are their `Duration` constants.
+
+| Scope | Resignation and handoff rules | Periodic loops | Timers | Lines |
+|---|---|---|---|---|
+| 0.4.0: group leaders and the owner | 5: CPU, stall, upload, storage, silent leader | 4 | 9 | 757 |
+| 0.5.0: the same leaders | 1 | 2 | 7 | 798 |
+| 0.5.0: with placement, deposal, paths, uploaders and disks | 1, and 4 other detectors | At least 5 | 19 | 1,490 |
+
+The second row is `ProgressRule`, `TermWatchdog`, `OwnerDuties`, `ProgressMonitor`, `LeaderEligibility`, `StallDetector` and `PeerProbe`. The third adds
+`PlacementDuties`, `ClockComparison`, `ClockProbe`, `NodeSample`, `LeaderMonitor`, `LeaderProbe`, `PathSelector`, `PathProbe`, `UploaderHealth` and `DiskHealth`.
+**The aim is missed for lines in both scopes, and for everything in the wider one.** Each addition handles a fault that 0.4.0 did not survive, so none was removed.

@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -24,6 +26,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An owner that cannot write its checkpoint resigns, but only if a standby can write it. */
 class StorageCutOffIT {
@@ -88,6 +92,34 @@ class StorageCutOffIT {
 
     assertThat(fixture.waitForElection()).isEqualTo(owner);
     assertThat(probedObjects).allMatch(name -> name.endsWith(layout.getUploadProbeName()));
+  }
+
+  /** Without a hedge, the request would be repeated after its timeout of 5 s or more. */
+  @ParameterizedTest
+  @CsvSource({"PUT, checkpoint.json", "GET, .segment"})
+  void hedgesOneHungRequest(String method, String nameSuffix) throws InterruptedException {
+    var release = new CountDownLatch(1);
+    var repeated = new CountDownLatch(1);
+    var held = new AtomicReference<StorageRequest>();
+    injectFault(
+        request -> {
+          if (!isFromOwner(request)
+              || !request.method().equals(method)
+              || !request.getObjectName().endsWith(nameSuffix)) {
+            return false;
+          }
+          StorageRequest first = held.compareAndExchange(null, request);
+          if (first != null && first.uri().equals(request.uri())) {
+            repeated.countDown();
+          }
+          return first == null;
+        },
+        new StorageFault.Hold(release));
+    waitUntil("a held request", () -> held.get() != null);
+
+    assertThat(repeated.await(4, TimeUnit.SECONDS)).isTrue();
+    fixture.waitForAdvance(layout);
+    release.countDown();
   }
 
   private void assertStandbyPublishes() {
