@@ -167,3 +167,20 @@ By the profile it would remove about a fifth, so it would not meet the target al
 
 `StandbyWarmUp` stays on the evidence of the third round. A new comparison gave the standby only about 24 s in which to warm up. A rebuild at 1x took 1.00, 0.71, 0.87, 0.99, 1.05 and 1.23 s without it, and 1.08, 0.52, 0.91,
 0.82, 1.40 and 1.20 s with it, alternating on three VMs: no difference. After 50 s it took 0.44 and 0.78 s. The target is 1 s.
+
+## Why half a core stays out of reach at 250 ms
+
+On a quiet 32-core machine, 3b800679 took 1.18 cores at 10x and about 3.6 flushes a second, with 502 MiB of heap and a rebuild of 3.5 s. That is about 110 µs for each report.
+A profile on a busy machine divides it as follows.
+
+| Work | Share | Alternative | Verdict |
+|---|---|---|---|
+| Event loops: read, HTTP/2, protobuf, delta | 27% | One message for each team | A new protocol, as above |
+| State machine, with the merge | 17% | Skip unchanged lists of released regions and segments | At most 3% by the profile |
+| S3 requests, nearly all object checks | 13% | One LIST instead of many GETs | It must wait for a tick's last object, and is priced as a PUT |
+| Garbage collector | 10% | Retain no segment names after their check | A part of those 10% |
+| Compiler | 9% | None: it ends with time | |
+| Heap count, status and subscription repair | 6% | Count the heap incrementally | 3% |
+
+These were judged from the profile, and none was built: together they leave about 0.8 cores. The cost follows the number of reports, so the one large lever is the flush interval,
+and `bench advancer` now takes it as an option. A default that lengthens it with the node count was rejected, because it would add most of a second of lag to save one core.

@@ -143,6 +143,15 @@ requests. My guess had been that merges on virtual threads starved the probes, b
 [rule now needs three rounds](partial-failures.md#one-sample-was-not-enough), which this case was not run with. Only fewer CPU-seconds
 would help: tasks over the same keys could share one decoded region set, or standbys could keep coverage, which the fencing argument excludes.
 
+### Measured again
+
+The same cluster, with 800 writes/s and all its processes on 8 cores of a quiet machine, had a maximum lag of 3.47 and 3.01 s across two kills of the owner, at 3b800679.
+Its steady lag was at most 0.86 s. Detection takes 1.4 s, and the last task published 1.6 and 1.3 s into the term. Nothing in the rebuild had changed. The earlier runs
+already had a lag of 2 s before the kill, so their machine was probably short of CPU time. On a machine with load averages of about 150 and 250, the same kill cost 4.3 and 18.7 s.
+
+In a profile of the 8 s around a kill, compilation was 35%, storage requests 16%, merging 5% and decoding 4%. Sharing decoded regions between tasks would save only a part of
+the last two, so it was not built. **The target holds only while the coordinator has idle cores.**
+
 ## The search for lineages
 
 An owner that claims a checkpoint older than 30 s reads the last footer of each run. It listed every object since the checkpoint,

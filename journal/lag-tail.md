@@ -103,3 +103,32 @@ comparison's limit of 28. It printed no lag.
 ## Wrong guess
 Locks were expected to be the tail of a healthy cluster, and a lower push age was planned. They become the tail only
 under [overload](hot-group-overload.md), which none of these runs reached.
+
+## Cloud-like storage with 19 uploaders
+At full size the p99 was 2.64 s against a target of 2 s, in one run on saturated machines. No large cluster was available afterward.
+
+A throwaway discrete-event model had 19 teams of 16 nodes, a 160 ms interval, locks of 150 ms, closes of 20 ms, the combiner's wait, both hedges, the limit of
+two flushes in flight, and serial publishes. Each row is 400 modeled seconds, and changes only what it names.
+
+| Variant | Lag p50, p99, maximum (s) | Log and checkpoint PUTs/s |
+|---|---|---|
+| Before | 0.89, 1.41, 1.91 | 125, 5.3 |
+| Uploads hedged at the 90th percentile instead of the 95th | 0.85, 1.39, 1.83 | 131, 5.4 |
+| Checkpoint writes hedged | 0.89, 1.31, 1.67 | 125, 6.0 |
+| Object checks hedged | 0.89, 1.43, 2.05 | 125, 5.3 |
+| **All three: built** | 0.85, 1.21, 1.47 | 132, 6.1 |
+| Four flushes in flight | 0.87, 1.45, 2.67 | 126, 5.4 |
+| Four flushes, and up to three copies of everything at the 85th percentile | 0.81, 1.17, 1.43 | 139, 6.7 |
+| Closes of 60 ms: before | 1.13, 1.65, 2.05 | 157, 5.0 |
+| Closes of 60 ms: built | 1.11, 1.53, 2.25 | 166, 5.7 |
+
+The median is near its floor: 150 ms of locks, about 480 ms until the slowest of 19 teams has closed, uploaded and been checked, 110 ms for the publish, and half an interval.
+A publish counts twice in the tail, because a slow one is old when it lands and also delays the next. Checks are hedged although the model shows no gain:
+one lost response stalled the checkpoint for the read timeout of 20 s. With slow closes, late nodes get objects of their own, and the PUTs exceed the budget of 160.
+
+**The model does not explain 2.64 s.** Head-of-line blocking behind the limit of two flushes was my first guess, and it was wrong. A 503 costs one short retry.
+
+Thirty real nodes in teams of two, on a busy machine, did show peaks of 2.4 to 3.1 s, and on a saturated one stalls of 14 to 110 s. In a trace the coverage was fresh
+while one checkpoint write took over 10 s. The cause was the benchmark's proxy, which sent all requests for one object to the server one at a time. Every uploader and
+coordinator reads `checkpoint.json`, so the write waited in their queue. Reads are now concurrent. Whether that queue contributed at full size is unknown.
+Outside the stalls, old and new ran side by side once on saturated cores. Their maxima over 10 s were 1.20-1.58 s and 1.18-1.62 s, so that run shows no gain.
