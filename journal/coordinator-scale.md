@@ -182,5 +182,8 @@ A profile on a busy machine divides it as follows.
 | Compiler | 9% | None: it ends with time | |
 | Heap count, status and subscription repair | 6% | Count the heap incrementally | 3% |
 
-These were judged from the profile, and none was built: together they leave about 0.8 cores. The cost follows the number of reports, so the one large lever is the flush interval,
-and `bench advancer` now takes it as an option. A default that lengthens it with the node count was rejected, because it would add most of a second of lag to save one core.
+These were judged from the profile, and none was built: together they leave about 0.8 cores.
+
+I expected the cost to follow the number of reports, and the flush interval to be the one large lever. **That was wrong, and so is the calculation above.** With
+`--flush-interval 1s --duration 20s`, 631bcc43 still took 0.84 cores in one run. The bytes of the reports fell by only a third, so much of the work seems to follow the churn of 1,000
+operations a second. Compilation also has a larger share of so short a run. That case was not profiled, and it is where the next attempt should begin.
