@@ -1,6 +1,5 @@
 package io.tidemark.feedcontract;
 
-import io.tidemark.api.UnavailableException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.api.restore.RestoreSink;
 import io.tidemark.api.restore.RestoreTarget;
 import io.tidemark.api.source.Row;

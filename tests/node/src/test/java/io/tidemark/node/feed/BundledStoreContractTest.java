@@ -12,7 +12,9 @@ import java.util.Map;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 class BundledStoreContractTest extends EmbeddedStoreContract {
-  @RegisterExtension static final InProcessCluster cluster = new InProcessCluster(Map.of("client.operation_timeout", "15s"));
+  @RegisterExtension
+  static final InProcessCluster cluster =
+      new InProcessCluster(Map.of("client.operation_timeout", "15s"));
 
   BundledStoreContractTest() {
     super(new ClusterHarness(cluster));
