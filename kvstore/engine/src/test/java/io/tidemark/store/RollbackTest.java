@@ -8,7 +8,10 @@ import static io.tidemark.store.TestCommands.createRange;
 import static io.tidemark.store.TestCommands.createRetention;
 import static io.tidemark.store.TestCommands.createSplit;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Streams;
+import com.google.common.io.MoreFiles;
 import io.tidemark.api.proto.KvError;
 import io.tidemark.api.proto.RollbackFence;
 import io.tidemark.api.proto.RollbackPlan;
@@ -23,9 +26,16 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A rollback of [b, m), which holds b=bad and c=bad, to b=good and d=good. */
 class RollbackTest extends GroupTestBase {
@@ -75,6 +85,39 @@ class RollbackTest extends GroupTestBase {
     group.applyCommands(createApply(1));
     assertThat(group.machine().readWatermark().closedTs()).isEqualTo(200);
     assertRolledBack(group);
+  }
+
+  /** Small and large values, and few and many unchanged keys, end a chunk's scan differently. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "10, 1", "50, 1", "90, 1", "10, 100000"})
+  void everyKeyKeepsItsEarlierVersion(int unchangedPercent, int valueBytes) {
+    var random = new Random(unchangedPercent);
+    Map<String, String> oldValues = new TreeMap<>();
+    Map<String, String> newValues = new TreeMap<>();
+    List<String> keys = IntStream.range(100, 200).mapToObj(index -> "e" + index).toList();
+    List<String> writes = new ArrayList<>();
+    for (String key : keys) {
+      if (random.nextInt(4) > 0) {
+        oldValues.put(key, key + "x".repeat(valueBytes));
+        group.commitWrite(key + "=" + oldValues.get(key), CLOSED_TS + 10);
+      }
+      if (random.nextInt(100) < unchangedPercent) {
+        newValues.put(key, oldValues.get(key));
+      } else if (random.nextBoolean()) {
+        newValues.put(key, "good");
+        writes.add(key + "=good");
+      } else {
+        writes.add(key);
+      }
+    }
+
+    group.applyCommands(FENCE, createStage(writes.toArray(String[]::new)), PREPARE, COMMIT);
+    group.applyCommands(createApply(0), createApply(1), FINISH);
+
+    for (String key : keys) {
+      assertThat(group.readValue(key, COMMIT_TS - 1)).as(key).isEqualTo(oldValues.get(key));
+      assertThat(group.readValue(key, COMMIT_TS)).as(key).isEqualTo(newValues.get(key));
+    }
   }
 
   @Test
@@ -135,7 +178,7 @@ class RollbackTest extends GroupTestBase {
     group.applyCommands(ABORT);
     group.machine().collectGarbage();
 
-    assertThat(sumFileSizes()).isLessThan(stagedDirectoryBytes - (1 << 19));
+    await().until(() -> sumFileSizes() < stagedDirectoryBytes - (1 << 19));
   }
 
   @Test
@@ -184,10 +227,11 @@ class RollbackTest extends GroupTestBase {
     replica.assertError(createPrewrite(END_TS - 1, "e", "e=1"), KvError.Code.WRITE_CONFLICT);
   }
 
-  private long sumFileSizes() throws IOException {
-    try (Stream<Path> paths = Files.walk(directory)) {
-      return paths.mapToLong(path -> path.toFile().length()).sum();
-    }
+  /** {@link Files#walk} would fail on a file that RocksDB deletes in the background. */
+  private long sumFileSizes() {
+    return Streams.stream(MoreFiles.fileTraverser().breadthFirst(directory))
+        .mapToLong(path -> path.toFile().length())
+        .sum();
   }
 
   private void stageWrites() {

@@ -137,7 +137,11 @@ public final class HostedGroup {
    */
   @CanIgnoreReturnValue
   public CommandResult executeCommand(Command.Builder command, ProposalPriority priority) {
-    CommandResult result = executeCommands(List.of(command.build()), priority).getFirst();
+    return checkAccepted(executeCommands(List.of(command.build()), priority).getFirst());
+  }
+
+  /** Returns {@code result}, or throws the exception of its rejection. */
+  public static CommandResult checkAccepted(CommandResult result) {
     if (result.hasRejection()) {
       throw toException(result.getRejection());
     }
