@@ -49,7 +49,7 @@ final class RollbackStaging implements RollbackTarget.Staging {
    * network and load. A group that takes longer holds the checkpoint back by the difference. See
    * journal/rollback.md.
    */
-  private static final double APPLY_TIME_RATIO = 1.0;
+  private static final double APPLY_TIME_RATIO = 1.75;
 
   /** Covers a few round trips, and a leader that has to resume the commit. */
   private static final Duration MIN_COMMIT_TIME = Duration.ofSeconds(1);

@@ -30,7 +30,6 @@ import io.tidemark.store.transaction.TransactionResolver;
 import io.tidemark.store.watermark.FloorReader;
 import io.tidemark.store.watermark.LineageTracker;
 import io.tidemark.store.watermark.WatermarkTracker;
-import java.util.List;
 import java.util.stream.LongStream;
 
 /**
@@ -94,7 +93,7 @@ final class GroupState {
             locks,
             outgoingMoves,
             new StagedChunks(storage),
-            this::commitRollbackWrites);
+            this::commitRollbackWrite);
     garbageCollector = new GarbageCollector(storage, timestamps, regions, versions, outgoingMoves);
   }
 
@@ -138,19 +137,12 @@ final class GroupState {
   }
 
   /** The version's start timestamp is its commit timestamp, so it is no transaction's record. */
-  private void commitRollbackWrites(List<Mutation> mutations, long commitTs) {
-    List<Key> keys = mutations.stream().map(mutation -> Key.of(mutation.getKey())).toList();
-    var scannedRows = versions.scanLatestRows(keys);
-    for (int index = 0; index < keys.size(); index++) {
-      Key key = keys.get(index);
-      Mutation mutation = mutations.get(index);
-      var currentRow =
-          index < scannedRows.size() ? scannedRows.get(index) : versions.readLatestRow(key);
-      var value = mutation.hasValue() ? mutation.getValue() : null;
-      versions.putVersion(key, currentRow, commitTs, commitTs, value);
-      changelog.appendRollbackRecord(mutation, commitTs);
-      splitKeyFinder.recordWrite(key, key.size() + mutation.getValue().size());
-    }
+  private void commitRollbackWrite(Mutation mutation, long commitTs) {
+    Key key = Key.of(mutation.getKey());
+    var value = mutation.hasValue() ? mutation.getValue() : null;
+    versions.putVersion(key, versions.readLatestRow(key), commitTs, commitTs, value);
+    changelog.appendRollbackRecord(mutation, commitTs);
+    splitKeyFinder.recordWrite(key, key.size() + mutation.getValue().size());
   }
 
   /** The only way in which a transaction's write takes effect, so the changelog misses none. */

@@ -26,16 +26,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.Random;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** A rollback of [b, m), which holds b=bad and c=bad, to b=good and d=good. */
 class RollbackTest extends GroupTestBase {
@@ -85,39 +77,6 @@ class RollbackTest extends GroupTestBase {
     group.applyCommands(createApply(1));
     assertThat(group.machine().readWatermark().closedTs()).isEqualTo(200);
     assertRolledBack(group);
-  }
-
-  /** Small and large values, and few and many unchanged keys, end a chunk's scan differently. */
-  @ParameterizedTest
-  @CsvSource({"0, 1", "10, 1", "50, 1", "90, 1", "10, 100000"})
-  void everyKeyKeepsItsEarlierVersion(int unchangedPercent, int valueBytes) {
-    var random = new Random(unchangedPercent);
-    Map<String, String> oldValues = new TreeMap<>();
-    Map<String, String> newValues = new TreeMap<>();
-    List<String> keys = IntStream.range(100, 200).mapToObj(index -> "e" + index).toList();
-    List<String> writes = new ArrayList<>();
-    for (String key : keys) {
-      if (random.nextInt(4) > 0) {
-        oldValues.put(key, key + "x".repeat(valueBytes));
-        group.commitWrite(key + "=" + oldValues.get(key), CLOSED_TS + 10);
-      }
-      if (random.nextInt(100) < unchangedPercent) {
-        newValues.put(key, oldValues.get(key));
-      } else if (random.nextBoolean()) {
-        newValues.put(key, "good");
-        writes.add(key + "=good");
-      } else {
-        writes.add(key);
-      }
-    }
-
-    group.applyCommands(FENCE, createStage(writes.toArray(String[]::new)), PREPARE, COMMIT);
-    group.applyCommands(createApply(0), createApply(1), FINISH);
-
-    for (String key : keys) {
-      assertThat(group.readValue(key, COMMIT_TS - 1)).as(key).isEqualTo(oldValues.get(key));
-      assertThat(group.readValue(key, COMMIT_TS)).as(key).isEqualTo(newValues.get(key));
-    }
   }
 
   @Test

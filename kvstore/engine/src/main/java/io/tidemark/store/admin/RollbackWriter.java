@@ -34,13 +34,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * far.
  */
 public final class RollbackWriter {
-  /** Receives the writes of a chunk, in key order, at the moment at which they commit. */
+  /** Receives each write at the moment at which it commits. */
   @FunctionalInterface
   public interface CommitSink {
-    void commitWrites(List<Mutation> mutations, long commitTs);
+    void commitWrite(Mutation mutation, long commitTs);
   }
 
-  // Applying a chunk delays the group's other writes.
+  // One chunk is applied in one Raft entry, and delays the group's other writes for that long.
   private static final int MAX_CHUNK_BYTES = 256 << 10;
   private static final int MAX_CHUNK_WRITES = 1024;
 
@@ -222,9 +222,8 @@ public final class RollbackWriter {
   private void applyChunk(RollbackState.Builder rollback, long index) {
     checkStep(rollback.getCommitTs() != 0, rollback.getRollbackId(), "is not committed");
     if (index == rollback.getNextChunk() && index < rollback.getEndChunk()) {
-      List<Mutation> mutations = chunks.removeChunk(rollback.getRollbackId(), index);
-      commitSink.commitWrites(mutations, rollback.getCommitTs());
-      for (Mutation mutation : mutations) {
+      for (Mutation mutation : chunks.removeChunk(rollback.getRollbackId(), index)) {
+        commitSink.commitWrite(mutation, rollback.getCommitTs());
         rollback.setStagedBytes(rollback.getStagedBytes() - mutation.getSerializedSize());
       }
       rollback.setNextChunk(index + 1);

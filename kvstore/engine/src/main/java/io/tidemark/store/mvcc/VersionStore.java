@@ -7,7 +7,6 @@ import io.tidemark.store.storage.RowIterator;
 import io.tidemark.store.storage.Storage;
 import io.tidemark.store.storage.StorageReader;
 import io.tidemark.store.storage.Table;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +31,6 @@ public final class VersionStore {
     }
   }
 
-  private static final int MAX_READ_AHEAD_BYTES = 1 << 20;
-
   private final Storage storage;
 
   public VersionStore(Storage storage) {
@@ -42,35 +39,6 @@ public final class VersionStore {
 
   public LatestRow readLatestRow(Key key) {
     return new LatestRow(storage.findValue(Table.LATEST, key));
-  }
-
-  /**
-   * Returns the rows of a prefix of {@code keys}, which are sorted, distinct and not empty. A scan
-   * costs about half as much for each row as a lookup, so the prefix ends where most rows are of
-   * other keys.
-   */
-  public List<LatestRow> scanLatestRows(List<Key> keys) {
-    List<LatestRow> latestRows = new ArrayList<>();
-    var range = new KeyRange(keys.getFirst(), keys.getLast().getSuccessor());
-    int skippedCount = 0;
-    int byteCount = 0;
-    try (RowIterator rows = storage.openIterator(Table.LATEST, List.of(range))) {
-      while (skippedCount <= latestRows.size()
-          && byteCount < MAX_READ_AHEAD_BYTES
-          && rows.advanceRow()) {
-        byte[] row = rows.getValue();
-        byteCount += row.length;
-        while (keys.get(latestRows.size()).compareTo(rows.getKey()) < 0) {
-          latestRows.add(new LatestRow(null));
-        }
-        if (keys.get(latestRows.size()).equals(rows.getKey())) {
-          latestRows.add(new LatestRow(row));
-        } else {
-          skippedCount++;
-        }
-      }
-    }
-    return latestRows;
   }
 
   public @Nullable Version findLatest(Key key) {

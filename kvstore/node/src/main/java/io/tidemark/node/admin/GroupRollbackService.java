@@ -26,11 +26,9 @@ import io.tidemark.store.proto.RollbackState;
 import io.tidemark.store.region.RollbackFences;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,9 +44,6 @@ public final class GroupRollbackService extends GroupRollbackGrpc.GroupRollbackI
 
   /** A staged write is later stored in the changelog and as a version, and keeps an old version. */
   private static final int DISK_BYTES_PER_STAGED_BYTE = 3;
-
-  /** More chunks need fewer Raft rounds, and delay the group's other writes for longer. */
-  private static final int CHUNKS_PER_ENTRY = 2;
 
   private final HostedGroups groups;
   private final TidemarkClient client;
@@ -159,8 +154,14 @@ public final class GroupRollbackService extends GroupRollbackGrpc.GroupRollbackI
         client.getRollbackAdmin(id).commitRollback(rollback.getPlan());
       }
       // A deposed leader fails here, so it never loops on a stale state.
-      RollbackProgress progress = applyChunks(group, id, rollback.getNextChunk());
-      if (progress.getPendingChunkCount() == 0) {
+      RollbackProgress progress =
+          replicateStep(
+              group,
+              RollbackStep.newBuilder()
+                  .setRollbackId(id)
+                  .setApply(rollback.getNextChunk())
+                  .build());
+      if (rollback.getNextChunk() == rollback.getEndChunk() - 1) {
         logger.info(
             "Applied the {} chunks of rollback {} in group {}; it commits at {}",
             rollback.getEndChunk(),
@@ -169,18 +170,6 @@ public final class GroupRollbackService extends GroupRollbackGrpc.GroupRollbackI
             Timestamps.format(progress.getCommitTs()));
       }
     }
-  }
-
-  /** The store ignores an index beyond the last chunk. */
-  private static RollbackProgress applyChunks(HostedGroup group, String id, long firstIndex) {
-    List<Command> commands =
-        LongStream.range(firstIndex, firstIndex + CHUNKS_PER_ENTRY)
-            .mapToObj(index -> RollbackStep.newBuilder().setRollbackId(id).setApply(index))
-            .map(step -> Command.newBuilder().setRollbackStep(step).build())
-            .toList();
-    return HostedGroup.checkAccepted(
-            group.executeCommands(commands, ProposalPriority.IMMEDIATE).getLast())
-        .getRollback();
   }
 
   /** Returns the prepared rollback that holds the watermark lowest. */

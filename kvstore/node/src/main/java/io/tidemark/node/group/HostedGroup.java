@@ -137,11 +137,7 @@ public final class HostedGroup {
    */
   @CanIgnoreReturnValue
   public CommandResult executeCommand(Command.Builder command, ProposalPriority priority) {
-    return checkAccepted(executeCommands(List.of(command.build()), priority).getFirst());
-  }
-
-  /** Returns {@code result}, or throws the exception of its rejection. */
-  public static CommandResult checkAccepted(CommandResult result) {
+    CommandResult result = executeCommands(List.of(command.build()), priority).getFirst();
     if (result.hasRejection()) {
       throw toException(result.getRejection());
     }
