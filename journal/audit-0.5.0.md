@@ -232,3 +232,143 @@ during and after the upgrade. Release 0.4.0 exported the mixed log exactly, and 
 Reading suggested that a group without a stream could truncate a late record, that two attempts could share the start timestamp on which
 the join depends, and that compaction could save a report whose lock it then deletes. A chunk carries the raised bound of its late
 records, every attempt fetches a timestamp, and the replay state ends before the first unexpired lock.
+
+## Fourth audit: every fault on every role
+
+A fourth model, which wrote none of the product's code before this audit, filled the gaps of the fault matrix and then repeated the audit on
+45f41018. It wrote the fix of finding 1, which therefore had no second reader. All runs shared 32 cores with other work, at load
+averages of 70 to 310, so the times are indications only.
+
+### Promises
+
+| Promise | Check | Result |
+|---|---|---|
+| Exact restore, monotonic checkpoint, fenced publish, final removal | Every recorded upload, publish, delete and acknowledgement; exports and restores against the history | Held |
+| Maintenance deletes nothing that the window needs | The objects that exist after each delete | Held |
+| No acknowledged commit is lost or misread, also after a power cut of all nodes | Every read, and the final scan | Held |
+| Timestamps increase across failovers | The real-time order of all commits | Held |
+| A duplicate process is harmless | A clone of each role | Finding 1 |
+| Old, empty or damaged disks of nodes and metadata servers lose nothing | The same checks | Held |
+| Commits and the checkpoint go on under one fault | The lag and commit rate of each round | Held, but see "Failed checks" |
+| An upgrade under load works with old clients | Two upgrades from 96ca237 | Held |
+| A damaged backup or a fork never restores wrongly | Planted bugs only | Not run on a cluster |
+| Status names the cause | Seen only for a node's full disk | Otherwise not checked |
+
+### Fault matrix
+
+`old` means that `chaos`, a test or an earlier audit already covered the cell, and `new` that this audit ran it first. Each `new` cell ran under
+contended load, with compaction, TLS and encryption. "Standby" is a placement server, coordinator or metadata server that does not lead.
+
+| Fault | Node | Uploader | Owner | Standby | Placement | Metadata | Compactor |
+|---|---|---|---|---|---|---|---|
+| Crash, pause | old | as node | old | old | old | old | old |
+| Power cut, alone and with all others | new | as node | new | new | new | new | new |
+| Clock off by an hour | new | as node | new | old | old | new | old |
+| Full partition | old | as node | old | old | old | new | old |
+| One-way partition | old | as node | old | old | old | new | new |
+| Large packets dropped | old | as node | new | new | new | new | new |
+| Empty disk | old | as node | old | old | old | old | old |
+| Old disk | old | as node | old | old | old | old | new |
+| Damaged disk | old | as node | no state | not run | not run | old | no state |
+| Hung `fsync` | old | as node | old | new | old | old | old |
+| Full disk | old | as node | old | not run | old | old | old |
+| No memory, threads or descriptors | old | as node | old | old | old | old | old |
+| Duplicate process | old | as node | old | old | old | new | old |
+| Reused address | old | as node | old | not run | old | old | not run |
+| Extreme settings | new | as node | new | new | new | new | new |
+| Wrong certificate | old | as node | old | new | old | old | old |
+| Wrong keyset | old | as node | old | not run | no storage | no storage | old |
+| Wrong mount | old | old | old | new | no storage | no storage | old |
+
+No fault picks the node that is the uploader at that moment; only `CombinedUploadIT` does. Many `old` cells had been checked by hand, for 8 s
+and for safety alone. `chaos` now draws most of them, and `--round` injects a chosen fault into a leader or a standby. The wrong keyset is still not
+in `chaos`, because all its processes share one path.
+
+### Two ways to cut the power
+
+| Way | Finds | Misses |
+|---|---|---|
+| A preloaded library records each write and sync, and `chaos` reverts the unsynced writes, or half of their pages | Missing file syncs and torn files | Missing directory syncs, and what an earlier run of the process left unsynced |
+| One loop device for each data directory and one for `file://` storage. The processes are stopped, and each file system is shut down without a flush. | Whatever a real file system drops | Pages that reach the device out of order |
+
+The library went into `chaos`, because it needs no root. The loop devices were a script outside the project. In each of their cuts, a file that
+was written without a sync just before was lost, which shows that the cut worked. MinIO was killed, but its disk was never cut.
+
+### Findings
+
+1. **A cloned metadata server joined the ensemble beside the original.** The systemd unit listens on all interfaces, so the clone of a machine starts.
+   It passed the vote gate like any restart. ZooKeeper counts either process as the same voter, so {1, clone of 3} and {2, 3} are both quorums. By reading,
+   that permits two placement leaders. A test showed both processes serving; no loss was reproduced. A server now asks its peers which run answers at its
+   configured address, and exits if it is another. Asking that address itself would fail, because a clone resolves its own host name to itself.
+   What remains: a clone does join while the original is unreachable, and exits only at its first check after a peer that it reaches can reach the original again.
+2. **Faults that begin with a restart met only standbys.** A coordinator or placement server with a wrong clock never led in `chaos`. It is now promoted.
+   A restarted node leads only after `store.leader_return_delay`, so the later runs lowered that to 2 or 5 s.
+
+**A client of 0.4.0 can still reach another cluster**, and no safe default closes that. It sends nothing that names its cluster. A new cluster could refuse
+such clients, but an upgraded one must accept them, so the gap would stay between those. And the cluster that replaces a lost one is new, so it would refuse the
+applications in the middle of a recovery. The fix is the current client.
+
+### Runs before the final commit
+
+| Run | Faults | Result |
+|---|---|---|
+| `chaos`, seed 1 | 9 chosen rounds: power cuts, hung disks, metadata partitions | No violation |
+| `chaos`, seeds 11, 12 and 13 | 88 chosen rounds, each with one fault | No safety violation; see "Failed checks" |
+| `chaos`, seed 14 | A node's clock and certificate | No violation |
+| Btrfs, seed 501 | Power cuts of one process of each role, and four of everything | The store, the storage as each full cut left it, and a restore equaled the history |
+| Ext4, seed 502 | A real full disk on a node, a metadata server and a placement server | The checkpoint advanced; `node list` named the node's disk; store and restore exact |
+| Upgrade from 96ca237, seed 601 | Twelve restarts and a kill | The old clients committed all 20,020 payments; store, nine dry runs and three restores exact |
+| Simulation, 2,000 seeds from 7,100,000, at 0387ccce | | No violation |
+
+### Failed checks
+
+These came from the runs with seeds 11 to 13, which lasted 12 to 20 minutes at load averages up to 310.
+
+- The lag reached 24 s in one round with a node's clock off by an hour, against a limit of 10 s, and 26 s in a round with extreme settings, which has no limit.
+  The second peak came after the fault had ended, while relayed and direct uploads timed out.
+- In all three runs, `backup copy` fell behind the retention of 45 s, and correctly refused to continue.
+- Moves as files queued up and timed out from about the fifth minute. After a restart, a node needed up to 2.5 minutes to become healthy.
+
+A lack of CPU time in the process that runs all proxies is the likely cause, but it was not proven. At a lower load, four rounds with the wrong clock had a lag of
+at most 4.1 s. Two of them came after seven minutes of the same workload, in which the copy kept up; that run was stopped before its recording was checked.
+
+### Runs on 45f41018
+
+Every `chaos` run had TLS, encryption, compaction, four shared keys, rollbacks, 300 writes a second and 100 region changes a minute. The first four divided the 49 kinds of
+fault among themselves, and each kind was injected at least once.
+
+| Run | Faults | Result |
+|---|---|---|
+| `chaos`, seeds 920601 and 920604; three metadata servers | 17 and 13 rounds | No violation |
+| `chaos`, seeds 920602 and 920603; five metadata servers | 13 and 18 rounds | No violation |
+| `chaos`, seed 920605; five metadata servers | Power cuts of each role and three of everything, hung disks, a metadata clone, the compactor's old disk | No violation; lag at most 7.4 s under a fault of one process |
+| XFS, seed 920621 | Power cuts of one process of each role, and three of everything | The store, the storage as each full cut left it, and a restore equaled the history |
+| Upgrade from 96ca237, seed 920611 | Twelve restarts and a kill, under two old clients and a current one | All 18,005 payments committed; store, nine dry runs and three restores exact |
+| Simulation, 1,500 seeds from 9,206,000 | | No violation |
+| Planted bugs | 97 patches | All caught |
+
+`check-planted-bugs` was too slow at this load, and was stopped after 12 patches, all caught. The other results come from a script that compiles only the patched files
+and runs the same check. It also ran each unit test without its patch.
+
+Reading the changes since f94df50e found no wrong answer. It covered hedged checkpoint writes, idle timeouts, the base snapshot, the backlog limit, retention, task updates,
+copies, the checksum of `backup verify`, most of rollback and the client's transaction limit. It did not cover the etcd adapter or the renames.
+
+### Replaced tests
+
+| Test | Verdict |
+|---|---|
+| `HeapBudgetTest` | As strict. One case now gives its two tasks different ranges, because equal ranges rank by age. Its four assertions are unchanged, and a new case covers equal ranges. |
+| `OwnerChangeIT` | As strict. It holds the hedge too, so only the successor's claim can reject the late publish. |
+| `RequestHedgerTest` | A range of the same width, for the new percentile. |
+
+### Not covered
+
+- The cells marked "not run", a power cut of MinIO's disk, and separate machines.
+- The proxy between metadata servers holds bytes back, so it does not reproduce TCP's retransmission backoff.
+- The target of 4 s across one failure was not measured: the limit of `chaos` is 10 s, and apart from the failed checks, a fault of one process took up to 9.5 s.
+
+### Wrong guesses
+
+Reading suggested that a clock that steps on a running placement leader could raise the timestamp bound before the next comparison, and that one node with a huge
+`disk_reserve_bytes` would fail the tasks. The nodes' readings advance with the monotonic clock, and the task kept running. The first version of the `wrong-certificate` fault
+waited five minutes for a process whose health check could never pass.
