@@ -34,8 +34,53 @@ batch took 16 ms and a chunk 27 ms. The ratio is now 1.75, which comes from that
 The 94.6 s of that run were 6 s to read the backup, 43 s to stage and 44 s to apply. The writes arrive in key order, so only one group staged at
 a time. Each group now has a queue, and up to 192 MiB wait in them.
 
-Applying is then the largest part, and it is serial in each group. It was not profiled. The guess is that `fsync` dominates, because all nine
-replicas shared a disk that took 30 GB in four minutes. Two chunks in an entry would test that, at the cost of other ranges' latency.
+## Where the time goes
+
+All runs here are `bench rollback --bytes 1000000000 --rate 6000` on a quiet machine with 32 cores. Nine replicas share one disk. Each
+run was exact. The versions were not run alternately.
+
+| Version | Total | Read the backup | Scan and stage | Apply, slowest group | Commit time, after staging | Others' p99 | Maximum lag |
+|---|---|---|---|---|---|---|---|
+| 843b836b | 94.6 s | 6 s | 43 s | 44 s | 27 s | 0.30 s | 17.1 s |
+| bc77af72, reverted | 61.6 s | 6 s | 22 s | 28 s | 33 s | 9.2 s | 6.4 s |
+| The same | 57.1 s | 4 s | 20 s | 25 s | 30 s | 2.5 s | 3.2 s |
+| The same | 55.6 s | 4 s | 19 s | 21 s | 29 s | 1.8 s | 2.1 s |
+
+The rows of bc77af72 ran its product changes as a patch on ab06dc5d. In its first run the CPUs waited for their host for 185 s in total.
+The scan of the live state overlaps staging, and was not timed separately.
+
+A profile of a 250 MB run on the shared machine gave about 12 µs of CPU time for each write on the apply thread, so 12 ms of a chunk's 27 ms.
+About two thirds of that thread's samples in native code were the lookup of the key's previous version. The rest of the 27 ms is taken to be the Raft round.
+
+| Bound for 1 GB | Basis | Time |
+|---|---|---|
+| Apply thread | 1.67 million writes in each group, at 12 µs | 20 s |
+| Raft rounds of applying | 1,628 chunks in each group, at 15 ms | 24 s |
+| Disk, as written today | 46-49 GB from `/proc/diskstats`: 17 GB while staging, and 29-32 GB while applying. The disk takes 1.1-1.4 GB/s. | 35-41 s |
+| Disk, without RocksDB's compactions | Three replicas each write the Raft log, the chunk, the version, the old version and the changelog: 16 GB | 13 s |
+
+Reading, staging and applying are sequential, so this design needs at least about 45 s on that machine, with the disk busy for most of it.
+
+### Applying faster
+
+CPU time to read one row in a RocksDB microbenchmark, with 400,000 rows in two files, three runs:
+
+| Method | Every key changes | One key in 100 changes | Assessment |
+|---|---|---|---|
+| One lookup for each key | 3.0-3.7 µs | 6.9-9.1 µs | Kept |
+| `multiGet` | 2.1-2.5 µs | 4.3-7.7 µs | Not built: it saves about a quarter of the lookups' time. |
+| One iterator for a chunk | 1.5-1.8 µs | 13-18 µs | Built, with lookups for the rest of a chunk once most rows are of other keys |
+
+Commit bc77af72 has that iterator, two chunks in each Raft entry, and a ratio of 1.0. The two changes were not measured separately. A chunk took
+13-17 ms, and two of three runs met the minute. But the disk was then busy for all of the time of applying, and other ranges'
+commits stalled for seconds, although every group finished before the commit timestamp. Stalled payments are worse than a tenant
+that stays read-only for longer, so it was reverted.
+
+The wrong guess was that an entry's CPU time decides the other ranges' latency. The disk is the likelier cause: the serial Raft rounds
+had been limiting the write rate. Whether the stalls are in the Raft log's `fsync` or in RocksDB's write throttling was not established.
+
+To meet both targets on a shared disk, a rollback has to write fewer bytes. Not built: ingesting the versions as sorted files, which would avoid most
+compactions, and spreading the chunks evenly up to the commit timestamp.
 
 ## Second reading
 
