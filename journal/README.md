@@ -57,6 +57,7 @@ The other entries follow by topic.
 - [Audit of continuation, copies and the backup lifecycle](audit-continuation.md)
 - [Using the product at its limits](limits.md)
 - [Why long and bulk transactions did not commit](lock-expiry.md)
+- [The test suite on two cores](two-cores.md)
 
 ## Lag
 

@@ -56,6 +56,11 @@ The JDK copies a file transfer through a native buffer, and by default each thre
 
 With `-Djdk.nio.maxCachedBufferSize=1048576`, the difference was 2–3 MiB after four minutes of moving large regions. Without it, a similar run had reached 22–28 MiB.
 
+## After two hours
+
+The first run ended after 121 minutes at 947–1,006 MiB, with a trend of 3 to 5 MiB an hour over its last third. A second run had the separate budgets, but not the
+limit on native buffers. It was at 908–935 MiB after 49 and after 61 minutes, and at 910–952 MiB when it was stopped after 73. That is too short to show that it levels off.
+
 ## What was not shown
 
 No run had production's budgets of several GiB. The allocator's share in the [sizing table](../docs/deployment.md#memory) is an estimate from these smaller runs.
