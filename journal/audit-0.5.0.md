@@ -271,7 +271,7 @@ contended load, with compaction, TLS and encryption. "Standby" is a placement se
 | Old disk | old | as node | old | old | old | old | new |
 | Damaged disk | old | as node | no state | not run | not run | old | no state |
 | Hung `fsync` | old | as node | old | new | old | old | old |
-| Full disk | old | as node | old | not run | old | old | old |
+| Full disk | old | as node | old | new | old | old | old |
 | No memory, threads or descriptors | old | as node | old | old | old | old | old |
 | Duplicate process | old | as node | old | old | old | new | old |
 | Reused address | old | as node | old | not run | old | old | not run |
@@ -343,6 +343,7 @@ fault among themselves, and each kind was injected at least once.
 | `chaos`, seeds 920602 and 920603; five metadata servers | 13 and 18 rounds | No violation |
 | `chaos`, seed 920605; five metadata servers | Power cuts of each role and three of everything, hung disks, a metadata clone, the compactor's old disk | No violation; lag at most 7.4 s under a fault of one process |
 | `chaos`, seed 920606, at 7903b2a4, which has the same product code | Power cuts of a node and two of everything, a kill and a pause | No violation |
+| `chaos`, seed 930701, at 888df140, run afterward by an author of the code | A full disk on each kind of standby; a foreign process for two standbys and the compactor | No violation; lag at most 0.7 s |
 | XFS, seed 920621 | Power cuts of one process of each role, and three of everything | The store, the storage as each full cut left it, and a restore equaled the history |
 | Upgrade from 96ca237, seed 920611 | Twelve restarts and a kill, under two old clients and a current one | All 18,005 payments committed; store, nine dry runs and three restores exact |
 | Simulation, 1,500 seeds from 9,206,000 | | No violation |
