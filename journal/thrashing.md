@@ -56,7 +56,7 @@ It then stayed at 1,250-1,550 of 1,500 payments a second, and **the backlog hard
 conflicted, and the nodes had idle time. The likely cause is the clients' CPU, spent on 82,000 arrivals a second and 150,000 waiting threads while they were still compiling.
 
 One such cost was found by reading, and removed afterward. Every waiter woke every 2 s to see whether its node had fallen silent. It now looks once, and after that the first operation that times out admits all waiters.
-With 50,000 waiters, in one run each on the shared machine, the client took 0.45-0.68 ms for each commit instead of 0.57-0.86. The sevenfold overload was not run again.
+With 50,000 waiters, in one run each on the shared machine, the client took 0.45-0.68 ms for each commit instead of 0.57-0.86. The overload was [run again](#measuring-again) later.
 
 ## Saturated keys starved other payments
 This was the workload's own limit on payments in flight, which the waiters of two keys filled: 73 of 900 other payments a second committed. With a separate limit for shared keys, about 900 did.
@@ -81,3 +81,30 @@ at 866bb94, where [da636ba](hot-keys.md#results) had 89-98, though on more cores
 | Read and written, loopback | **35; 33** | 34; 38 |
 
 The bold cells are today's behavior. In the last row the successor's start timestamp overtakes the commit timestamp in one cycle of eight, which cancels the gain. Separate machines [do gain](hot-keys.md#shortening-the-cycle).
+
+## Three ways in which the limit blocked transactions
+A second reading by another model found these. Each was reproduced in `TransactionLimitTest` and fixed in b919c4d.
+
+| Defect | Fix |
+|---|---|
+| Transactions that one group refused as `OVERLOADED` kept their slots in backoff, and blocked those of other groups until the operation timeout. | Every retryable error but `LOCKED` frees the slot. |
+| Transactions that waited for a prepared transaction kept theirs. If its thread ran another transaction before the commit, that one waited until they timed out. | A wait for a lock frees the slot after the attempt timeout. Shorter waits still count, because thrashing consists of them. |
+| Only prewrites adjusted the limit, so read-only transactions stayed at 256, or at 8 after conflicts. | A read-only commit counts as an attempt without a conflict. |
+
+Two inaccuracies remain. A request that holds no slot, such as a heartbeat or a snapshot read, also frees one while it retries, which loosens the limit during an outage.
+And a wait for a route from placement keeps its slot.
+
+## Measuring again
+These runs had the VM to themselves, and in each the backup matched the cluster. The shared keys ran alternately on all 32 cores. The other loads kept their cores and ran only on the later code.
+
+| Load | Commit | Rate | Lag, s |
+|---|---|---|---|
+| 20 shared keys: commits/s of the slowest | 812a4a1 | 66.3; 70.5; 72.8 | p99 0.31-0.32 |
+| | b919c4d | 76.8; 92.7; 92.9 | p99 0.30-0.32 |
+| Burst: writes/s | b919c4d | 15,169; 15,224; 15,139 | Maximum 0.44-0.45 |
+| 330,000 offered: writes/s | b919c4d | 45,434; 46,497; 47,843 | p99 0.65-0.80 |
+
+Beside other clusters, 866bb94 had lags of 0.34-0.38 s, 0.46-0.51 s and 0.63-0.96 s for these three loads.
+
+The 31-41 commits a second had suggested that the limit slowed hot keys. But the final code is a third faster than the code before the limit, and about as fast as da636ba; the first runs had the most CPU steal.
+At 330,000 offered, the nodes now use 4.5 of their 5 cores. These runs do not separate the effect of the later commits from that of the otherwise idle VM.
