@@ -2,6 +2,7 @@ package io.tidemark.node;
 
 import com.google.common.io.Closer;
 import io.grpc.Channel;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.topology.Member;
@@ -96,7 +97,7 @@ public final class Node implements Closeable {
     if (!StoreMetadata.of(metadata).getGroupTable().readValue().groups().isEmpty()) {
       origin.verifyDisk();
     }
-    var removalCheck = new RemovalCheck(name, new CommittedMembers(this::findChannel));
+    var removalCheck = new RemovalCheck(name, new CommittedMembers(this::getChannel));
     var supervisor =
         new ReplicaSupervisor(
             name,
@@ -206,7 +207,7 @@ public final class Node implements Closeable {
         new FloorClient(
             service,
             StoreMetadata.of(metadata).getGroupTable(),
-            this::findChannel,
+            this::getChannel,
             config.store().lockPushTimeout()));
   }
 
@@ -238,9 +239,8 @@ public final class Node implements Closeable {
 
   private void startAdminServices(
       HeartbeatSender heartbeats, LeaderEligibility eligibility, LocalReplicas localReplicas) {
-    var caller =
-        new PeerLeaderCaller(StoreMetadata.of(metadata).getGroupTable(), this::findChannel);
-    var inventories = new NodeInventories(this::findChannel);
+    var caller = new PeerLeaderCaller(StoreMetadata.of(metadata).getGroupTable(), this::getChannel);
+    var inventories = new NodeInventories(this::getChannel);
     var initializer =
         new ClusterInitializer(metadata, caller, inventories, config.store().groupsPerNode());
     context
@@ -303,6 +303,11 @@ public final class Node implements Closeable {
                           group.getStore().getRegions())));
     }
     return ledGroups;
+  }
+
+  private Channel getChannel(String node) {
+    return findChannel(node)
+        .orElseThrow(() -> new UnavailableException(node + " has no registered address"));
   }
 
   private Optional<Channel> findChannel(String node) {

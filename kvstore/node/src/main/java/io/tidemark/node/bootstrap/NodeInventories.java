@@ -11,11 +11,10 @@ import io.tidemark.runtime.rpc.RpcErrors;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 
 /** Asks nodes what they have on their disks. */
-public record NodeInventories(Function<String, Optional<Channel>> channelResolver) {
+public record NodeInventories(Function<String, Channel> channelResolver) {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(20);
   private static final int MAX_CONCURRENT_CALLS = 16;
 
@@ -29,10 +28,7 @@ public record NodeInventories(Function<String, Optional<Channel>> channelResolve
 
   private NodeInventory fetchInventory(String node) {
     try {
-      Channel channel =
-          channelResolver
-              .apply(node)
-              .orElseThrow(() -> new UnavailableException(node + " has no registered address"));
+      Channel channel = channelResolver.apply(node);
       return RpcErrors.call(
           () ->
               MetadataRebuildGrpc.newBlockingStub(channel)

@@ -4,7 +4,6 @@ import io.grpc.Channel;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.api.UnavailableException;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.node.proto.FloorSourceGrpc;
 import io.tidemark.node.proto.ReadFloorsResponse;
@@ -39,7 +38,7 @@ public final class FloorClient {
 
   private final FloorService localService;
   private final Document<GroupTable> groupTable;
-  private final Function<String, Optional<Channel>> channelResolver;
+  private final Function<String, Channel> channelResolver;
   private final Duration attemptTimeout;
   private final Map<GroupId, String> nodesByGroup = new ConcurrentHashMap<>();
 
@@ -47,7 +46,7 @@ public final class FloorClient {
   public FloorClient(
       FloorService localService,
       Document<GroupTable> groupTable,
-      Function<String, Optional<Channel>> channelResolver,
+      Function<String, Channel> channelResolver,
       Duration attemptTimeout) {
     this.attemptTimeout = attemptTimeout;
     this.localService = localService;
@@ -104,10 +103,7 @@ public final class FloorClient {
   }
 
   private ReadFloorsResponse callNode(String node, FloorRequest request) {
-    Channel channel =
-        channelResolver
-            .apply(node)
-            .orElseThrow(() -> new UnavailableException(node + " has no registered address"));
+    Channel channel = channelResolver.apply(node);
     return RpcErrors.call(
         () ->
             FloorSourceGrpc.newBlockingStub(channel)

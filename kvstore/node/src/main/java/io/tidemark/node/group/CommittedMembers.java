@@ -12,22 +12,22 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /** Reads the committed configuration of a group from its leader, after a read barrier. */
-public record CommittedMembers(Function<String, Optional<Channel>> channelResolver) {
+public record CommittedMembers(Function<String, Channel> channelResolver) {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
 
   /** Returns empty if none of the assigned nodes answers as the leader. */
   public Optional<DescribeGroupResponse> fetchDescription(GroupAssignment assignment) {
     var request = DescribeGroupRequest.newBuilder().setGroup(assignment.group().value()).build();
     return assignment.replicas().stream()
-        .flatMap(node -> channelResolver.apply(node).stream())
-        .flatMap(channel -> describeGroup(channel, request).stream())
+        .flatMap(node -> describeGroup(node, request).stream())
         .findFirst();
   }
 
-  private static Optional<DescribeGroupResponse> describeGroup(
-      Channel channel, DescribeGroupRequest request) {
+  private Optional<DescribeGroupResponse> describeGroup(String node, DescribeGroupRequest request) {
     try {
-      var stub = NodeAdminGrpc.newBlockingStub(channel).withDeadlineAfter(CALL_TIMEOUT);
+      var stub =
+          NodeAdminGrpc.newBlockingStub(channelResolver.apply(node))
+              .withDeadlineAfter(CALL_TIMEOUT);
       return Optional.of(RpcErrors.call(() -> stub.describeGroup(request)))
           .filter(response -> !response.hasRedirect());
     } catch (TidemarkException _) {

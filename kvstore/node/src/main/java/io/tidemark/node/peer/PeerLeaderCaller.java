@@ -15,7 +15,6 @@ import io.tidemark.runtime.rpc.RpcErrors;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
@@ -28,12 +27,12 @@ public final class PeerLeaderCaller {
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(100);
 
   private final Document<GroupTable> groupTable;
-  private final Function<String, Optional<Channel>> channelResolver;
+  private final Function<String, Channel> channelResolver;
   private final Map<GroupId, String> presumedLeaders = new ConcurrentHashMap<>();
 
   /** Creates a caller. {@code channelResolver} returns the channel to a node, given its name. */
   public PeerLeaderCaller(
-      Document<GroupTable> groupTable, Function<String, Optional<Channel>> channelResolver) {
+      Document<GroupTable> groupTable, Function<String, Channel> channelResolver) {
     this.groupTable = groupTable;
     this.channelResolver = channelResolver;
   }
@@ -65,10 +64,7 @@ public final class PeerLeaderCaller {
     String nextNode = replicas.get((replicas.indexOf(node) + 1) % replicas.size());
     String reason;
     try {
-      Channel channel =
-          channelResolver
-              .apply(node)
-              .orElseThrow(() -> new UnavailableException(node + " has no registered address"));
+      Channel channel = channelResolver.apply(node);
       GroupAdminResponse response = RpcErrors.call(() -> call.apply(channel));
       if (!response.hasRedirect()) {
         return;
