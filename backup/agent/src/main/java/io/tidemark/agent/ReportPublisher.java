@@ -6,7 +6,6 @@ import io.tidemark.api.proto.AgentUpdate;
 import io.tidemark.coverage.RunUploads;
 import io.tidemark.coverage.UploadCodec;
 import io.tidemark.runtime.config.BackupConfig;
-import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -19,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * subscriber neither delays a flush nor accumulates a queue. Thread-safe.
  */
 final class ReportPublisher {
-  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
-
   private final BackupConfig config;
   private final Set<Semaphore> subscriberSignals = ConcurrentHashMap.newKeySet();
   private volatile @Nullable RunUploads newestUploads;
@@ -57,7 +54,7 @@ final class ReportPublisher {
           subscriber.onNext(update.setStatus(currentStatus.get()).build());
           sentUploads = uploads;
         }
-        var _ = signal.tryAcquire(HEARTBEAT_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        var _ = signal.tryAcquire(UploadCodec.HEARTBEAT_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
       }
     } finally {
       subscriberSignals.remove(signal);

@@ -5,6 +5,7 @@ import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.proto.AgentUpdate;
 import io.tidemark.api.proto.SegmentListMessage;
 import io.tidemark.api.proto.SegmentReference;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes {@link RunUploads} relative to the previous update of the same subscription. */
 public final class UploadCodec {
+  /** The longest time between two updates of a subscription. */
+  public static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+
   private UploadCodec() {}
 
   /**

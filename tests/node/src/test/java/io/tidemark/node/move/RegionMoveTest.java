@@ -150,7 +150,7 @@ class RegionMoveTest {
     var caller =
         new PeerLeaderCaller(
             StoreMetadata.of(cluster.getMetadata()).getGroupTable(),
-            node -> Optional.of(cluster.getChannel(node)));
+            cluster::getChannel);
     var mover =
         new RegionMover(
             new MoveTargetClient(caller, InProcessCluster.TIMEOUT),

@@ -55,7 +55,7 @@ public final class AdvancerBenchmark {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration WRONG_PUBLISH_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration MAX_WARM_UP = Duration.ofSeconds(20);
-  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration HEARTBEAT_CHECK_INTERVAL = Duration.ofMillis(50);
 
   /** Older than any lock, so that a final watermark never decides the expected checkpoint. */
   private static final Duration MOVE_AGE = Duration.ofSeconds(1);
@@ -124,7 +124,8 @@ public final class AdvancerBenchmark {
             storage,
             layout,
             options.duration().plus(MAX_WARM_UP).dividedBy(options.flushInterval()));
-        try (var _ = PeriodicTask.start("heartbeats", HEARTBEAT_INTERVAL, fleet::sendHeartbeats)) {
+        try (var _ =
+            PeriodicTask.start("heartbeats", HEARTBEAT_CHECK_INTERVAL, fleet::sendHeartbeats)) {
           return new AdvancerBenchmark(
                   options,
                   progressListener,

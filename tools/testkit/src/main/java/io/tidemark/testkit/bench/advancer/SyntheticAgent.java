@@ -19,7 +19,6 @@ import io.tidemark.api.proto.UploadFeedback;
 import io.tidemark.coverage.RunUploads;
 import io.tidemark.coverage.UploadCodec;
 import io.tidemark.runtime.rpc.RpcErrors;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -28,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the agent protocol for one task from given watermarks. Thread-safe. */
 final class SyntheticAgent extends AgentGrpc.AgentImplBase {
-  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
-
   /** The mean number of segments that a real report relies on, at the default interval. */
   private static final int LISTED_SEGMENT_COUNT = 60;
 
@@ -81,7 +78,7 @@ final class SyntheticAgent extends AgentGrpc.AgentImplBase {
 
   /** Like a real agent, sends nothing after a recent report. */
   synchronized void sendHeartbeat() {
-    if (silence.elapsed().compareTo(HEARTBEAT_INTERVAL) >= 0) {
+    if (silence.elapsed().compareTo(UploadCodec.HEARTBEAT_INTERVAL) >= 0) {
       sendUpdate();
     }
   }
