@@ -186,4 +186,29 @@ These were judged from the profile, and none was built: together they leave abou
 
 I expected the cost to follow the number of reports, and the flush interval to be the one large lever. **That was wrong, and so is the calculation above.** With
 `--flush-interval 1s --duration 20s`, 631bcc43 still took 0.84 cores in one run. The bytes of the reports fell by only a third, so much of the work seems to follow the churn of 1,000
-operations a second. Compilation also has a larger share of so short a run. That case was not profiled, and it is where the next attempt should begin.
+operations a second. Compilation also has a larger share of so short a run.
+
+### Why a longer interval saves so little
+
+Profiles at three intervals refuted the guess about churn. Each is one run at 10x on a busy machine, and each took 1.0–1.1 cores.
+
+| Share of the samples | 250 ms | 1 s | 2 s |
+|---|---|---|---|
+| Decoding reports, with the changed regions | 9% | 6% | 5% |
+| Merging them into the coverage map | 10% | 7% | 6% |
+| Object checks | 13% | 13% | 8% |
+| Event loops, outside the handler of a report | 25% | 23% | 29% |
+
+At 2 s the event loops were writing requests and reading response headers, which a subscription never needs. These were path probes of 4 KiB. The owner sends one
+after a second without a response, and an agent's heartbeat also comes after a second. The benchmark made that worse: it looked for due heartbeats only once a second, which left gaps of two.
+It now looks every 50 ms.
+
+With that fixed, I tried a heartbeat of 700 ms, so that no probe is due. Three alternating runs on an idle 32-core VM, with `--flush-interval 2s --duration 40s`:
+
+| Heartbeat | Cores | Rebuild, s |
+|---|---|---|
+| 1 s | 0.80, 0.74, 0.55 | 5.2, 4.6, 4.5 |
+| 700 ms | 0.64, 0.61, 0.65 | 4.7, 3.5, 4.0 |
+
+The difference is within the spread, and the default interval sends no heartbeats under load, so the heartbeat stays at 1 s. Even at 2 s, no run was under half a core.
+The coverage map is a tenth of the cost. Reaching the target needs fewer connections and messages, not a faster merge.
