@@ -45,7 +45,7 @@ final class EtcdClient implements AutoCloseable {
   private static final int MAX_RESPONSE_BYTES = 32 << 20;
 
   /** etcd sends up to 1,000 revisions at once, and is slow to fragment them if they are small. */
-  private static final int MAX_WATCH_RESPONSE_BYTES =
+  static final int MAX_WATCH_RESPONSE_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 8, MAX_RESPONSE_BYTES, 256 << 20);
 
   private static final int MAX_PAGE_ROW_COUNT = 50_000;

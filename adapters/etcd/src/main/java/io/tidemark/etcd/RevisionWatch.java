@@ -1,43 +1,43 @@
 package io.tidemark.etcd;
 
-import com.google.common.base.Stopwatch;
-import io.grpc.Status;
-import io.grpc.StatusException;
-import io.grpc.stub.BlockingClientCall;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.HistoryUnavailableException;
+import io.tidemark.etcd.EtcdClient.TooLargeException;
 import io.tidemark.etcd.proto.Event;
-import io.tidemark.etcd.proto.WatchCreateRequest;
-import io.tidemark.etcd.proto.WatchRequest;
 import io.tidemark.etcd.proto.WatchResponse;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads consecutive revisions from a watch of all keys, where every revision has an event. It uses
  * no progress notification, which can overtake events (etcd issue 15220). Not thread-safe.
  *
+ * <p>For each response to a watch that is behind, etcd scans the whole backlog and blocks its
+ * writes. One scan serves all watches, so a backlog is read with parallel watches, each for one
+ * response. No watch is open while the caller consumes those responses.
+ *
  * <p>A compaction at a revision drops its deletes and does not cancel a watch that replays history
  * from there (etcd issue 18089). The caller must rule that out.
  */
 final class RevisionWatch implements AutoCloseable {
-  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+  /** Each watch lengthens the scan. See journal/other-stores.md. */
+  private static final int MAX_WATCH_COUNT = 64;
 
-  /** etcd reads the whole backlog of a watch before it sends each part. */
-  private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(1);
+  private static final int MAX_BUFFER_BYTES = EtcdClient.MAX_WATCH_RESPONSE_BYTES;
 
   private final EtcdClient client;
   private final long connectionNumber;
   private final Deque<Event> events = new ArrayDeque<>();
-  private @Nullable BlockingClientCall<WatchRequest, WatchResponse> call;
+  private @Nullable WatchStream stream;
+  private int watchCount = 1;
   private long returnedRevision;
   private boolean isWithinResponse;
+
+  /** The heap size of the last response, summed over its fragments. */
+  private long responseBytes;
 
   /**
    * Set only once a response is too large: etcd builds a fragment in time quadratic in its events.
@@ -59,7 +59,7 @@ final class RevisionWatch implements AutoCloseable {
   Revision readRevision() {
     while (events.isEmpty()
         || (isWithinResponse && getRevision(events.getLast()) == getRevision(events.getFirst()))) {
-      addResponse(receiveResponse());
+      receiveEvents();
     }
     long revision = getRevision(events.getFirst());
     if (revision != returnedRevision + 1) {
@@ -82,66 +82,70 @@ final class RevisionWatch implements AutoCloseable {
     }
   }
 
+  private void receiveEvents() {
+    List<WatchResponse> responses;
+    try {
+      responses = getStream().receiveResponses(MAX_BUFFER_BYTES);
+    } catch (TooLargeException _) {
+      close();
+      isFragmented = watchCount == 1;
+      watchCount = Math.ceilDiv(watchCount, 2);
+      return;
+    }
+    addResponse(responses.getFirst());
+    for (WatchResponse response : responses.subList(1, responses.size())) {
+      if (response.getEventsCount() == 0
+          || getRevision(response.getEvents(0)) != getRevision(events.getLast()) + 1) {
+        // The next stream starts at the missing revision, and reports it if it is compacted.
+        break;
+      }
+      addResponse(response);
+    }
+    if (!isWithinResponse) {
+      updateWatchCount(responses.getFirst().getHeader().getRevision());
+    }
+  }
+
   private void addResponse(WatchResponse response) {
     if (response.getCompactRevision() > 0) {
       throw new HistoryUnavailableException(
           "etcd has compacted revision %d, and keeps those from %d on"
               .formatted(returnedRevision + 1, response.getCompactRevision()));
-    } else if (response.getCanceled()) {
-      throw new UnavailableException("etcd has canceled the watch: " + response.getCancelReason());
-    } else if (response.getEventsCount() > 0) {
-      events.addAll(response.getEventsList());
-      isWithinResponse = response.getFragment();
     }
+    events.addAll(response.getEventsList());
+    responseBytes =
+        (isWithinResponse ? responseBytes : 0) + WatchStream.estimateHeapBytes(response);
+    isWithinResponse = response.getFragment();
   }
 
-  private WatchResponse receiveResponse() {
-    var stopwatch = Stopwatch.createStarted();
-    while (stopwatch.elapsed().compareTo(RESPONSE_TIMEOUT) < 0) {
-      try {
-        WatchResponse response = getCall().read(PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
-        if (response == null) {
-          throw new UnavailableException(
-              "etcd has ended the watch after revision " + returnedRevision);
-        }
-        return response;
-      } catch (TimeoutException _) {
-        // The member may be paused, or a compaction may have dropped the only events.
-        client.checkRetained(returnedRevision);
-        checkSameConnection();
-      } catch (StatusException e) {
-        if (isFragmented || e.getStatus().getCode() != Status.Code.RESOURCE_EXHAUSTED) {
-          throw new UnavailableException(
-              "cannot watch etcd after revision %d: %s".formatted(returnedRevision, e), e);
-        }
-        isFragmented = true;
-        close();
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new UnavailableException("interrupted while watching etcd", e);
-      }
+  /** Keeps the stream only if it has one watch, and one suffices for the remaining backlog. */
+  private void updateWatchCount(long currentRevision) {
+    long remainingResponseCount =
+        Math.ceilDiv(
+            currentRevision - getRevision(events.getLast()), WatchStream.RESPONSE_REVISION_COUNT);
+    int nextWatchCount =
+        Math.clamp(
+            Math.min(remainingResponseCount, MAX_BUFFER_BYTES / responseBytes), 1, MAX_WATCH_COUNT);
+    if (watchCount > 1 || nextWatchCount > 1) {
+      close();
+      isFragmented = false;
     }
-    throw new UnavailableException(
-        "etcd has sent no event after revision %d for %d s"
-            .formatted(returnedRevision, RESPONSE_TIMEOUT.toSeconds()));
+    watchCount = nextWatchCount;
   }
 
-  private BlockingClientCall<WatchRequest, WatchResponse> getCall()
-      throws StatusException, InterruptedException, TimeoutException {
-    if (call == null) {
-      call = client.openWatch();
-      var request =
-          WatchCreateRequest.newBuilder()
-              .setKey(EtcdClient.ZERO_BYTE)
-              .setRangeEnd(EtcdClient.ZERO_BYTE)
-              .setStartRevision(returnedRevision + 1)
-              .setFragment(isFragmented);
-      call.write(
-          WatchRequest.newBuilder().setCreateRequest(request).build(),
-          EtcdClient.LONG_TIMEOUT.toMillis(),
-          TimeUnit.MILLISECONDS);
+  private WatchStream getStream() {
+    if (stream == null) {
+      stream =
+          new WatchStream(
+              client, returnedRevision + 1, watchCount, isFragmented, this::probeMember);
     }
-    return call;
+    return stream;
+  }
+
+  /** The member may be paused, or a compaction may have dropped the only events. */
+  private void probeMember() {
+    client.checkRetained(returnedRevision);
+    checkSameConnection();
   }
 
   private static long getRevision(Event event) {
@@ -150,17 +154,9 @@ final class RevisionWatch implements AutoCloseable {
 
   @Override
   public void close() {
-    if (call != null) {
-      call.cancel("the watch is closed", null);
-      try {
-        // The call frees the buffer of a received response only when that is read.
-        while (call.read(PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS) != null) {}
-      } catch (StatusException | TimeoutException _) {
-        // The cancellation has ended the call.
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt();
-      }
-      call = null;
+    if (stream != null) {
+      stream.close();
+      stream = null;
     }
   }
 }
