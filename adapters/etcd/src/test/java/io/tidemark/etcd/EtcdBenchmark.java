@@ -71,7 +71,9 @@ class EtcdBenchmark {
         Thread.sleep(Duration.ofSeconds(5));
         measureLag(storage);
         runProgram("task pause %s", task);
+        long pauseRevision = source.readRevision();
         writeKeys(BACKLOG_KEY_COUNT, BACKLOG_KEYS_PER_REVISION);
+        System.out.printf("backlog: %d revisions%n", source.readRevision() - pauseRevision);
         runProgram("task resume %s", task);
         runProgram("task wait %s --until=now --timeout=2m", task);
       } finally {
