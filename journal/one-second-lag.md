@@ -82,6 +82,18 @@ Before any of the lag work, 069188b alternated with 0.4.0 on a 32-core machine: 
 
 The one quiet run of the new code lies within the two quiet runs of the old. That is no proof of a difference under 3%.
 
+The release candidate 8c2167a2 then alternated with 0.4.0 (96ca237) on an otherwise idle VM with 32 AMD EPYC cores: `bench lag --nodes 6 --regions 6000
+--rate 12000 --ramp-up 25s --duration 25s --flush-interval 2s --seed 7`. Every run committed 11,947 to 11,950 writes/s, and every restore was exact.
+
+| Commit | CPU wait, s | Lag p50, s | Lag p99, s | Node cores | CPU-seconds of the whole run |
+|---|---|---|---|---|---|
+| 0.4.0 | 12.4, 1.3, 0.9 | 1.84, 1.91, 1.84 | 2.14, 2.11, 2.18 | 4.370, 4.113, 4.203 | 688, 613, 616 |
+| 8c2167a2 | 4.2, 1.0, 0.9 | 1.19, 1.17, 1.17 | 2.17, 2.17, 2.18 | 4.783, 4.308, 4.403 | 714, 672, 682 |
+
+**The target of 3% is missed.** The median of the node cores is 4.8% higher, and the three pairs differ by 9.5%, 4.7% and 4.8%. The ranges overlap, so the
+size is uncertain. It includes every change since 0.4.0, not only the safety fixes, and was not profiled. The medians of the other servers also rose, in cores:
+compactor 0.05 to 0.16, coordinator 0.19 to 0.31, metadata 0.09 to 0.17, and placement 0.24 to 0.36.
+
 ## With stored locks
 
 The [decision log](decision-log.md) removed the bottleneck. One run of ecc44fa switched between variants, with shared keys:
