@@ -51,6 +51,11 @@ the files that are meant to hold it. Every key file had mode 0600, and every por
 Reading found two leaks that this run could not. The audit entries of a restore and a rollback held the state's checksum, with which a reader of the
 bucket can confirm a guessed value in a narrow range. And the runbook restarted a failed task without its `--encryption-keyset`.
 
+The second first got only a warning in bold. Such a start is now refused. Inheriting the keyset was no option, because storage does not record its path.
+The check reads each incarnation's checkpoint, or a snapshot file if that is lost; the key record would miss backups of 0.4.0 and copies.
+`restore --continue-backup` was suspected too, but it cannot read an encrypted parent without the keyset. Its real gap was an old unencrypted parent beside
+a newer encrypted incarnation, which the same check refuses.
+
 ## Following the manual
 
 The same reading found that the sample policy of the coordinators had not followed their objects. It denied a snapshot's parts, its manifest pages

@@ -144,6 +144,23 @@ class TaskCommandsIT {
   }
 
   @Test
+  void refusesToRestartAnEncryptedTaskWithoutAKeyset(@TempDir Path directory) {
+    Path keyset = directory.resolve("keyset.json");
+    Keysets.createKeyset(keyset);
+    cli.run("task", "start", "secret", storage, "--encryption-keyset=" + keyset).assertSuccess();
+    cli.run("task", "remove", "secret").assertSuccess();
+
+    cli.run("task", "start", "secret", storage)
+        .assertFailure(ExitCode.FAILURE, "has an encrypted backup", "--encryption-keyset");
+
+    try (ObjectStore store = fixture.getCluster().openStorage()) {
+      assertThat(store.listDirectories("secret/")).hasSize(1);
+    }
+    cli.run("task", "start", "secret", storage, "--encryption-keyset=" + keyset).assertSuccess();
+    cli.run("task", "remove", "secret").assertSuccess();
+  }
+
+  @Test
   void forcedRemovalSucceedsOnlyOnceStorageRecordsIt(@TempDir Path directory) throws IOException {
     JsonNode started =
         cli.run("task", "start", "forced", "--storage=file://" + directory, "--json").readJson();

@@ -17,6 +17,7 @@ import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.checkpoint.Transition;
 import io.tidemark.archive.encryption.Keyset;
 import io.tidemark.archive.keys.KeyRecordStore;
+import io.tidemark.archive.keys.PlaintextGuard;
 import io.tidemark.archive.storage.ConditionalWriteProbe;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.TaskStorage;
@@ -47,6 +48,11 @@ record TaskStarter(CoordinatorContext context) {
     TaskStorage storage = context.storages().getStorage(spec);
     Optional<Keyset> keyset = storage.loadEncryption().findKeyset();
     probeStorage(storage);
+    if (keyset.isEmpty()) {
+      new PlaintextGuard(storage.store())
+          .checkNoEncryptedIncarnation(
+              spec.name(), "pass --encryption-keyset, or choose another task name or --storage");
+    }
     keyset.ifPresent(new KeyRecordStore(storage.store(), storage.getLayout())::createRecord);
 
     CheckpointStore checkpointStore = storage.openCheckpointStore();

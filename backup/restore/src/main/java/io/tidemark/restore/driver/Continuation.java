@@ -14,6 +14,7 @@ import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.keys.KeyRecordStore;
+import io.tidemark.archive.keys.PlaintextGuard;
 import io.tidemark.archive.storage.ConditionalWriteProbe;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
@@ -44,6 +45,12 @@ record Continuation(
   /** Chooses the settings of a new child of {@code parent}. */
   static Continuation planChild(Backup parent, BackupLocation location) {
     TaskDescriptor task = parent.checkpoint().task();
+    if (!task.encrypted()) {
+      new PlaintextGuard(parent.store())
+          .checkNoEncryptedIncarnation(
+              location.layout().task(),
+              "restore without --continue-backup, and then start a task with --encryption-keyset");
+    }
     return new Continuation(
         IncarnationId.generate(),
         location.storageUrl(),
