@@ -30,4 +30,11 @@ Each node enforced its own `store.max_backlog_bytes`, so a small value on one ma
 | Spare a task that keeps up | The next pause of a few seconds would still end it. |
 | **Each node publishes its value in its member record, and all enforce the upper median** | Built. It needs no coordinator, and a wrong large value is outvoted too. |
 
-The disk reserve stays a matter of each node, so a backlog still cannot fill the smallest disk.
+## An oversized reserve
+The disk reserve first stayed a matter of each node. `chaos` set one node's to 10^15 bytes and no task failed, so an audit called this a wrong guess.
+But a task fails only if it holds an eighth of the reserve, which no backlog does at that value. A reserve just above the free space is the harmful one:
+in a test, 16 MiB on one node against 1 MiB on the others failed a task that held 8 MB.
+
+A node now fails tasks by the smaller of its own reserve and the median. The median alone would put a small disk permanently at its reserve. On a local
+cluster, one node had a reserve of 500 MB on a disk of 500 MiB, and the others 16 MB. A task that was paused for 40 s with a backlog of 89 MiB resumed.
+Restores still use the node's own value, because a refusal loses nothing. `node list` names both overridden settings, in place of a log warning.

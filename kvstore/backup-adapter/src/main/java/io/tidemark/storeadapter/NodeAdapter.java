@@ -32,11 +32,7 @@ public final class NodeAdapter implements Closeable {
     var hooks = new RegistryHooks(TaskRegistry.of(metadata));
     node =
         parts.register(
-            Node.start(
-                context,
-                metadata,
-                ClusterBacklogLimit.addLabel(labels, context.getConfig().store()),
-                hooks));
+            Node.start(context, metadata, ClusterBacklogLimit.addLabels(labels, context), hooks));
     TaskRetention retention;
     try {
       retention =

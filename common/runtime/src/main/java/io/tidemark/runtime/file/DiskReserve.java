@@ -29,6 +29,11 @@ public record DiskReserve(long reserveBytes, LongSupplier freeBytes) {
         file::getUsableSpace);
   }
 
+  /** Returns a reserve of at most {@code maxBytes} on the same disk. */
+  public DiskReserve limitSize(long maxBytes) {
+    return new DiskReserve(Math.min(reserveBytes, maxBytes), freeBytes);
+  }
+
   /** Returns the free space beyond the reserve, which is negative once the reserve is in use. */
   public long measureAvailableBytes() {
     return freeBytes.getAsLong() - reserveBytes;

@@ -6,6 +6,7 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.metadata.topology.MedianSetting;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.runtime.config.StoreConfig;
 import io.tidemark.runtime.file.DiskReserve;
@@ -41,23 +42,22 @@ final class BacklogLimiter {
   private final String nodeName;
   private final StoreConfig config;
   private final ClusterBacklogLimit clusterLimit;
-  private final DiskReserve reserve;
+  private final DiskReserve nodeReserve;
   private final TaskRegistry registry;
   private final LongSupplier timestampSource;
   private volatile long projectedLimitBytes = Long.MAX_VALUE;
-  private long loggedLimitBytes;
 
   BacklogLimiter(
       String nodeName,
       StoreConfig config,
       ClusterBacklogLimit clusterLimit,
-      DiskReserve reserve,
+      DiskReserve nodeReserve,
       TaskRegistry registry,
       LongSupplier timestampSource) {
     this.nodeName = nodeName;
     this.config = config;
     this.clusterLimit = clusterLimit;
-    this.reserve = reserve;
+    this.nodeReserve = nodeReserve;
     this.registry = registry;
     this.timestampSource = timestampSource;
   }
@@ -76,34 +76,33 @@ final class BacklogLimiter {
         logger.debug("Cannot measure the backlog of group {}: {}", group.getId(), e.getMessage());
       }
     }
-    long limitBytes = findLimitBytes(backlogs.values());
-    recordLargestBacklog(backlogs.values(), limitBytes);
-    backlogs.forEach((group, backlog) -> enforceClusterLimit(group, backlog, limitBytes));
-    if (reserve.measureAvailableBytes() < 0) {
-      protectReserve(backlogs.values());
-    }
-  }
-
-  /** A failure is final, so a limit that a backlog exceeds is read again without the cache. */
-  private long findLimitBytes(Collection<Backlog> backlogs) {
-    long cachedBytes = clusterLimit.getCachedLimitBytes();
     long limitBytes =
-        backlogs.stream().anyMatch(backlog -> backlog.retainedBytes() > cachedBytes)
-            ? clusterLimit.readLimitBytes()
-            : cachedBytes;
-    if (limitBytes != config.maxBacklogBytes()
-        && limitBytes != loggedLimitBytes
-        && limitBytes != Long.MAX_VALUE) {
-      loggedLimitBytes = limitBytes;
-      logger.warn(
-          "store.max_backlog_bytes is {} on this node; the median of all nodes applies, which is {}",
-          config.maxBacklogBytes(),
-          limitBytes);
+        clusterLimit.findLimitBytes(
+            MedianSetting.MAX_BACKLOG_BYTES,
+            bytes ->
+                backlogs.values().stream().anyMatch(backlog -> backlog.retainedBytes() > bytes));
+    DiskReserve reserve =
+        nodeReserve.limitSize(
+            clusterLimit.findLimitBytes(
+                MedianSetting.DISK_RESERVE_BYTES,
+                bytes -> isReserveUsedBy(backlogs.values(), nodeReserve.limitSize(bytes))));
+    recordLargestBacklog(backlogs.values(), limitBytes, reserve);
+    backlogs.forEach((group, backlog) -> enforceClusterLimit(group, backlog, limitBytes));
+    if (isReserveUsedBy(backlogs.values(), reserve)) {
+      protectReserve(backlogs.values(), reserve);
     }
-    return limitBytes;
   }
 
-  private void recordLargestBacklog(Collection<Backlog> backlogs, long clusterLimitBytes) {
+  private static boolean isReserveUsedBy(Collection<Backlog> backlogs, DiskReserve reserve) {
+    long retainedBytes =
+        backlogs.stream()
+            .mapToLong(backlog -> backlog.retainedBytes() + backlog.oldVersionBytes())
+            .sum();
+    return reserve.measureAvailableBytes() < 0 && retainedBytes > reserve.getSignificantBytes();
+  }
+
+  private void recordLargestBacklog(
+      Collection<Backlog> backlogs, long clusterLimitBytes, DiskReserve reserve) {
     Backlog largest =
         backlogs.stream()
             .max(Comparator.comparingLong(Backlog::retainedBytes))
@@ -124,20 +123,14 @@ final class BacklogLimiter {
     }
   }
 
-  private void protectReserve(Collection<Backlog> backlogs) {
-    long retainedBytes =
-        backlogs.stream()
-            .mapToLong(backlog -> backlog.retainedBytes() + backlog.oldVersionBytes())
-            .sum();
-    if (retainedBytes > reserve.getSignificantBytes()) {
-      long currentTs = timestampSource.getAsLong();
-      long stalledTs = Timestamps.minus(currentTs, MIN_CHANGELOG_WINDOW);
-      failTasks(
-          task -> Backlog.isDiskFilledBy(task, backlogs, stalledTs, reserve),
-          "its backlog has used up the disk space of %s: %s"
-              .formatted(nodeName, reserve.describeSpace()));
-      raiseRetention(currentTs, Comparators.min(config.historyWindow(), MIN_CHANGELOG_WINDOW));
-    }
+  private void protectReserve(Collection<Backlog> backlogs, DiskReserve reserve) {
+    long currentTs = timestampSource.getAsLong();
+    long stalledTs = Timestamps.minus(currentTs, MIN_CHANGELOG_WINDOW);
+    failTasks(
+        task -> Backlog.isDiskFilledBy(task, backlogs, stalledTs, reserve),
+        "its backlog has used up the disk space of %s: %s"
+            .formatted(nodeName, reserve.describeSpace()));
+    raiseRetention(currentTs, Comparators.min(config.historyWindow(), MIN_CHANGELOG_WINDOW));
   }
 
   private void failTasks(Predicate<TaskRecord> isAtFault, String reason) {

@@ -1,49 +1,36 @@
 package io.tidemark.storeadapter.retention;
 
-import io.tidemark.metadata.topology.Member;
+import static io.tidemark.metadata.topology.MedianSetting.DISK_RESERVE_BYTES;
+import static io.tidemark.metadata.topology.MedianSetting.MAX_BACKLOG_BYTES;
+
+import io.tidemark.metadata.topology.MedianSetting;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
-import io.tidemark.runtime.config.StoreConfig;
+import io.tidemark.runtime.ServerContext;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 
-/**
- * The backlog limit that every node enforces: the median of the nodes' {@code
- * store.max_backlog_bytes}. A task's failure is final, so one node's configuration must not cause
- * it. Thread-safe.
- */
+/** Publishes a node's value of each {@link MedianSetting}, and reads the medians. Thread-safe. */
 public record ClusterBacklogLimit(Membership membership) {
-  /** A label, because processes of the first protocol version reject a record with a new field. */
-  private static final String LABEL = "max_backlog_bytes";
-
-  /** Returns {@code labels} with the configured limit, for the node's member record. */
-  public static Map<String, String> addLabel(Map<String, String> labels, StoreConfig config) {
+  /** Returns {@code labels} with the node's limits, for its member record. */
+  public static Map<String, String> addLabels(Map<String, String> labels, ServerContext context) {
     Map<String, String> newLabels = new HashMap<>(labels);
-    newLabels.put(LABEL, Long.toString(config.maxBacklogBytes()));
+    newLabels.put(
+        MAX_BACKLOG_BYTES.getLabel(), Long.toString(context.getConfig().store().maxBacklogBytes()));
+    newLabels.put(
+        DISK_RESERVE_BYTES.getLabel(), Long.toString(context.getDiskReserve().reserveBytes()));
     return newLabels;
   }
 
-  /** Uses the cached member records, which may be incomplete. */
-  long getCachedLimitBytes() {
-    return computeLimitBytes(membership.getCachedMembers(MemberRole.NODE));
-  }
-
-  long readLimitBytes() {
-    return computeLimitBytes(membership.readMembers(MemberRole.NODE));
-  }
-
   /**
-   * Returns the upper median. A node of release 0.4.0 has no label and enforces its own value, so
-   * it counts as having no limit.
+   * Returns the median of {@code setting}. The cached member records may be incomplete and a
+   * failure is final, so a limit for which {@code isExceeded} holds is read again without them.
    */
-  static long computeLimitBytes(List<Member> nodes) {
-    return nodes.stream()
-        .map(node -> node.labels().get(LABEL))
-        .mapToLong(value -> value == null ? Long.MAX_VALUE : Long.parseLong(value))
-        .sorted()
-        .skip(nodes.size() / 2)
-        .findFirst()
-        .orElse(Long.MAX_VALUE);
+  long findLimitBytes(MedianSetting setting, LongPredicate isExceeded) {
+    long cachedBytes = setting.computeMedian(membership.getCachedMembers(MemberRole.NODE));
+    return isExceeded.test(cachedBytes)
+        ? setting.computeMedian(membership.readMembers(MemberRole.NODE))
+        : cachedBytes;
   }
 }

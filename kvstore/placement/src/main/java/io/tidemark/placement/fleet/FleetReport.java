@@ -1,10 +1,13 @@
 package io.tidemark.placement.fleet;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.api.proto.FleetStatus;
 import io.tidemark.api.proto.GroupRoute;
 import io.tidemark.api.proto.NodeStatus;
 import io.tidemark.api.proto.PingNodeResponse;
 import io.tidemark.api.proto.StopCheck;
+import io.tidemark.metadata.topology.MedianSetting;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.GroupTable;
@@ -40,6 +43,14 @@ record FleetReport(GroupTable table, FleetView view) {
               .setReplicaFailure(answer.map(FleetReport::describeFailure).orElse(""))
               .setIneligibilityReason(
                   answer.map(PingNodeResponse::getIneligibilityReason).orElse("")));
+    }
+    for (MedianSetting setting : MedianSetting.values()) {
+      long median = setting.computeMedian(view.nodes().values());
+      for (NodeStatus.Builder node : status.getNodesBuilderList()) {
+        setting
+            .describeOverride(requireNonNull(view.nodes().get(node.getName())), median)
+            .ifPresent(node::addOverriddenSettings);
+      }
     }
     for (GroupAssignment group : plannedTable.groups()) {
       findUnsettledReason(group, diagnoseGroup(group, answers))

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
+import io.tidemark.client.admin.FleetAdmin;
 import io.tidemark.metadata.task.TaskIntent;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.metadata.topology.MedianSetting;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.node.InProcessCluster;
@@ -48,10 +50,12 @@ class BacklogLimitTest {
   }
 
   @Test
-  void smallLimitOfOneNodeFailsNoTask() throws IOException {
+  void wrongLimitsOfOneNodeFailNoTaskAndAreReported() throws IOException {
     TaskRegistry registry = TaskRegistry.of(cluster.getMetadata());
     cluster.stopNode("node-3");
-    cluster.startNode("node-3", Map.of("store.max_backlog_bytes", "1"));
+    cluster.startNode(
+        "node-3",
+        Map.of("store.max_backlog_bytes", "1", "store.disk_reserve_bytes", "" + (1L << 60)));
     IncarnationId task = cluster.registerTask().getIncarnation();
     cluster.putValues(createValues("q/", 10, 1000));
     NodeAdapter node = cluster.getAdapter("node-3");
@@ -69,6 +73,16 @@ class BacklogLimitTest {
         .failFast(() -> !registry.readState().listLiveIncarnations().contains(task))
         .until(() -> node.getFeed().estimateBacklogLimitBytes().orElseThrow() == 100_000);
 
+    try (var admin = new FleetAdmin(cluster.getConfig())) {
+      assertThat(admin.describeFleet().getNodesList())
+          .filteredOn(status -> status.getOverriddenSettingsCount() > 0)
+          .singleElement()
+          .asString()
+          .contains(
+              "node-3",
+              "store.max_backlog_bytes is 1,",
+              "store.disk_reserve_bytes is " + (1L << 60));
+    }
     registry.setIntent(task, TaskIntent.REMOVE);
   }
 
@@ -84,7 +98,7 @@ class BacklogLimitTest {
 
   /** An empty value stands for a node without the label. */
   private static long computeLimitBytes(String... values) {
-    return ClusterBacklogLimit.computeLimitBytes(
+    return MedianSetting.MAX_BACKLOG_BYTES.computeMedian(
         Stream.of(values)
             .map(
                 value ->

@@ -2,6 +2,7 @@ package io.tidemark.cli.node;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import com.google.common.collect.Streams;
 import io.tidemark.api.proto.FleetStatus;
 import io.tidemark.api.proto.NodeStatus;
 import io.tidemark.cli.command.TextTable;
@@ -24,7 +25,8 @@ record FleetDocument(List<Node> nodes, List<UnsettledGroup> unsettledGroups) {
       int ledRegionCount,
       @Nullable String replicaFailure,
       @Nullable String slowness,
-      List<String> failingLinks) {
+      List<String> failingLinks,
+      List<String> overriddenSettings) {
     static Node fromMessage(NodeStatus node) {
       return new Node(
           node.getName(),
@@ -37,7 +39,8 @@ record FleetDocument(List<Node> nodes, List<UnsettledGroup> unsettledGroups) {
           node.getLedRegionCount(),
           Strings.emptyToNull(node.getReplicaFailure()),
           Strings.emptyToNull(node.getIneligibilityReason()),
-          node.getFailingLinksList());
+          node.getFailingLinksList(),
+          node.getOverriddenSettingsList());
     }
   }
 
@@ -78,7 +81,10 @@ record FleetDocument(List<Node> nodes, List<UnsettledGroup> unsettledGroups) {
     }
     var text = new StringBuilder(table.toString());
     for (Node node : nodes) {
-      Stream.concat(Stream.of(node.replicaFailure(), node.slowness()), node.failingLinks().stream())
+      Streams.concat(
+              Stream.of(node.replicaFailure(), node.slowness()),
+              node.failingLinks().stream(),
+              node.overriddenSettings().stream())
           .filter(Objects::nonNull)
           .forEach(problem -> text.append("\nNode %s: %s".formatted(node.name(), problem)));
     }
