@@ -38,8 +38,22 @@ Each was reproduced before its fix, and has a test.
 
 The first fix of finding 10 made the round retryable. That served two concurrent rounds, and would have retried the other case forever.
 
-**Not fixed.** The copy of a child takes the whole window of each ancestor, so damage there fails it even if the child does not need that
-part. Copying a parent only up to the restored time would need a checkpoint that no owner wrote.
+### Damage in an ancestor
+
+This was fixed later. The copy of a child took the whole window of each ancestor, so damage there failed it even if the child did not need that
+part. That is the usual state after a restore from a damaged backup.
+
+| Option | Verdict |
+|---|---|
+| Always copy only what the child reads | A new copy would lack the parent's history, which is most of the retention. |
+| Copy the whole window, and skip damaged objects | The parent's copy would claim times that it cannot restore. |
+| **Copy the whole window; after damage, end it at the restored time; after more, also start it at the child's snapshot** | Chosen. Each attempt skips the objects that are already copied. |
+
+The shorter window needs a checkpoint that no owner wrote, which is why the audit left it. That checkpoint is true, because the copy proves it first.
+It keeps each stream's first offset, which the proof needs, and drops the last. It is not closed, so a repaired parent can still replace it.
+On two local clusters, with 12 segments of the parent overwritten after the restored time, the copy of the child verified and exported the expected keys.
+
+Damage inside a snapshot or log that the child reads in part still fails the copy, as does damage in the one log that holds the replay state.
 
 ## Runs
 

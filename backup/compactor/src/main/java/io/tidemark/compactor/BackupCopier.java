@@ -33,6 +33,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a second copy of a backup, which is restorable to its own checkpoint at every moment.
@@ -52,13 +56,15 @@ public record BackupCopier(
   /** The copy after a round, and what the round has uploaded. */
   public record Result(Backup copy, Usage copied) {}
 
+  private static final Logger logger = LoggerFactory.getLogger(BackupCopier.class);
   private static final byte[] MARKER_CONTENT =
       "{\"format_version\":1}".getBytes(StandardCharsets.UTF_8);
 
   /** Runs one round. Throws {@link UnavailableException} if a concurrent round has overtaken it. */
   public Result copyBackup(ObjectStore sourceStore, BackupLayout layout, Encryption encryption) {
     var copied = new AtomicReference<>(new Usage(0, 0));
-    Backup copy = copyIncarnation(sourceStore, layout, encryption, copied);
+    Backup copy =
+        copyIncarnation(sourceStore, layout, encryption, UnaryOperator.identity(), copied);
     return new Result(copy, requireNonNull(copied.get()));
   }
 
@@ -66,6 +72,7 @@ public record BackupCopier(
       ObjectStore sourceStore,
       BackupLayout layout,
       Encryption encryption,
+      UnaryOperator<Backup> selectView,
       AtomicReference<Usage> copied) {
     // Read before the source, so that a lower checkpoint there is never the effect of a race.
     StoredObject stored =
@@ -78,16 +85,48 @@ public record BackupCopier(
               .formatted(layout.incarnation()));
     }
     return Backup.open(sourceStore, layout, encryption)
-        .readWithCurrentWindow(source -> extendCopy(source, stored, copied));
+        .readWithCurrentWindow(source -> extendCopy(selectView.apply(source), stored, copied));
   }
 
   /** Copies the ancestors that {@code child} reads, and pins its base in the parent's copy. */
   private void copyAncestors(Backup child, AtomicReference<Usage> copied) {
     Backup parentCopy =
         new BackupCopier(destination, Optional.empty(), schedule, resources)
-            .copyIncarnation(
-                child.store(), child.openParent().layout(), child.encryption(), copied);
+            .copyParent(child.openParent(), child.getParentLink().restoredTs(), copied);
     Pins.addPin(parentCopy, child.layout().incarnation(), child.getParentLink().restoredTs());
+  }
+
+  /**
+   * Copies all of {@code parent}, or if that is damaged, a shorter window with {@code restoredTs}.
+   */
+  private Backup copyParent(Backup parent, long restoredTs, AtomicReference<Usage> copied) {
+    Function<UnaryOperator<Backup>, Backup> copyView =
+        view -> copyIncarnation(parent.store(), parent.layout(), parent.encryption(), view, copied);
+    try {
+      return copyView.apply(UnaryOperator.identity());
+    } catch (DamagedBackupException e) {
+      Checkpoint existing = new CheckpointStore(destination, parent.layout()).readCheckpoint();
+      Backup copy =
+          existing.findCheckpointTs().orElse(Long.MIN_VALUE) >= restoredTs
+              ? Backup.open(destination, parent.layout(), parent.encryption())
+              : copyShorterWindow(copyView, restoredTs);
+      logger.warn(
+          "Ancestor {} is copied only from {} to {}, which is enough for its child: {}",
+          parent.layout().incarnation(),
+          Timestamps.format(copy.getEarliestTs()),
+          Timestamps.format(copy.getCheckpointTs()),
+          e.getMessage());
+      return copy;
+    }
+  }
+
+  private static Backup copyShorterWindow(
+      Function<UnaryOperator<Backup>, Backup> copyView, long restoredTs) {
+    try {
+      return copyView.apply(parent -> AncestorViews.omitLaterTimes(parent, restoredTs));
+    } catch (DamagedBackupException _) {
+      return copyView.apply(parent -> AncestorViews.omitEarlierAndLaterTimes(parent, restoredTs));
+    }
   }
 
   /** Applies the copy's retention, and deletes what the copy's own window has replaced. */
