@@ -27,6 +27,25 @@ its duration. That errs toward keeping data.
 The storage's clock is still needed for a cluster clock that runs fast. The new rule also covers the jump that used to expose the planted bug
 `retention-trusts-one-clock`, so that bug now has a test with a fast clock, which catches it.
 
+### Truncation had the same defect
+
+`backup truncate` compared its time with this machine's clock and the storage's. After a jump of both, or the correction of a cluster clock that was behind,
+`--before -40d` passed and discarded recent history. It now also counts the retention back through the log, by the rule above.
+
+| Option | Verdict |
+|---|---|
+| Exactly the limit of retention | It ends at the compacted time, so a retention below the compaction interval would refuse every time. |
+| Compact first, and then count | A dry run or a refusal would write. |
+| **Also count the uncompacted log, if it spans at most two intervals** | Chosen |
+
+A removed task has no later log and cannot shorten its retention, so its exact checkpoint stays allowed. No wrong clock produces that value.
+On a local cluster with a retention of one day, whose clocks jumped by two days, `--before -30h` was refused before and after a compaction.
+That run also showed the rule's resolution: the first log after the jump covers one interval of the gap, and counts. So a jump below three intervals counts in full.
+
+`truncationNeedsTheAgreementOfTheStorageClock` expected success after two idle minutes, which is this defect. It now writes a retention of log, and keeps its assertions.
+A second model read `retention-trusts-one-clock` and its test, whose expected time follows from the storage's clock alone. It guessed that consecutive jumps would hide each other, since a log
+is compared with its predecessor. A test with three jumps, 1 to 7 s apart, gave up no time.
+
 ## Other local users could read the data
 
 The manual said that an existing directory "keeps its mode, so restrict any that you create yourself". A mounted volume always exists, and so must the

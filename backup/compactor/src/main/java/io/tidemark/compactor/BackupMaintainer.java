@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Timestamps;
+import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.Retirement;
 import io.tidemark.archive.proto.SnapshotEntry;
@@ -97,6 +98,7 @@ public final class BackupMaintainer {
     long earliestTs = Math.max(beforeTs, backup.getEarliestTs());
     backup.checkTimestamp(earliestTs);
     checkRetention(backup, beforeTs, "this machine's clock", clock);
+    checkRetentionByLog(backup, beforeTs);
     WindowTransitions.checkUnpinned(backup.window().getPinsList(), beforeTs);
     boolean buildsSnapshot =
         beforeTs == earliestTs && beforeTs > WindowTransitions.getNewestSnapshotTs(backup.window());
@@ -232,6 +234,30 @@ public final class BackupMaintainer {
                     .map(new ObjectGarbageCollector(current, operations)::deleteSurplusObjects)));
   }
 
+  /** All clocks can jump together, and a relative {@code beforeTs} then jumps with them. */
+  private void checkRetentionByLog(Backup backup, long beforeTs) {
+    Optional<Duration> retention = backup.checkpoint().task().retention();
+    boolean isRemoved = backup.checkpoint().getState() == CheckpointState.REMOVED;
+    // A removed task cannot shorten its retention, and no wrong clock yields its exact checkpoint.
+    if (retention.isEmpty() || (isRemoved && beforeTs == backup.getCheckpointTs())) {
+      return;
+    }
+    long limitTs =
+        Math.max(
+            backup.getEarliestTs(),
+            new RetentionLimit(retention.get(), config.compactionInterval())
+                .countFromCheckpoint(backup));
+    if (beforeTs > limitTs) {
+      throw new InvalidInputException(
+          describeRetention(
+                  backup, beforeTs, "the length of its log", Timestamps.toInstant(limitTs))
+              + ". Outages, clock jumps and a long uncompacted log do not count; run 'backup compact', or "
+              + (isRemoved
+                  ? "keep only the final state with --before " + backup.getCheckpointTs()
+                  : "shorten the retention with 'task update'"));
+    }
+  }
+
   private static void checkRetention(
       Backup backup, long beforeTs, String clockName, InstantSource clock) {
     Optional<Duration> retention = backup.checkpoint().task().retention();
@@ -241,13 +267,18 @@ public final class BackupMaintainer {
     Instant now = clock.instant();
     if (Duration.between(Timestamps.toInstant(beforeTs), now).compareTo(retention.get()) < 0) {
       throw new InvalidInputException(
-          "cannot truncate before %s: task '%s' has a retention of %s, which by %s keeps every time since %s"
-              .formatted(
-                  Timestamps.format(beforeTs),
-                  backup.layout().task(),
-                  Durations.formatDuration(retention.get()),
-                  clockName,
-                  now.minus(retention.get())));
+          describeRetention(backup, beforeTs, clockName, now.minus(retention.get())));
     }
+  }
+
+  private static String describeRetention(
+      Backup backup, long beforeTs, String timeSource, Instant limitTime) {
+    return "cannot truncate before %s: task '%s' has a retention of %s, which by %s keeps every time since %s"
+        .formatted(
+            Timestamps.format(beforeTs),
+            backup.layout().task(),
+            Durations.formatDuration(backup.checkpoint().task().retention().orElseThrow()),
+            timeSource,
+            limitTime);
   }
 }

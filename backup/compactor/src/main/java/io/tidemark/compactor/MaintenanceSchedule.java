@@ -140,7 +140,13 @@ public record MaintenanceSchedule(
    */
   Backup applyRetention(Backup backup) {
     Optional<Duration> retention = findRetention(backup);
-    long limitTs = retention.map(length -> findLimitTs(backup, length)).orElse(Long.MIN_VALUE);
+    long limitTs =
+        retention
+            .map(
+                length ->
+                    new RetentionLimit(length, config.compactionInterval())
+                        .countFromCompactedTs(backup))
+            .orElse(Long.MIN_VALUE);
     if (retention.isEmpty() || limitTs < backup.getEarliestTs()) {
       return backup;
     }
@@ -153,30 +159,6 @@ public record MaintenanceSchedule(
       }
     }
     return BackupMaintainer.raiseEarliestTs(backup, expiredTs);
-  }
-
-  /**
-   * Returns the time that precedes the compacted time by {@code retention}. A log that spans more
-   * than twice both its predecessor and the compaction interval does not count: it holds an outage
-   * or a jump of the clocks, and nothing tells them apart.
-   */
-  private long findLimitTs(Backup backup, Duration retention) {
-    List<CompactedLogEntry> logs = backup.window().getCompactedLogsList();
-    long limitTs = Timestamps.minus(backup.getCompactedTs(), retention);
-    long intervalSpan = Timestamps.fromMillis(config.compactionInterval().toMillis());
-    for (int index = logs.size() - 1;
-        index > 0 && logs.get(index).getUntilTs() > limitTs;
-        index--) {
-      long span = measureSpan(logs.get(index));
-      if (span / 2 > Math.max(measureSpan(logs.get(index - 1)), intervalSpan)) {
-        limitTs -= span;
-      }
-    }
-    return limitTs;
-  }
-
-  private static long measureSpan(CompactedLogEntry log) {
-    return log.getUntilTs() - log.getAfterTs();
   }
 
   /** Returns the time up to which the logs have been in storage for {@code retention}. */

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.InvalidInputException;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.window.IncarnationEnd;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -61,6 +63,21 @@ class RetentionTest extends MaintenanceFixture {
     source.assertWindowIsExact();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 7})
+  void repeatedJumpsOfEveryClockGiveUpNoTimeEarly(int secondsBetweenJumps) {
+    source = new AgentWrittenBackup(store, Encryption.NONE, Optional.of(Duration.ofMinutes(1)));
+    runIntervals(1, Duration.ZERO);
+    for (int jump = 0; jump < 3; jump++) {
+      source.advanceTime(JUMP);
+      source.runWorkload(secondsBetweenJumps, 1);
+    }
+    compactLog();
+    source.advanceTime(JUMP);
+
+    assertThat(runIntervals(1, Duration.ZERO).getEarliestTs()).isEqualTo(START_TS);
+  }
+
   @Test
   void fastClusterClocksGiveUpNoTimeEarly() {
     Instant start = source.getNow();
@@ -80,8 +97,9 @@ class RetentionTest extends MaintenanceFixture {
   @Test
   void truncationNeedsTheAgreementOfTheStorageClock() {
     source.runWorkload(3, 1);
-    source.advanceTime(JUMP);
     storageOffset = JUMP.negated();
+    source.runWorkload((int) RETENTION.toSeconds(), 1);
+    compactLog();
     List<String> names = source.listNames("");
 
     assertThatThrownBy(
@@ -93,6 +111,58 @@ class RetentionTest extends MaintenanceFixture {
     assertThat(
             createMaintainer().truncateWindow(source.openBackup(), getTimestamp(2)).getEarliestTs())
         .isEqualTo(getTimestamp(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void truncationDoesNotCountAJumpOfEveryClock(boolean isJumpCompacted) {
+    runIntervals(1, Duration.ZERO);
+    source.advanceTime(JUMP);
+    source.runWorkload(2, 1);
+    if (isJumpCompacted) {
+      compactLog();
+    }
+    List<String> names = source.listNames("");
+
+    assertThatThrownBy(
+            () -> createMaintainer().truncateWindow(source.openBackup(), getTimestamp(2)))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("has a retention of 20s");
+    assertThat(source.listNames("")).isEqualTo(names);
+
+    source.runWorkload((int) RETENTION.toSeconds(), 1);
+    compactLog();
+    assertThat(
+            createMaintainer().truncateWindow(source.openBackup(), getTimestamp(2)).getEarliestTs())
+        .isEqualTo(getTimestamp(2));
+  }
+
+  @Test
+  void truncationCountsTheLogThatIsNotYetDueForCompaction() {
+    runIntervals(4, Duration.ZERO);
+    source.runWorkload(4, 1);
+
+    assertThatThrownBy(
+            () -> createMaintainer().planTruncation(source.openBackup(), getTimestamp(5)))
+        .hasMessageContaining("has a retention of 20s");
+    assertThat(createMaintainer().planTruncation(source.openBackup(), getTimestamp(4)).earliestTs())
+        .isEqualTo(getTimestamp(4));
+  }
+
+  @Test
+  void removedIncarnationIsTruncatedIntoItsLastRetentionOnlyAtItsCheckpoint() {
+    source.runWorkload(5, 1);
+    source.advanceTime(JUMP);
+    long checkpointTs = source.openBackup().getCheckpointTs();
+    assertThatThrownBy(() -> createMaintainer().truncateWindow(source.openBackup(), checkpointTs))
+        .hasMessageContaining("has a retention of 20s");
+    new IncarnationEnd(store, source.layout).closeIncarnation(source.openBackup().checkpoint());
+
+    assertThatThrownBy(
+            () -> createMaintainer().truncateWindow(source.openBackup(), checkpointTs - 1))
+        .hasMessageContaining("has a retention of 20s");
+    assertThat(createMaintainer().truncateWindow(source.openBackup(), checkpointTs).getEarliestTs())
+        .isEqualTo(checkpointTs);
   }
 
   @Test

@@ -1,0 +1,48 @@
+package io.tidemark.compactor;
+
+import io.tidemark.api.Timestamps;
+import io.tidemark.archive.proto.CompactedLogEntry;
+import io.tidemark.restore.catalog.Backup;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Counts a retention back through a backup's log, without reading a clock. An unusually long span
+ * does not count: it holds an outage or a jump of the clocks, and nothing tells them apart.
+ */
+record RetentionLimit(Duration retention, Duration compactionInterval) {
+  /** Returns the time that precedes the compacted time by the retention. */
+  long countFromCompactedTs(Backup backup) {
+    return countFrom(backup, backup.getCompactedTs());
+  }
+
+  /** Also counts the uncompacted log, if that spans at most two compaction intervals. */
+  long countFromCheckpoint(Backup backup) {
+    return isUnusuallyLong(
+            backup.getCheckpointTs() - backup.getCompactedTs(), /* previousSpan= */ 0)
+        ? countFromCompactedTs(backup)
+        : countFrom(backup, backup.getCheckpointTs());
+  }
+
+  private long countFrom(Backup backup, long endTs) {
+    List<CompactedLogEntry> logs = backup.window().getCompactedLogsList();
+    long limitTs = Timestamps.minus(endTs, retention);
+    for (int index = logs.size() - 1;
+        index > 0 && logs.get(index).getUntilTs() > limitTs;
+        index--) {
+      long span = measureSpan(logs.get(index));
+      if (isUnusuallyLong(span, measureSpan(logs.get(index - 1)))) {
+        limitTs -= span;
+      }
+    }
+    return limitTs;
+  }
+
+  private boolean isUnusuallyLong(long span, long previousSpan) {
+    return span / 2 > Math.max(previousSpan, Timestamps.fromMillis(compactionInterval.toMillis()));
+  }
+
+  private static long measureSpan(CompactedLogEntry log) {
+    return log.getUntilTs() - log.getAfterTs();
+  }
+}
