@@ -6,6 +6,7 @@ import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.feed.StreamFlush;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,7 @@ final class BlockedReports {
 
   private final Map<GroupId, OffsetRange> publishedStreams;
   private final StoredOffsets storedOffsets;
-  private final Map<GroupId, List<BlockedReport>> reportsByGroup = new TreeMap<>();
+  private final Map<GroupId, List<BlockedReport>> reportsByGroup = new HashMap<>();
 
   BlockedReports(Map<GroupId, OffsetRange> publishedStreams, StoredOffsets storedOffsets) {
     this.publishedStreams = publishedStreams;
@@ -68,16 +69,17 @@ final class BlockedReports {
 
   /** Describes the hole that blocks the earliest segment's report. */
   Optional<String> describeFirstHole() {
-    return reportsByGroup.values().stream()
-        .flatMap(List::stream)
-        .min(Comparator.comparing(BlockedReport::segment))
-        .map(
-            blocked ->
-                "the segment with offsets %s of group %s, which precedes %s, is missing"
-                    .formatted(
-                        findHole(blocked.getStream()).orElseThrow(),
-                        blocked.getStream().getGroup(),
-                        blocked.segment()));
+    return new TreeMap<>(reportsByGroup)
+        .values().stream()
+            .flatMap(List::stream)
+            .min(Comparator.comparing(BlockedReport::segment))
+            .map(
+                blocked ->
+                    "the segment with offsets %s of group %s, which precedes %s, is missing"
+                        .formatted(
+                            findHole(blocked.getStream()).orElseThrow(),
+                            blocked.getStream().getGroup(),
+                            blocked.segment()));
   }
 
   private List<BlockedReport> getReports(GroupId group) {

@@ -23,12 +23,14 @@ import io.tidemark.archive.proto.StreamInterval;
 import io.tidemark.coverage.Advancer;
 import io.tidemark.coverage.Blocker;
 import io.tidemark.coverage.ForkDetector;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /**
  * Replays segment footers through an {@link Advancer}.
@@ -42,15 +44,26 @@ import java.util.function.Supplier;
  * segments do. {@link #startNextPass} recovers them. There is no I/O. Not thread-safe.
  */
 public final class LogProof {
+  /** The keys that a proven time is about. Each report is decoded once for both. */
+  public enum Scope {
+    RANGES,
+
+    /** All keys of the task. The decision of a stored lock can belong to any of them. */
+    TASK
+  }
 
   private final IncarnationId incarnation;
   private final Map<GroupId, OffsetRange> publishedStreams;
-  private final Advancer advancer;
   private final KeyRanges ranges;
+  private final KeyRanges taskRanges;
+
+  /** The advancer of {@link #ranges}, then that of {@link #taskRanges} if they differ. */
+  private final List<Advancer> advancers;
+
   private final ReplayState initialState;
   private final ReportChains chains;
   private final StoredOffsets storedOffsets;
-  private final Map<GroupId, OffsetRange> reportedOffsets = new TreeMap<>();
+  private final Map<GroupId, OffsetRange> reportedOffsets = new HashMap<>();
   private final BlockedReports blockedReports;
 
   /** By node, the first segment whose delta could not be decoded since the node's last report. */
@@ -58,6 +71,16 @@ public final class LogProof {
 
   /** The largest closed timestamp of any decoded report. */
   private long scannedTs;
+
+  /** Starts a proof for all keys of a task. */
+  public LogProof(
+      IncarnationId incarnation,
+      KeyRanges ranges,
+      long afterTs,
+      Map<GroupId, OffsetRange> publishedStreams,
+      ReplayState state) {
+    this(incarnation, ranges, ranges, afterTs, publishedStreams, state);
+  }
 
   /**
    * Starts a proof for the writes after {@code afterTs}.
@@ -68,30 +91,49 @@ public final class LogProof {
   public LogProof(
       IncarnationId incarnation,
       KeyRanges ranges,
+      KeyRanges taskRanges,
       long afterTs,
       Map<GroupId, OffsetRange> publishedStreams,
       ReplayState state) {
-    this(incarnation, ranges, afterTs, publishedStreams, state, new StoredOffsets());
+    this(
+        incarnation,
+        ranges,
+        taskRanges,
+        _ -> afterTs,
+        publishedStreams,
+        state,
+        new StoredOffsets());
   }
 
   private LogProof(
       IncarnationId incarnation,
       KeyRanges ranges,
-      long afterTs,
+      KeyRanges taskRanges,
+      ToLongFunction<Scope> getFloorTs,
       Map<GroupId, OffsetRange> publishedStreams,
       ReplayState state,
       StoredOffsets storedOffsets) {
     this.incarnation = incarnation;
     this.ranges = ranges;
+    this.taskRanges = taskRanges;
     this.initialState = state;
     this.storedOffsets = storedOffsets;
     this.chains = new ReportChains(state);
     this.publishedStreams = publishedStreams;
     this.blockedReports = new BlockedReports(publishedStreams, storedOffsets);
-    this.advancer = new Advancer(incarnation, ranges, afterTs);
+    var advancer = new Advancer(incarnation, ranges, getFloorTs.applyAsLong(Scope.RANGES));
+    this.advancers =
+        taskRanges.equals(ranges)
+            ? List.of(advancer)
+            : List.of(
+                advancer,
+                new Advancer(incarnation, taskRanges, getFloorTs.applyAsLong(Scope.TASK)));
     state.getStoredIntervalsList().forEach(storedOffsets::addInterval);
     state.getReportedIntervalsList().forEach(this::restoreReportedInterval);
-    state.getLineagesMap().forEach(this::recordLineage);
+    state
+        .getLineagesMap()
+        .forEach(
+            (group, lineage) -> recordLineage(new GroupId(group), Lineage.fromMessage(lineage)));
   }
 
   /**
@@ -102,12 +144,18 @@ public final class LogProof {
    */
   public LogProof startNextPass() {
     return new LogProof(
-        incarnation, ranges, getProvenTs(), publishedStreams, initialState, storedOffsets);
+        incarnation,
+        ranges,
+        taskRanges,
+        this::getProvenTs,
+        publishedStreams,
+        initialState,
+        storedOffsets);
   }
 
-  /** Tells the advancer how far a stream is flushed, which later predecessors may depend on. */
+  /** Tells the advancers how far a stream is flushed, which later predecessors may depend on. */
   private void restoreReportedInterval(StreamInterval interval) {
-    long floorTs = advancer.getFloorTs();
+    long floorTs = Math.min(getProvenTs(Scope.RANGES), getProvenTs(Scope.TASK));
     var watermark =
         new Watermark(
             new GroupId(interval.getGroup()),
@@ -142,7 +190,7 @@ public final class LogProof {
 
   private void addFooter(String name, SegmentFooter footer, List<StreamInterval> readIntervals) {
     try {
-      SegmentFooters.getLineages(footer).forEach(advancer.getForkDetector()::recordLineage);
+      SegmentFooters.getLineages(footer).forEach(this::recordLineage);
       // After a fork, reused offsets must not fill a hole for a later pass.
       if (findFork().isEmpty()) {
         readIntervals.forEach(storedOffsets::addInterval);
@@ -154,16 +202,22 @@ public final class LogProof {
     } catch (InvalidInputException | IllegalArgumentException e) {
       throw new DamagedObjectException(name, "has a malformed footer: " + e.getMessage());
     }
-    // A higher floor can release gated spans and deferred reports, and so raise the minimum again.
+    advancers.forEach(LogProof::raiseFloorToMinimum);
+  }
+
+  /**
+   * A higher floor can release gated spans and deferred reports, and so raise the minimum again.
+   */
+  private static void raiseFloorToMinimum(Advancer advancer) {
     for (OptionalLong minimumTs = advancer.findMinimumTs();
-        minimumTs.isPresent() && minimumTs.getAsLong() > getProvenTs();
+        minimumTs.isPresent() && minimumTs.getAsLong() > advancer.getFloorTs();
         minimumTs = advancer.findMinimumTs()) {
       advancer.raiseFloor(minimumTs.getAsLong());
     }
   }
 
-  private void recordLineage(int group, LineageMessage lineage) {
-    advancer.getForkDetector().recordLineage(new GroupId(group), Lineage.fromMessage(lineage));
+  private void recordLineage(GroupId group, Lineage lineage) {
+    advancers.forEach(advancer -> advancer.getForkDetector().recordLineage(group, lineage));
   }
 
   private void decodeAndMergeReport(String segment, FlushReportMessage message) {
@@ -198,7 +252,7 @@ public final class LogProof {
   }
 
   private void mergeReport(FlushReport report) {
-    advancer.mergeReport(report);
+    advancers.forEach(advancer -> advancer.mergeReport(report));
     report
         .streams()
         .forEach(
@@ -210,11 +264,12 @@ public final class LogProof {
    * Returns whether a segment that has not been added contradicts the proof: it has a record at a
    * proven time, and is not a second upload of offsets that an added segment holds.
    *
-   * @param minCommitTs the earliest of its records that are in the ranges and after {@code afterTs}
+   * @param minCommitTs the earliest of its records that are in {@code scope} and after {@code
+   *     afterTs}
    */
-  public boolean isContradictedBy(SegmentFooter footer, long minCommitTs) {
-    return minCommitTs <= getProvenTs()
-        && findFork().isEmpty()
+  public boolean isContradictedBy(SegmentFooter footer, Scope scope, long minCommitTs) {
+    return minCommitTs <= getProvenTs(scope)
+        && findFork(scope).isEmpty()
         && footer.getIntervalsList().stream().noneMatch(storedOffsets::overlapsInterval);
   }
 
@@ -224,12 +279,24 @@ public final class LogProof {
   }
 
   public long getProvenTs() {
-    return advancer.getFloorTs();
+    return getProvenTs(Scope.RANGES);
+  }
+
+  public long getProvenTs(Scope scope) {
+    return getAdvancer(scope).getFloorTs();
+  }
+
+  private Advancer getAdvancer(Scope scope) {
+    return scope == Scope.RANGES ? advancers.getFirst() : advancers.getLast();
   }
 
   /** Returns the fork, if any, past which nothing can be proven. */
   public Optional<ForkDetector.Fork> findFork() {
-    return advancer.getForkDetector().findFork();
+    return findFork(Scope.RANGES).or(() -> findFork(Scope.TASK));
+  }
+
+  private Optional<ForkDetector.Fork> findFork(Scope scope) {
+    return getAdvancer(scope).getForkDetector().findFork();
   }
 
   /** Describes the first offsets that the checkpoint lists and no added segment holds. */
@@ -261,9 +328,9 @@ public final class LogProof {
         .orElse("the last segments of the log are missing");
   }
 
-  /** Returns a range that is proven no further than {@link #getProvenTs}. */
-  public Optional<KeyRange> findLimitingRange() {
-    return advancer.findBlockers(1).stream().findFirst().map(Blocker::range);
+  /** Returns a range of {@code scope} that is proven no further than all of it. */
+  public Optional<KeyRange> findLimitingRange(Scope scope) {
+    return getAdvancer(scope).findBlockers(1).stream().findFirst().map(Blocker::range);
   }
 
   /**
@@ -272,7 +339,7 @@ public final class LogProof {
    */
   public Supplier<ReplayState> captureState(String lastSegment) {
     Map<Integer, LineageMessage> lineages = new TreeMap<>();
-    advancer
+    getAdvancer(Scope.RANGES)
         .getForkDetector()
         .exportLineages()
         .forEach((group, lineage) -> lineages.put(group.value(), lineage.toMessage()));
@@ -283,6 +350,7 @@ public final class LogProof {
             .addAllStoredIntervals(storedOffsets.listIntervals())
             .addAllReportedIntervals(
                 reportedOffsets.entrySet().stream()
+                    .sorted(Map.Entry.comparingByKey())
                     .map(stream -> StoredOffsets.toInterval(stream.getKey(), stream.getValue()))
                     .toList())
             .build();

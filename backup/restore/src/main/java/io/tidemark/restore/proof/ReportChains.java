@@ -34,7 +34,7 @@ final class ReportChains {
 
   private record ReportId(long runId, long sequence) {}
 
-  private final Map<String, SequencedMap<Long, DecodedRun>> runsByNode = new TreeMap<>();
+  private final Map<String, SequencedMap<Long, DecodedRun>> runsByNode = new HashMap<>();
   private final Map<GroupId, RegionSet> regionsByGroup = new HashMap<>();
   private final SequencedMap<ReportId, FlushReportMessage> waitingDeltasByParent =
       new LinkedHashMap<>();
@@ -135,6 +135,7 @@ final class ReportChains {
   }
 
   List<DecodedRun> listRuns() {
-    return runsByNode.values().stream().flatMap(runs -> runs.values().stream()).toList();
+    return new TreeMap<>(runsByNode)
+        .values().stream().flatMap(runs -> runs.values().stream()).toList();
   }
 }

@@ -7,6 +7,7 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.archive.proto.StreamInterval;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,7 +15,7 @@ import java.util.TreeMap;
 
 /** A set of changelog offsets for each group. */
 public final class StoredOffsets {
-  private final Map<GroupId, RangeSet<Long>> offsetsByGroup = new TreeMap<>();
+  private final Map<GroupId, RangeSet<Long>> offsetsByGroup = new HashMap<>();
 
   public void addInterval(StreamInterval interval) {
     getOffsets(new GroupId(interval.getGroup()))
@@ -39,11 +40,12 @@ public final class StoredOffsets {
 
   List<StreamInterval> listIntervals() {
     List<StreamInterval> intervals = new ArrayList<>();
-    offsetsByGroup.forEach(
-        (group, offsets) ->
-            offsets
-                .asRanges()
-                .forEach(range -> intervals.add(toInterval(group, toOffsetRange(range)))));
+    new TreeMap<>(offsetsByGroup)
+        .forEach(
+            (group, offsets) ->
+                offsets
+                    .asRanges()
+                    .forEach(range -> intervals.add(toInterval(group, toOffsetRange(range)))));
     return intervals;
   }
 

@@ -12,6 +12,7 @@ import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.coverage.ForkDetector;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.proof.LogProof;
+import io.tidemark.restore.proof.LogProof.Scope;
 import io.tidemark.restore.proof.UnprovenTimeException;
 import io.tidemark.restore.proto.ScanInput;
 import io.tidemark.restore.proto.ScannedFile;
@@ -20,8 +21,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,10 +34,6 @@ final class SegmentScan {
   private final ScanObserver observer;
   private final LockJoin join;
   private LogProof proof;
-
-  /** The proof for all keys of the task, if the filter has fewer. A decision can belong to any. */
-  private @Nullable LogProof taskProof;
-
   private boolean hasMetLocks;
   private String lastCoveredSegment;
 
@@ -57,17 +52,14 @@ final class SegmentScan {
     this.filter = filter;
     this.strictness = strictness;
     this.observer = observer;
-    Function<KeyRanges, LogProof> createProof =
-        ranges ->
-            new LogProof(
-                backup.layout().incarnation(),
-                ranges,
-                filter.afterTs(),
-                backup.getPublication().streams(),
-                state);
-    KeyRanges taskRanges = backup.selectRanges(KeyRanges.ALL);
-    this.proof = createProof.apply(filter.ranges());
-    this.taskProof = taskRanges.equals(filter.ranges()) ? null : createProof.apply(taskRanges);
+    this.proof =
+        new LogProof(
+            backup.layout().incarnation(),
+            filter.ranges(),
+            backup.selectRanges(KeyRanges.ALL),
+            filter.afterTs(),
+            backup.getPublication().streams(),
+            state);
     this.join = new LockJoin(filter.afterTs(), filter.untilTs());
     this.lastCoveredSegment = state.getLastSegment();
   }
@@ -99,7 +91,6 @@ final class SegmentScan {
   private boolean replayFooters(ScanPipeline pipeline, String startAfter) {
     long previousTs = getProvenTs();
     proof = proof.startNextPass();
-    taskProof = taskProof == null ? null : taskProof.startNextPass();
     pipeline.scanFooters(
         listSegments(startAfter),
         this::isProven,
@@ -108,7 +99,7 @@ final class SegmentScan {
             SegmentFooter footer = segment.getFooter().getSegment();
             // Without this report, the deltas that depend on its locks cannot be decoded either.
             if (!join.lacksLocks(object.getName(), footer)) {
-              updateProofs(target -> target.addReport(object.getName(), footer));
+              proof.addReport(object.getName(), footer);
             }
           }
           observer.onLogProgress(getProvenTs());
@@ -153,19 +144,12 @@ final class SegmentScan {
       SegmentFooter footer = segment.getFooter().getSegment();
       hasMetLocks |= footer.hasLocks();
       join.addSegment(object.getName(), footer, segment.getJoinInput());
-      updateProofs(target -> target.addSegment(object.getName(), footer));
+      proof.addSegment(object.getName(), footer);
     }
     if (coveredState == null) {
       lastCoveredSegment = Comparators.max(lastCoveredSegment, object.getName());
     }
     observer.onLogProgress(getProvenTs());
-  }
-
-  private void updateProofs(Consumer<LogProof> update) {
-    update.accept(proof);
-    if (taskProof != null) {
-      update.accept(taskProof);
-    }
   }
 
   /**
@@ -176,11 +160,11 @@ final class SegmentScan {
     SegmentFooter footer = segment.getFooter().getSegment();
     long minCommitTs =
         footer.hasDecisions() ? footer.getDecisions().getMinCommitTs() : segment.getMinSelectedTs();
-    LogProof coveringProof = footer.hasDecisions() && taskProof != null ? taskProof : proof;
+    Scope scope = footer.hasDecisions() ? Scope.TASK : Scope.RANGES;
     if (segment.hasMinSelectedTs()
         && filter.afterTs() < minCommitTs
         && minCommitTs <= filter.untilTs()
-        && coveringProof.isContradictedBy(footer, minCommitTs)) {
+        && proof.isContradictedBy(footer, scope, minCommitTs)) {
       throw new UnprovenTimeException(
           filter.untilTs(),
           minCommitTs - 1,
@@ -198,16 +182,16 @@ final class SegmentScan {
         .reduce(Math.max(segment.getMaxCommitTs(), footer.getLocks().getExpiryTs()), Math::max);
   }
 
-  /** Returns the proof that limits the read. A time before the filter's end may need any lock. */
-  private LogProof getLimitingProof() {
+  /** Returns the scope that limits the read. A time before the filter's end may need any lock. */
+  private Scope getLimitingScope() {
     boolean needsDecisions = proof.getProvenTs() < filter.untilTs() ? hasMetLocks : join.hasLocks();
-    return taskProof != null && needsDecisions && taskProof.getProvenTs() < proof.getProvenTs()
-        ? taskProof
-        : proof;
+    return needsDecisions && proof.getProvenTs(Scope.TASK) < proof.getProvenTs()
+        ? Scope.TASK
+        : Scope.RANGES;
   }
 
   private long getProvenTs() {
-    return Math.min(getLimitingProof().getProvenTs(), filter.untilTs());
+    return Math.min(proof.getProvenTs(getLimitingScope()), filter.untilTs());
   }
 
   private boolean isProven() {
@@ -250,7 +234,7 @@ final class SegmentScan {
     throw new UnprovenTimeException(
         filter.untilTs(),
         getProvenTs(),
-        getLimitingProof().findLimitingRange().orElse(KeyRange.ALL),
+        proof.findLimitingRange(getLimitingScope()).orElse(KeyRange.ALL),
         cause);
   }
 }

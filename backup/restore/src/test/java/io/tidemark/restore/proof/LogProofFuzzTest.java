@@ -76,7 +76,7 @@ class LogProofFuzzTest {
 
     assertThat(proof.getProvenTs()).isPositive();
     assertThat(proof.describeMissingSegment()).isNotEmpty();
-    assertThat(proof.findLimitingRange()).isPresent();
+    assertThat(proof.findLimitingRange(LogProof.Scope.RANGES)).isPresent();
   }
 
   private static FlushReport createReport(long sequence, Watermark watermark) {

@@ -197,7 +197,7 @@ public final class BackupChecker {
         spec.incarnation(),
         publication.checkpointTs(),
         proof.getProvenTs(),
-        proof.findLimitingRange());
+        proof.findLimitingRange(LogProof.Scope.RANGES));
   }
 
   /**
