@@ -4,6 +4,8 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.Objects;
@@ -16,9 +18,18 @@ import java.util.function.Supplier;
  * There are as many contexts as calls have run at once. Thread-safe.
  */
 public final class BlockCompression {
+  /** Reads the first {@code size} bytes of {@code data}, which is overwritten after the call. */
+  @FunctionalInterface
+  interface ContentReader<R> {
+    R readContent(byte[] data, int size);
+  }
+
   private static final int LEVEL = 1;
   private static final Deque<ZstdCompressCtx> IDLE_COMPRESSORS = new ConcurrentLinkedDeque<>();
   private static final Deque<ZstdDecompressCtx> IDLE_DECOMPRESSORS = new ConcurrentLinkedDeque<>();
+
+  private static final int REUSED_BUFFER_BYTES = 256 << 10;
+  private static final Deque<byte[]> IDLE_BUFFERS = new ConcurrentLinkedDeque<>();
 
   private BlockCompression() {}
 
@@ -33,11 +44,42 @@ public final class BlockCompression {
     return Arrays.copyOf(frame, frameLength);
   }
 
-  /** Returns the content of {@code frame}, or throws {@link ZstdException}. */
-  public static byte[] decompressBlock(byte[] frame) {
-    int length = Math.toIntExact(Zstd.getFrameContentSize(frame));
+  /** Returns the content of {@code frame}, a heap buffer, or throws {@link ZstdException}. */
+  public static byte[] decompressBlock(ByteBuffer frame) {
+    byte[] content = new byte[Math.toIntExact(getContentLength(frame))];
+    decompressInto(frame, content);
+    return content;
+  }
+
+  /** Applies {@code reader} to the content of {@code frame}, usually without allocating it. */
+  static <R> R decompressBlock(ByteBuffer frame, ContentReader<R> reader) {
+    if (getContentLength(frame) > REUSED_BUFFER_BYTES) {
+      byte[] content = decompressBlock(frame);
+      return reader.readContent(content, content.length);
+    }
     return useContext(
-        IDLE_DECOMPRESSORS, ZstdDecompressCtx::new, context -> context.decompress(frame, length));
+        IDLE_BUFFERS,
+        () -> new byte[REUSED_BUFFER_BYTES],
+        buffer -> reader.readContent(buffer, decompressInto(frame, buffer)));
+  }
+
+  /** Returns the length of the content, which zstd checks against the declared one. */
+  @CanIgnoreReturnValue
+  private static int decompressInto(ByteBuffer frame, byte[] target) {
+    int offset = frame.arrayOffset() + frame.position();
+    int length = Math.toIntExact(getContentLength(frame));
+    return useContext(
+        IDLE_DECOMPRESSORS,
+        ZstdDecompressCtx::new,
+        context ->
+            context.decompressByteArray(
+                target, 0, length, frame.array(), offset, frame.remaining()));
+  }
+
+  /** Returns the content length that {@code frame} declares, or a negative number. */
+  static long getContentLength(ByteBuffer frame) {
+    int offset = frame.arrayOffset() + frame.position();
+    return Zstd.getFrameContentSize(frame.array(), offset, frame.remaining());
   }
 
   private static <C, R> R useContext(

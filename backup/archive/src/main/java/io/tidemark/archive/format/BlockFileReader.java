@@ -11,15 +11,18 @@ import io.tidemark.archive.proto.DecisionSummary;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.LockBlock;
+import io.tidemark.archive.proto.RecordSummary;
 import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.StoredObject;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one block file from storage. Every method checks what it reads and throws {@link
@@ -27,6 +30,15 @@ import java.util.stream.IntStream;
  * Thread-safe.
  */
 public final class BlockFileReader {
+  /** Copies records out of a decoded block. */
+  @FunctionalInterface
+  public interface RecordSelector {
+    /**
+     * The block is the first {@code size} bytes of {@code data}, which is overwritten afterward.
+     */
+    byte[] selectRecords(byte[] data, int size, RecordSummary summary);
+  }
+
   static final int MAX_FOOTER_BYTES = 256 << 20;
 
   private static final int MAX_BLOCK_BYTES = Limits.MAX_BACKUP_VALUE_BYTES + (1 << 20);
@@ -39,6 +51,9 @@ public final class BlockFileReader {
 
   /** Where the file's blocks start in the object: 0, unless that is a combined object. */
   private final long baseOffset;
+
+  /** The bytes before {@link #tail}, if they have been downloaded. */
+  private final @Nullable ByteBuffer body;
 
   private final byte[] tail;
   private final long tailOffset;
@@ -80,7 +95,7 @@ public final class BlockFileReader {
     return Rereads.readIntact(
         () ->
             new BlockFileReader(
-                store, name, 0, fetchRange(store, name, offset, length), offset, encryption));
+                store, name, fetchRange(store, name, offset, length), offset, encryption));
   }
 
   /** Downloads a whole object of unknown size, such as a manifest. */
@@ -96,7 +111,12 @@ public final class BlockFileReader {
   /** Reads an object that the caller has downloaded from {@code store}. */
   public static BlockFileReader decodeObject(
       ObjectStore store, String name, StoredObject object, Encryption encryption) {
-    return new BlockFileReader(store, name, 0, object.content(), 0, encryption);
+    return new BlockFileReader(store, name, object.content(), 0, encryption);
+  }
+
+  BlockFileReader(
+      ObjectStore store, String name, byte[] tail, long tailOffset, Encryption encryption) {
+    this(store, name, 0, /* body= */ null, tail, tailOffset, encryption);
   }
 
   /** Decodes the file whose bytes from {@code tailOffset} to its end are {@code tail}. */
@@ -104,12 +124,14 @@ public final class BlockFileReader {
       ObjectStore store,
       String name,
       long baseOffset,
+      @Nullable ByteBuffer body,
       byte[] tail,
       long tailOffset,
       Encryption encryption) {
     this.store = store;
     this.name = name;
     this.baseOffset = baseOffset;
+    this.body = body;
     this.tail = tail;
     this.tailOffset = tailOffset;
     Trailer trailer = Trailer.decode(name, tail);
@@ -181,6 +203,11 @@ public final class BlockFileReader {
    * each block on demand into a sequence of {@link Records}.
    */
   public Iterator<byte[]> readBlocks(int fromIndex, int toIndex) {
+    return readBlocks(fromIndex, toIndex, (data, size, _) -> Arrays.copyOf(data, size));
+  }
+
+  /** As {@link #readBlocks(int, int)}, but allocates only what {@code selector} copies. */
+  public Iterator<byte[]> readBlocks(int fromIndex, int toIndex, RecordSelector selector) {
     long start = blockOffsets[fromIndex];
     ByteBuffer frames =
         Rereads.readIntact(() -> readRange(start, Math.toIntExact(blockOffsets[toIndex] - start)));
@@ -191,25 +218,35 @@ public final class BlockFileReader {
                     index,
                     frames.slice(
                         (int) (blockOffsets[index] - start),
-                        getFooter().getBlocks(index).getStoredBytes())))
+                        getFooter().getBlocks(index).getStoredBytes()),
+                    selector))
         .iterator();
   }
 
-  private byte[] decodeOrRereadBlock(int index, ByteBuffer frame) {
+  private byte[] decodeOrRereadBlock(int index, ByteBuffer frame, RecordSelector selector) {
     int length = frame.remaining();
     try {
-      return decodeBlock(index, frame);
+      return decodeBlock(index, frame, selector);
     } catch (DamagedObjectException _) {
-      return rereadFrame(blockOffsets[index], length, reread -> decodeBlock(index, reread));
+      return rereadFrame(
+          blockOffsets[index], length, reread -> decodeBlock(index, reread, selector));
     }
   }
 
-  private byte[] decodeBlock(int index, ByteBuffer frame) {
-    byte[] block = codec.decodeFrame(name, frame, blockOffsets[index], MAX_BLOCK_BYTES);
-    if (!Records.isWellFormed(block)) {
-      throw new DamagedObjectException(name, "has a malformed record in block " + index);
-    }
-    return block;
+  private byte[] decodeBlock(int index, ByteBuffer frame, RecordSelector selector) {
+    BlockCompression.ContentReader<byte[]> selectRecords =
+        (data, size) -> {
+          if (!Records.isWellFormed(data, size)) {
+            throw new DamagedObjectException(name, "has a malformed record in block " + index);
+          }
+          return selector.selectRecords(data, size, getFooter().getBlocks(index).getRecords());
+        };
+    return codec.decodeFrame(
+        name,
+        frame,
+        blockOffsets[index],
+        MAX_BLOCK_BYTES,
+        compressed -> BlockCompression.decompressBlock(compressed, selectRecords));
   }
 
   /** Returns the open locks of a segment. */
@@ -267,7 +304,7 @@ public final class BlockFileReader {
     }
   }
 
-  private byte[] readFrame(long offset, int length, Function<ByteBuffer, byte[]> decoder) {
+  private <T> T readFrame(long offset, int length, Function<ByteBuffer, T> decoder) {
     try {
       return decoder.apply(readRange(offset, length));
     } catch (DamagedObjectException _) {
@@ -276,7 +313,7 @@ public final class BlockFileReader {
   }
 
   /** Bypasses the prefetched tail, which may be the damaged response. */
-  private byte[] rereadFrame(long offset, int length, Function<ByteBuffer, byte[]> decoder) {
+  private <T> T rereadFrame(long offset, int length, Function<ByteBuffer, T> decoder) {
     return Rereads.readIntact(
         () -> decoder.apply(ByteBuffer.wrap(fetchRange(store, name, baseOffset + offset, length))));
   }
@@ -292,6 +329,9 @@ public final class BlockFileReader {
   private ByteBuffer readRange(long offset, int length) {
     if (offset >= tailOffset) {
       return ByteBuffer.wrap(tail).slice((int) (offset - tailOffset), length);
+    }
+    if (body != null && offset + length <= tailOffset) {
+      return body.slice((int) offset, length);
     }
     byte[] head =
         fetchRange(store, name, baseOffset + offset, (int) Math.min(length, tailOffset - offset));

@@ -1,6 +1,5 @@
 package io.tidemark.archive.format;
 
-import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.archive.encryption.Encryption;
@@ -8,6 +7,7 @@ import io.tidemark.archive.encryption.KeysetException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 
 /**
@@ -24,7 +24,7 @@ record FrameCodec(long fileId, Encryption encryption) {
     byte[] position = encodePosition(fileOffset);
     byte[] payload = encryption.encrypt(BlockCompression.compressBlock(content, length), position);
     byte[] frame = Arrays.copyOf(payload, payload.length + CHECKSUM_BYTES);
-    wrapBytes(frame).putInt(payload.length, computeChecksum(position, payload));
+    wrapBytes(frame).putInt(payload.length, computeChecksum(position, ByteBuffer.wrap(payload)));
     return frame;
   }
 
@@ -33,17 +33,28 @@ record FrameCodec(long fileId, Encryption encryption) {
    * name} and may expand to at most {@code maxBytes}.
    */
   byte[] decodeFrame(String name, ByteBuffer frame, long fileOffset, int maxBytes) {
-    byte[] payload = checkFrame(name, frame, fileOffset);
+    return decodeFrame(name, frame, fileOffset, maxBytes, BlockCompression::decompressBlock);
+  }
+
+  /** Checks and decrypts {@code frame}, and applies {@code decompressor} to the result. */
+  <R> R decodeFrame(
+      String name,
+      ByteBuffer frame,
+      long fileOffset,
+      int maxBytes,
+      Function<ByteBuffer, R> decompressor) {
+    ByteBuffer payload = checkFrame(name, frame, fileOffset);
     try {
-      byte[] compressed = encryption.decrypt(payload, encodePosition(fileOffset));
-      long contentLength = Zstd.getFrameContentSize(compressed);
+      ByteBuffer compressed =
+          encryption.isEnabled() ? decryptPayload(payload, fileOffset) : payload;
+      long contentLength = BlockCompression.getContentLength(compressed);
       if (contentLength < 0 || contentLength > maxBytes) {
         throw new DamagedObjectException(
             name,
             "declares %d bytes at offset %d; the limit is %d"
                 .formatted(contentLength, fileOffset, maxBytes));
       }
-      return BlockCompression.decompressBlock(compressed);
+      return decompressor.apply(compressed);
     } catch (KeysetException e) {
       throw new KeysetException("cannot decrypt object %s: %s".formatted(name, e.getMessage()));
     } catch (ZstdException e) {
@@ -52,14 +63,20 @@ record FrameCodec(long fileId, Encryption encryption) {
     }
   }
 
-  /** Checks the checksum of {@code frame}, and returns its payload. */
+  private ByteBuffer decryptPayload(ByteBuffer payload, long fileOffset) {
+    byte[] ciphertext = new byte[payload.remaining()];
+    payload.get(ciphertext);
+    return ByteBuffer.wrap(encryption.decrypt(ciphertext, encodePosition(fileOffset)));
+  }
+
+  /** Checks the checksum of {@code frame}, and returns a view of its payload. */
   @CanIgnoreReturnValue
-  byte[] checkFrame(String name, ByteBuffer frame, long fileOffset) {
+  ByteBuffer checkFrame(String name, ByteBuffer frame, long fileOffset) {
     if (frame.remaining() <= CHECKSUM_BYTES) {
       throw new DamagedObjectException(name, "has an empty frame at offset " + fileOffset);
     }
-    byte[] payload = new byte[frame.remaining() - CHECKSUM_BYTES];
-    if (frame.get(payload).order(ByteOrder.LITTLE_ENDIAN).getInt()
+    ByteBuffer payload = frame.slice(frame.position(), frame.remaining() - CHECKSUM_BYTES);
+    if (frame.order(ByteOrder.LITTLE_ENDIAN).getInt(frame.limit() - CHECKSUM_BYTES)
         != computeChecksum(encodePosition(fileOffset), payload)) {
       throw new DamagedObjectException(name, "has a checksum mismatch at offset " + fileOffset);
     }
@@ -76,10 +93,10 @@ record FrameCodec(long fileId, Encryption encryption) {
     return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  private static int computeChecksum(byte[] position, byte[] payload) {
+  private static int computeChecksum(byte[] position, ByteBuffer payload) {
     var checksum = new CRC32C();
     checksum.update(position);
-    checksum.update(payload);
+    checksum.update(payload.duplicate());
     return (int) checksum.getValue();
   }
 }

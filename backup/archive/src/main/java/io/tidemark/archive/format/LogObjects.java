@@ -96,10 +96,8 @@ public final class LogObjects {
     fetchSuffix(offset);
     List<byte[]> tails = new ArrayList<>();
     for (IndexEntry entry : entries) {
-      byte[] tail = new byte[entry.tailBytes()];
-      sliceSuffix(offset, tail.length).get(tail);
-      tails.add(tail);
-      offset += tail.length;
+      tails.add(copySuffix(offset, entry.tailBytes()));
+      offset += entry.tailBytes();
     }
     return tails;
   }
@@ -113,7 +111,7 @@ public final class LogObjects {
     fetchSuffix(Math.max(0, sizeBytes - Math.max(prefetchBytes, Trailer.SIZE_BYTES)));
     Trailer trailer = Trailer.decode(name, suffix);
     if (!trailer.isCombined()) {
-      return List.of(new BlockFileReader(store, name, 0, suffix, getSuffixOffset(), encryption));
+      return List.of(new BlockFileReader(store, name, suffix, getSuffixOffset(), encryption));
     }
     List<IndexEntry> entries = readIndex(trailer);
     long tailOffset = entries.stream().mapToLong(IndexEntry::blockBytes).sum();
@@ -121,20 +119,12 @@ public final class LogObjects {
     List<BlockFileReader> segments = new ArrayList<>();
     long blockOffset = 0;
     for (IndexEntry entry : entries) {
-      int fetchedBlockBytes = blockOffset >= getSuffixOffset() ? entry.blockBytes() : 0;
-      ByteBuffer tail = ByteBuffer.allocate(fetchedBlockBytes + entry.tailBytes());
-      if (fetchedBlockBytes > 0) {
-        tail.put(sliceSuffix(blockOffset, fetchedBlockBytes));
-      }
-      tail.put(sliceSuffix(tailOffset, entry.tailBytes()));
+      ByteBuffer body =
+          blockOffset >= getSuffixOffset() ? sliceSuffix(blockOffset, entry.blockBytes()) : null;
+      byte[] tail = copySuffix(tailOffset, entry.tailBytes());
       segments.add(
           new BlockFileReader(
-              store,
-              name,
-              blockOffset,
-              tail.array(),
-              entry.blockBytes() - fetchedBlockBytes,
-              encryption));
+              store, name, blockOffset, body, tail, entry.blockBytes(), encryption));
       blockOffset += entry.blockBytes();
       tailOffset += entry.tailBytes();
     }
@@ -183,6 +173,12 @@ public final class LogObjects {
 
   private ByteBuffer sliceSuffix(long offset, int length) {
     return ByteBuffer.wrap(suffix).slice((int) (offset - getSuffixOffset()), length);
+  }
+
+  private byte[] copySuffix(long offset, int length) {
+    byte[] bytes = new byte[length];
+    sliceSuffix(offset, length).get(bytes);
+    return bytes;
   }
 
   private long getSuffixOffset() {

@@ -86,8 +86,13 @@ public final class Records {
    * Returns the offset of the first record from {@code start} whose key is at least {@code key}.
    */
   public static int seekRecord(byte[] block, int start, Key key) {
+    return seekRecord(block, start, block.length, key);
+  }
+
+  /** As {@link #seekRecord(byte[], int, Key)}, in the first {@code size} bytes. */
+  public static int seekRecord(byte[] block, int start, int size, Key key) {
     int offset = start;
-    while (offset < block.length && compareKey(block, offset, key) < 0) {
+    while (offset < size && compareKey(block, offset, key) < 0) {
       offset += getSize(block, offset);
     }
     return offset;
@@ -180,10 +185,10 @@ public final class Records {
     }
   }
 
-  /** Returns whether {@code data} is a sequence of whole records within the store's limits. */
-  static boolean isWellFormed(byte[] data) {
+  /** Returns whether the first {@code size} bytes are whole records within the store's limits. */
+  static boolean isWellFormed(byte[] data, int size) {
     int offset = 0;
-    while (offset <= data.length - HEADER_BYTES) {
+    while (offset <= size - HEADER_BYTES) {
       int keyLength = getKeyLength(data, offset);
       int valueTag = getValueTag(data, offset);
       if (keyLength > Limits.MAX_KEY_BYTES
@@ -193,6 +198,6 @@ public final class Records {
       }
       offset += getSize(data, offset);
     }
-    return offset == data.length;
+    return offset == size;
   }
 }

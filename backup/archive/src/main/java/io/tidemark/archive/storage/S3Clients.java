@@ -25,7 +25,7 @@ import software.amazon.awssdk.utils.AttributeMap;
 
 /** Configures the AWS SDK. */
 public final class S3Clients {
-  private static final int MAX_CONNECTIONS = 256;
+  public static final int MAX_CONNECTIONS = 256;
   private static final Duration PROFILE_RELOAD_INTERVAL = Duration.ofSeconds(1);
 
   /** The SDK closes an HTTP client only if it has built it. */

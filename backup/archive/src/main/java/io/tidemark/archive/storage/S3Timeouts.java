@@ -13,7 +13,10 @@ final class S3Timeouts {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
-  private static final int MAX_SMALL_TRANSFER_BYTES = 1 << 20;
+  private static final int MAX_SMALL_WRITE_BYTES = 1 << 20;
+
+  /** Lower, because a scan of the log has a read in flight on every connection. */
+  private static final int MAX_SMALL_READ_BYTES = 128 << 10;
 
   /** Timeouts grow with the size of the transfer at this rate. */
   private static final int BYTES_PER_MILLISECOND = 500;
@@ -21,11 +24,11 @@ final class S3Timeouts {
   private S3Timeouts() {}
 
   static AwsRequestOverrideConfiguration limitWrite(int transferBytes) {
-    return limitTime(WRITE_TIMEOUT, transferBytes);
+    return limitTime(WRITE_TIMEOUT, transferBytes, MAX_SMALL_WRITE_BYTES);
   }
 
   static AwsRequestOverrideConfiguration limitRead(int transferBytes) {
-    return limitTime(READ_TIMEOUT, transferBytes);
+    return limitTime(READ_TIMEOUT, transferBytes, MAX_SMALL_READ_BYTES);
   }
 
   /** An upload can seem idle while socket buffers drain, or while a gateway forwards all of it. */
@@ -36,9 +39,10 @@ final class S3Timeouts {
         : IDLE_TIMEOUT;
   }
 
-  private static AwsRequestOverrideConfiguration limitTime(Duration timeout, int transferBytes) {
+  private static AwsRequestOverrideConfiguration limitTime(
+      Duration timeout, int transferBytes, int maxSmallBytes) {
     var configuration = AwsRequestOverrideConfiguration.builder();
-    if (transferBytes <= MAX_SMALL_TRANSFER_BYTES) {
+    if (transferBytes <= maxSmallBytes) {
       configuration.apiCallTimeout(addTransferTime(timeout, transferBytes));
     }
     return configuration.build();

@@ -82,6 +82,8 @@ class SlowTransferTest {
   void onlySmallTransferHasDeadline() {
     assertThat(S3Timeouts.limitWrite(1_000_000).apiCallTimeout()).contains(Duration.ofSeconds(7));
     assertThat(S3Timeouts.limitWrite(32 << 20).apiCallTimeout()).isEmpty();
+    assertThat(S3Timeouts.limitRead(16 << 10).apiCallTimeout()).isPresent();
+    assertThat(S3Timeouts.limitRead(450_000).apiCallTimeout()).isEmpty();
     assertThat(S3Timeouts.limitRead(8 << 20).apiCallTimeout()).isEmpty();
   }
 

@@ -1,7 +1,6 @@
 package io.tidemark.restore.scan;
 
 import com.google.common.collect.AbstractIterator;
-import com.google.common.collect.Iterators;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.proto.BlockSummary;
 import java.util.Iterator;
@@ -41,10 +40,7 @@ final class BlockFetcher extends AbstractIterator<Iterator<byte[]>> {
     } while (nextIndex < blocks.size()
         && storedBytes < fetchBytes
         && isNeeded(blocks.get(nextIndex)));
-    Iterator<byte[]> contents = reader.readBlocks(fromIndex, nextIndex);
-    return Iterators.transform(
-        blocks.subList(fromIndex, nextIndex).iterator(),
-        block -> filter.filterBlock(contents.next(), block.getRecords()));
+    return reader.readBlocks(fromIndex, nextIndex, filter::selectRecords);
   }
 
   private boolean isNeeded(BlockSummary block) {

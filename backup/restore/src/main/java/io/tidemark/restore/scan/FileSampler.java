@@ -41,7 +41,7 @@ final class FileSampler {
     if (filter.selectsAll(records)) {
       return records;
     }
-    byte[] selected = filter.filterBlock(reader.readBlocks(index, index + 1).next(), records);
+    byte[] selected = reader.readBlocks(index, index + 1, filter::selectRecords).next();
     return selected.length == 0
         ? RecordSummary.getDefaultInstance()
         : RecordSummaries.summarizeBlock(selected, selected.length);

@@ -12,6 +12,7 @@ import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.RecordSummary;
 import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.S3Clients;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.proof.FooterSimplifier;
 import io.tidemark.restore.proto.ScanInput;
@@ -31,19 +32,25 @@ import java.util.function.Consumer;
 public final class LocalFileScanner implements FileScanner, AutoCloseable {
   private static final int MAX_SEQUENCE_BYTES = 1 << 20;
 
-  /** Threads mostly wait for storage, so there are several for each core. */
-  private static final int THREADS_PER_CORE = 4;
+  /** Threads mostly wait: a combined object takes about 35 ms to download and 2 ms to decode. */
+  private static final int THREADS_PER_CORE = 24;
+
+  /** The number of requests of {@link #fetchBytes} for which each core has memory. */
+  private static final int FULL_FETCHES_PER_CORE = 4;
 
   private final ObjectStore store;
   private final IncarnationId incarnation;
   private final Encryption encryption;
   private final Consumer<List<byte[]>> consumer;
-  private final int threadCount;
+  private final int fullFetchCount;
   private final ThreadPool pool;
   private final PrefetchPolicy prefetchPolicy = new PrefetchPolicy();
 
   /** The size of one request. A typical segment needs one, for both its footer and its blocks. */
   private final int fetchBytes;
+
+  /** One for each KiB of downloads, so small files have more requests in flight than large ones. */
+  private final Semaphore downloadPermits;
 
   /** One for each core. More decoding threads would delay the compiler and Raft's heartbeats. */
   private final Semaphore decodePermits;
@@ -61,10 +68,15 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
     this.incarnation = incarnation;
     this.encryption = encryption;
     this.consumer = consumer;
-    this.threadCount = THREADS_PER_CORE * resources.threadCount();
-    this.fetchBytes = Math.toIntExact(resources.memoryBytes() / 2 / threadCount);
+    this.fullFetchCount = FULL_FETCHES_PER_CORE * resources.threadCount();
+    this.fetchBytes = Math.toIntExact(resources.memoryBytes() / 2 / fullFetchCount);
+    this.downloadPermits =
+        new Semaphore(fullFetchCount * countDownloadPermits(fetchBytes), /* fair= */ true);
     this.decodePermits = new Semaphore(resources.threadCount());
-    this.pool = new ThreadPool("restore-scan", threadCount);
+    this.pool =
+        new ThreadPool(
+            "restore-scan",
+            Math.min(THREADS_PER_CORE * resources.threadCount(), S3Clients.MAX_CONNECTIONS));
   }
 
   /** Creates a scanner for the files of {@code backup}. */
@@ -74,7 +86,7 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
 
   @Override
   public int getConcurrency() {
-    return threadCount; // A request can be one large file, which occupies one thread.
+    return fullFetchCount; // A call can be for one large file.
   }
 
   @Override
@@ -106,12 +118,10 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
    * committed writes, and the file contributes nothing to the proof.
    */
   private ScannedFile scanFile(ScanInput file, IncarnationId expected, RecordFilter filter) {
+    int permitCount = countDownloadPermits(file.getSizeBytes());
+    downloadPermits.acquireUninterruptibly(permitCount); // Closing interrupts every holder.
     try {
-      List<BlockFileReader> readers = openFiles(file, filter);
-      readers.forEach(reader -> checkIdentity(file, expected, reader));
-      if (readsRecords(file, filter)) {
-        prefetchPolicy.recordObject(readers, filter);
-      }
+      List<BlockFileReader> readers = openObject(file, expected, filter);
       List<ScannedFile> results =
           readers.stream().map(reader -> scanBlockFile(file, reader, filter)).toList();
       return results.size() == 1
@@ -122,7 +132,13 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
               .build();
     } catch (DamagedObjectException e) {
       return ScannedFile.newBuilder().setName(file.getName()).setDamage(e.getMessage()).build();
+    } finally {
+      downloadPermits.release(permitCount);
     }
+  }
+
+  private int countDownloadPermits(long sizeBytes) {
+    return Math.ceilDiv(Math.clamp(sizeBytes, 0, fetchBytes), 1 << 10);
   }
 
   private ScannedFile scanBlockFile(ScanInput file, BlockFileReader reader, RecordFilter filter) {
@@ -144,17 +160,35 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
   }
 
   /** Opens a file that a manifest lists, or every segment of a log object. */
-  private List<BlockFileReader> openFiles(ScanInput file, RecordFilter filter) {
-    int prefetchBytes =
-        readsRecords(file, filter) && prefetchPolicy.shouldPrefetchBlocks(file.getSizeBytes())
-            ? fetchBytes
-            : BlockFileReader.estimateFooterBytes(file.getSizeBytes());
-    return file.hasFileId()
-        ? List.of(
-            BlockFileReader.open(
-                store, file.getName(), file.getSizeBytes(), encryption, prefetchBytes))
-        : LogObjects.openSegments(
-            store, file.getName(), file.getSizeBytes(), encryption, prefetchBytes);
+  private List<BlockFileReader> openObject(
+      ScanInput file, IncarnationId expected, RecordFilter filter) {
+    int footerBytes = BlockFileReader.estimateFooterBytes(file.getSizeBytes());
+    if (!readsRecords(file, filter)) {
+      return openFiles(file, expected, footerBytes);
+    }
+    boolean isPrefetched = prefetchPolicy.shouldPrefetchBlocks(file.getSizeBytes());
+    List<BlockFileReader> readers =
+        openFiles(file, expected, isPrefetched ? fetchBytes : footerBytes);
+    prefetchPolicy.recordObject(readers, filter);
+    // After a misprediction, one more request replaces up to three for each segment.
+    return !isPrefetched
+            && readers.size() > 1
+            && prefetchPolicy.shouldPrefetchBlocks(file.getSizeBytes())
+        ? openFiles(file, expected, fetchBytes)
+        : readers;
+  }
+
+  private List<BlockFileReader> openFiles(
+      ScanInput file, IncarnationId expected, int prefetchBytes) {
+    List<BlockFileReader> readers =
+        file.hasFileId()
+            ? List.of(
+                BlockFileReader.open(
+                    store, file.getName(), file.getSizeBytes(), encryption, prefetchBytes))
+            : LogObjects.openSegments(
+                store, file.getName(), file.getSizeBytes(), encryption, prefetchBytes);
+    readers.forEach(reader -> checkIdentity(file, expected, reader));
+    return readers;
   }
 
   private static boolean readsRecords(ScanInput file, RecordFilter filter) {
@@ -195,6 +229,9 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
       List<byte[]> sequence = new ArrayList<>();
       for (int sequenceBytes = 0; sequenceBytes < MAX_SEQUENCE_BYTES && blocks.hasNext(); ) {
         byte[] block = blocks.next();
+        if (block.length == 0) {
+          continue;
+        }
         countRecords(block, result);
         if (result.hasJoinInput()) {
           LockJoin.addVersionHashes(block, filter.untilTs(), result.getJoinInputBuilder());
@@ -202,7 +239,9 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
         sequence.add(block);
         sequenceBytes += block.length;
       }
-      consumer.accept(sequence);
+      if (!sequence.isEmpty()) {
+        consumer.accept(sequence);
+      }
     }
   }
 

@@ -7,6 +7,7 @@ import io.tidemark.archive.format.RecordSummaries;
 import io.tidemark.archive.format.Records;
 import io.tidemark.archive.proto.RecordSummary;
 import io.tidemark.restore.proto.ScanRequest;
+import java.util.Arrays;
 
 /** Selects the records in {@code ranges} with {@code afterTs < commitTs <= untilTs}. */
 record RecordFilter(KeyRanges ranges, long afterTs, long untilTs) {
@@ -40,17 +41,17 @@ record RecordFilter(KeyRanges ranges, long afterTs, long untilTs) {
         && selectsTime(records.getMaxCommitTs());
   }
 
-  /** Returns the selected records of {@code block}, without a copy if that is all of them. */
-  byte[] filterBlock(byte[] block, RecordSummary records) {
+  /** Returns a copy of the selected records in the first {@code size} bytes of {@code block}. */
+  byte[] selectRecords(byte[] block, int size, RecordSummary records) {
     if (selectsAll(records)) {
-      return block;
+      return Arrays.copyOf(block, size);
     }
     KeyRange keyRange = getKeyRange(records);
-    var selected = new RecordBuffer(ranges.encloses(keyRange) ? block.length : 0);
+    var selected = new RecordBuffer(ranges.encloses(keyRange) ? size : 0);
     int offset = 0;
     for (KeyRange range : ranges.clip(keyRange)) {
-      offset = Records.seekRecord(block, offset, range.startKey());
-      int endOffset = Records.seekRecord(block, offset, range.endKey());
+      offset = Records.seekRecord(block, offset, size, range.startKey());
+      int endOffset = Records.seekRecord(block, offset, size, range.endKey());
       for (; offset < endOffset; offset += Records.getSize(block, offset)) {
         if (selectsTime(Records.getCommitTs(block, offset))) {
           selected.addRecord(block, offset);

@@ -106,11 +106,16 @@ final class ScanPipeline {
             files,
             (partition, batch) ->
                 executor.submit(
-                    () ->
-                        scanner.scanFiles(
-                            filter.toRequest().addAllFiles(batch).build(),
-                            partition,
-                            isCanceled::get)),
+                    () -> {
+                      ScanResponse response =
+                          scanner.scanFiles(
+                              filter.toRequest().addAllFiles(batch).build(),
+                              partition,
+                              isCanceled::get);
+                      // Messages cache their sizes, which the estimator reads on the serial thread.
+                      var _ = response.getSerializedSize();
+                      return response;
+                    }),
             isDone,
             consumer);
         isCanceled.set(true);

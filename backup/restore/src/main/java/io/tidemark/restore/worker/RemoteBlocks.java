@@ -13,6 +13,7 @@ import io.tidemark.restore.proto.ReadPageResponse;
 import io.tidemark.restore.proto.RestoreWorkerGrpc;
 import io.tidemark.runtime.concurrent.Futures;
 import io.tidemark.runtime.rpc.RpcErrors;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
@@ -66,6 +67,6 @@ final class RemoteBlocks extends AbstractIterator<byte[]> {
       nextPage = page.hasNextStartKey() ? requestPage() : null;
       blocks = page.getBlocksList().iterator();
     }
-    return BlockCompression.decompressBlock(blocks.next().toByteArray());
+    return BlockCompression.decompressBlock(ByteBuffer.wrap(blocks.next().toByteArray()));
   }
 }
