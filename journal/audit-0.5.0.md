@@ -301,6 +301,7 @@ was written without a sync just before was lost, which shows that the cut worked
    that permits two placement leaders. A test showed both processes serving; no loss was reproduced. A server now asks its peers which run answers at its
    configured address, and exits if it is another. Asking that address itself would fail, because a clone resolves its own host name to itself.
    What remains: a clone does join while the original is unreachable, and exits only at its first check after a peer that it reaches can reach the original again.
+   That was [reproduced and closed later](metadata-vote-gate.md#clones).
 2. **Faults that begin with a restart met only standbys.** A coordinator or placement server with a wrong clock never led in `chaos`. It is now promoted.
    A restarted node leads only after `store.leader_return_delay`, so the later runs lowered that to 2 or 5 s.
 

@@ -70,3 +70,22 @@ block. The jump also keeps a returning server's lost writes from sharing zxids w
 ZooKeeper never times out an election connection, so after a partition of 60 s nothing committed for another 50 s of
 TCP backoff. A server without a leader now closes those connections every 2 s. In one run with the same
 partition, commits resumed 1.1 s after it healed, and the lag was under 4 s after 3.0 s.
+
+## Clones
+
+The first check for a duplicate made a process exit if a peer reached another one at its address. A clone therefore joined while the original was
+unreachable. `ClonePartitionTest` then split the ensemble into {leader, clone} and {original, third}. Both sides acknowledged a write to one znode, and
+returned different values. That permits two placement leaders and two owners; the effect on commits was not run.
+
+A process now needs a peer's confirmation that it is at its address. Until then it has no floor, so it cannot be elected, and it discards the result of each
+election. Checking only on followers was rejected: a server that cannot open connections would win every election and get no follower.
+
+That leaves an address that moves while the original is cut off, which gave a second quorum in the same test. Each server now remembers the last
+run that it reached at each address, and is asked for it after every election. That call ends when enough peers for a quorum have answered, so a paused peer adds
+no timeout to a failover. Without an answer the server goes on, because it would otherwise stop on a one-way link. The memory does not survive a restart, and nothing removes an original
+from a running quorum before its next check. Closing those needs the run ID in ZooKeeper's own handshake.
+
+The first upgraded server has no peer that can confirm it. It joins a leader that closes the gate's requests, as 0.4.0 does. A timeout does not count.
+
+One `chaos` run with TLS and seed 1, at a load average above 100, had no violation in eight metadata faults. The lag reached 1.4 s across a kill of ZooKeeper's
+leader, 2.4 s across its pause, and 2.9 s across its clone during a pause.

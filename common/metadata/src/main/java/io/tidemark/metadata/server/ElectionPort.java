@@ -21,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketAddress;
 import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.Function;
@@ -44,6 +45,13 @@ public final class ElectionPort {
   private static final int PEER_TIMEOUT_MILLIS = 1000;
   private static final int OPERATOR_TIMEOUT_MILLIS = 10_000;
 
+  /** The recipient accepted the connection, and closed it without a response. */
+  static final class ConnectionClosedException extends UnavailableException {
+    ConnectionClosedException(String message, Throwable cause) {
+      super(message, cause);
+    }
+  }
+
   private final ClusterConfig config;
 
   public ElectionPort(ClusterConfig config) {
@@ -62,7 +70,8 @@ public final class ElectionPort {
   <T> T sendRequest(
       String address, @Nullable Integer recipientId, Request request, Class<T> responseType) {
     int timeoutMillis = recipientId == null ? OPERATOR_TIMEOUT_MILLIS : PEER_TIMEOUT_MILLIS;
-    try (var connection = new Socket()) {
+    var connection = new Socket();
+    try (connection) {
       var hostAndPort = Addresses.parseAddress(address);
       connection.connect(
           new InetSocketAddress(hostAndPort.getHost(), hostAndPort.getPort()), timeoutMillis);
@@ -76,10 +85,12 @@ public final class ElectionPort {
       return Json.MAPPER.readValue(
           new DataInputStream(socket.getInputStream()).readUTF(), responseType);
     } catch (IOException | JacksonException e) {
-      throw new UnavailableException(
+      String message =
           "no metadata server of cluster '%s' answers on the election port %s: %s"
-              .formatted(config.clusterId(), address, e),
-          e);
+              .formatted(config.clusterId(), address, e);
+      throw connection.isConnected() && !(e instanceof SocketTimeoutException)
+          ? new ConnectionClosedException(message, e)
+          : new UnavailableException(message, e);
     }
   }
 

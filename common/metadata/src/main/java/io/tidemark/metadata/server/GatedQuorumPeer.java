@@ -148,13 +148,17 @@ final class GatedQuorumPeer extends QuorumPeer {
       } finally {
         endRound();
       }
-      if (vote == null
-          || floor.isEmpty()
-          || new LogPosition(vote.getPeerEpoch(), vote.getZxid()).covers(floor.get().position())) {
+      if (vote == null) {
+        return null;
+      }
+      setCurrentVote(vote); // ZooKeeper already answers its peers as a leader or follower.
+      if (floor.isPresent()
+          && !new LogPosition(vote.getPeerEpoch(), vote.getZxid()).covers(floor.get().position())) {
+        gate.discardFloor();
+      } else if (gate.getAddressCheck().mayJoinLeader((int) vote.getId(), gate.hasRejoined())) {
         return vote;
       }
       setPeerState(ServerState.LOOKING);
-      gate.discardFloor();
       Thread.sleep(RETRY_DELAY);
     }
     return null;

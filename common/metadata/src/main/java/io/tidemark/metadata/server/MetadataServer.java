@@ -22,7 +22,6 @@ import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig.ConfigException;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 import org.apache.zookeeper.util.ServiceUtils;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A ZooKeeper server with the settings that Tidemark's elections need. ZooKeeper keeps some
@@ -30,13 +29,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MetadataServer extends QuorumPeerMain {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(100);
   private static final Duration DUPLICATE_CHECK_INTERVAL = Duration.ofSeconds(2);
 
   private final QuorumPeerConfig config = new QuorumPeerConfig();
   private final ServerDisk disk;
   private final VoteGate gate;
   private final GatedQuorumPeer peer;
-  private volatile @Nullable String duplicateAddress;
 
   public MetadataServer(ServerSettings settings, Ensemble ensemble) throws IOException {
     if (!settings.insecure() && settings.config().tls() == null) {
@@ -71,8 +70,10 @@ public final class MetadataServer extends QuorumPeerMain {
    * @throws InvalidInputException if another process has this server's ID and configured address
    */
   public void runServer() throws IOException, AdminServerException {
-    rejectDuplicate(gate.findDuplicateAddress().orElse(null));
-    Thread serverThread = Thread.currentThread();
+    AddressCheck addressCheck = gate.getAddressCheck();
+    addressCheck.checkAddress();
+    addressCheck.rejectDuplicate();
+    addressCheck.addDuplicateListener(Thread.currentThread()::interrupt);
     var cleanup =
         new DatadirCleanupManager(
             config.getDataDir(),
@@ -85,16 +86,17 @@ public final class MetadataServer extends QuorumPeerMain {
     try (var _ = PeriodicTask.start("metadata-poll", POLL_INTERVAL, gate::pollPeers);
         var _ =
             PeriodicTask.start(
-                "metadata-duplicate-check",
-                DUPLICATE_CHECK_INTERVAL,
-                () -> interruptIfDuplicate(serverThread))) {
+                "metadata-duplicate-check", DUPLICATE_CHECK_INTERVAL, addressCheck::checkAddress);
+        var _ =
+            PeriodicTask.start(
+                "metadata-address-confirmation", CONFIRMATION_INTERVAL, gate::confirmAddress)) {
       runFromConfig(config);
     } finally {
       cleanup.shutdown();
     }
     close();
     Uninterruptibles.joinUninterruptibly(peer);
-    rejectDuplicate(duplicateAddress);
+    addressCheck.rejectDuplicate();
   }
 
   /** Lets the next start vote while a peer is dead. Call it after {@link #runServer}. */
@@ -125,23 +127,6 @@ public final class MetadataServer extends QuorumPeerMain {
   public boolean isInQuorum() {
     ZooKeeperServer server = peer.getActiveServer();
     return server != null && server.isRunning();
-  }
-
-  private void interruptIfDuplicate(Thread serverThread) {
-    if (duplicateAddress == null) {
-      duplicateAddress = gate.findDuplicateAddress().orElse(null);
-      if (duplicateAddress != null) {
-        serverThread.interrupt();
-      }
-    }
-  }
-
-  private void rejectDuplicate(@Nullable String address) {
-    if (address != null) {
-      throw new InvalidInputException(
-          "--id %d is in use by the metadata server at %s"
-              .formatted(config.getServerId(), address));
-    }
   }
 
   private static void recordServerId(Path dataDirectory, int serverId) {

@@ -18,6 +18,7 @@ final class PeerMessages {
     @JsonSubTypes.Type(value = StoreRecord.class, name = "store_record"),
     @JsonSubTypes.Type(value = GetRun.class, name = "get_run"),
     @JsonSubTypes.Type(value = FindRun.class, name = "find_run"),
+    @JsonSubTypes.Type(value = GetLastRun.class, name = "get_last_run"),
     @JsonSubTypes.Type(value = GetStatus.class, name = "get_status"),
     @JsonSubTypes.Type(value = OverrideGate.class, name = "override")
   })
@@ -37,6 +38,9 @@ final class PeerMessages {
 
   /** The answer to {@link FindRun}. {@code runId} is null if nothing answers at {@code address}. */
   record FoundRun(String address, @Nullable UUID runId) {}
+
+  /** Is answered at once, by the last {@link FoundRun} for {@code serverId} that had a run. */
+  record GetLastRun(int serverId) implements Request {}
 
   record GetStatus() implements Request {}
 

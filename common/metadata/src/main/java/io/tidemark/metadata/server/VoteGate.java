@@ -1,9 +1,8 @@
 package io.tidemark.metadata.server;
 
-import io.tidemark.api.UnavailableException;
 import io.tidemark.metadata.server.GateStatus.State;
 import io.tidemark.metadata.server.PeerMessages.FindRun;
-import io.tidemark.metadata.server.PeerMessages.FoundRun;
+import io.tidemark.metadata.server.PeerMessages.GetLastRun;
 import io.tidemark.metadata.server.PeerMessages.GetRun;
 import io.tidemark.metadata.server.PeerMessages.GetStatus;
 import io.tidemark.metadata.server.PeerMessages.OverrideGate;
@@ -11,13 +10,11 @@ import io.tidemark.metadata.server.PeerMessages.PollRequest;
 import io.tidemark.metadata.server.PeerMessages.PollResponse;
 import io.tidemark.metadata.server.PeerMessages.Request;
 import io.tidemark.metadata.server.PeerMessages.StoreRecord;
-import io.tidemark.runtime.concurrent.ConcurrentCalls;
 import java.net.Socket;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +33,8 @@ final class VoteGate {
   private final VoteRule rule;
   private final UUID runId = UUID.randomUUID();
   private final ShutdownRecords records = new ShutdownRecords();
+  private final PeerCaller peers;
+  private final AddressCheck addressCheck;
   private volatile Runnable floorListener = () -> {};
 
   private VoterState disk;
@@ -52,15 +51,24 @@ final class VoteGate {
     this.disk = disk;
     this.isServing = isServing;
     rule = new VoteRule(ensemble.peersById().size());
+    peers = new PeerCaller(ensemble, port);
+    addressCheck = new AddressCheck(ensemble, peers, runId, rule.getQuorumPeerCount());
+  }
+
+  AddressCheck getAddressCheck() {
+    return addressCheck;
   }
 
   void setFloorListener(Runnable listener) {
     floorListener = listener;
+    addressCheck.addConfirmationListener(listener);
   }
 
   /** Returns the floor of this server's vote, or empty if it must not vote. */
   synchronized Optional<VoterState> findFloor() {
-    return hasRejoined ? Optional.of(VoterState.EMPTY) : Optional.ofNullable(floor);
+    return hasRejoined
+        ? Optional.of(VoterState.EMPTY)
+        : Optional.ofNullable(floor).filter(_ -> addressCheck.isConfirmed());
   }
 
   /** The peer that held the floor's position may be gone, so the next poll decides again. */
@@ -101,16 +109,11 @@ final class VoteGate {
     }
   }
 
-  /**
-   * Returns the configured address of this server, if a peer reaches another process there.
-   * ZooKeeper would count both as the same voter, so two quorums need not overlap. The peers ask,
-   * because a cloned machine can resolve the host name to itself.
-   */
-  Optional<String> findDuplicateAddress() {
-    return callPeers(new FindRun(ensemble.localId()), FoundRun.class).values().stream()
-        .filter(found -> found.runId() != null && !found.runId().equals(runId))
-        .map(FoundRun::address)
-        .findAny();
+  /** Asks the peers to confirm this server's address, unless it has rejoined. */
+  void confirmAddress() {
+    if (!hasRejoined()) {
+      addressCheck.confirmAddress();
+    }
   }
 
   /**
@@ -125,7 +128,7 @@ final class VoteGate {
             .toList();
     for (Map.Entry<Integer, PollResponse> holder : holders) {
       var request = new StoreRecord(ensemble.localId(), holder.getValue().version(), finalDisk);
-      if (callPeer(holder.getKey(), request, Boolean.class).orElse(false)) {
+      if (peers.callPeer(holder.getKey(), request, Boolean.class).orElse(false)) {
         logger.info("Metadata server {} holds the shutdown record", holder.getKey());
       }
     }
@@ -148,6 +151,13 @@ final class VoteGate {
     }
     List<Integer> unresponsiveServers =
         ensemble.listPeerIds().stream().filter(peer -> !answersByPeer.containsKey(peer)).toList();
+    if (!addressCheck.isConfirmed() && !answersByPeer.isEmpty()) {
+      return new GateStatus(
+          id,
+          State.WAITING,
+          unresponsiveServers,
+          "no other server reaches it at the --peer address of server " + id);
+    }
     String detail =
         disk.position().hasData()
             ? "it cannot verify its disk until %d other servers answer"
@@ -167,10 +177,8 @@ final class VoteGate {
       case PollRequest poll -> records.answerPoll(poll, getElectingState());
       case StoreRecord store -> records.storeRecord(store);
       case GetRun _ -> runId;
-      case FindRun(int serverId) ->
-          new FoundRun(
-              ensemble.getElectionAddress(serverId),
-              callPeer(serverId, new GetRun(), UUID.class).orElse(null));
+      case FindRun(int serverId) -> addressCheck.findRun(serverId);
+      case GetLastRun(int serverId) -> addressCheck.getLastRun(serverId);
       case GetStatus _ -> getStatus();
       case OverrideGate _ -> {
         if (applyOverride(collectAnswers(runId))) {
@@ -215,26 +223,6 @@ final class VoteGate {
   }
 
   private Map<Integer, PollResponse> collectAnswers(UUID pollRunId) {
-    return callPeers(new PollRequest(ensemble.localId(), pollRunId), PollResponse.class);
-  }
-
-  private <T> Map<Integer, T> callPeers(Request request, Class<T> responseType) {
-    Map<Integer, T> answers = new ConcurrentHashMap<>();
-    ConcurrentCalls.runAll(
-        ensemble.listPeerIds(),
-        ensemble.peersById().size(),
-        peer ->
-            callPeer(peer, request, responseType).ifPresent(answer -> answers.put(peer, answer)));
-    return answers;
-  }
-
-  private <T> Optional<T> callPeer(int peerId, Request request, Class<T> responseType) {
-    try {
-      return Optional.of(
-          port.sendRequest(ensemble.getElectionAddress(peerId), peerId, request, responseType));
-    } catch (UnavailableException e) {
-      logger.debug("Metadata server {} does not answer", peerId, e);
-      return Optional.empty();
-    }
+    return peers.callPeers(new PollRequest(ensemble.localId(), pollRunId), PollResponse.class);
   }
 }

@@ -2,11 +2,14 @@ package io.tidemark.metadata.server;
 
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Splitter;
 import io.tidemark.metadata.server.GateStatus.State;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import io.tidemark.runtime.ServerSettings;
 import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.text.Addresses;
+import java.io.File;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -18,13 +21,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.apache.commons.io.file.PathUtils;
+import org.apache.zookeeper.client.FourLetterWordMain;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.jspecify.annotations.Nullable;
 
-/** Metadata servers in this JVM, with IDs from 1. */
+/**
+ * Metadata servers in this JVM, with IDs from 1. In a network, the clone of server N is process -N.
+ */
 final class TestEnsemble implements AutoCloseable {
   private record Run(MetadataServer server, Thread thread, FutureTask<Boolean> task) {}
 
@@ -41,8 +51,16 @@ final class TestEnsemble implements AutoCloseable {
   private final Map<Integer, String> clientAddresses = new HashMap<>();
   private final Map<Integer, Run> runs = new HashMap<>();
   private final List<Run> clones = new ArrayList<>();
+  private final Map<Integer, String> peersByProcessId = new ConcurrentHashMap<>();
+  private final Set<Integer> movedAddressIds = ConcurrentHashMap.newKeySet();
+  private final @Nullable TestNetwork network;
 
   TestEnsemble(Path directory, int serverCount) throws IOException {
+    this(directory, serverCount, /* network= */ null);
+  }
+
+  TestEnsemble(Path directory, int serverCount, @Nullable TestNetwork network) throws IOException {
+    this.network = network;
     this.directory = directory;
     for (int id = 1; id <= serverCount; id++) {
       clientAddresses.put(id, "127.0.0.1:" + findFreePort());
@@ -60,7 +78,8 @@ final class TestEnsemble implements AutoCloseable {
   void startServers(int... ids) throws IOException {
     for (int id : ids) {
       Run run =
-          startRun(new Ensemble(id, peersById), getDataDirectory(id), clientAddresses.get(id));
+          startRun(
+              createEnsemble(id, peersById.get(id)), getDataDirectory(id), clientAddresses.get(id));
       runs.put(id, run);
       FutureTask<Boolean> task = run.task();
       await()
@@ -76,19 +95,87 @@ final class TestEnsemble implements AutoCloseable {
   /** Starts a copy of server {@code id}, as on another machine: the peers keep its old address. */
   Future<Boolean> startClone(int id) throws IOException {
     copyDisk(id);
-    Map<Integer, String> clonePeers = new HashMap<>(peersById);
-    clonePeers.put(id, "127.0.0.1:%d:%d".formatted(findFreePort(), findFreePort()));
+    String clonePeer = "127.0.0.1:%d:%d".formatted(findFreePort(), findFreePort());
     Run run =
         startRun(
-            new Ensemble(id, clonePeers),
+            createEnsemble(-id, clonePeer),
             directory.resolve("copy-" + id),
             "127.0.0.1:" + findFreePort());
     clones.add(run);
     return run.task();
   }
 
+  /**
+   * Starts plain ZooKeeper, as release 0.4.0 does, on the disk of the stopped server {@code id}.
+   */
+  AutoCloseable startUngatedServer(int id) throws Exception {
+    Map<Long, QuorumPeer.QuorumServer> view = new HashMap<>();
+    for (int peerId : peersById.keySet()) {
+      view.put((long) peerId, new QuorumPeer.QuorumServer(peerId, peersById.get(peerId)));
+    }
+    File dataDirectory = getDataDirectory(id).toFile();
+    var peer =
+        new QuorumPeer(
+            view,
+            dataDirectory,
+            dataDirectory,
+            Addresses.parseAddress(clientAddresses.get(id)).getPort(),
+            /* electionAlg= */ 3,
+            id,
+            /* tickTime= */ 200,
+            /* initLimit= */ 25,
+            /* syncLimit= */ 5,
+            /* connectToLearnerMasterLimit= */ 0);
+    peer.initialize();
+    peer.start();
+    return () -> {
+      peer.shutdown();
+      peer.join();
+    };
+  }
+
   boolean isAnyCloneServing() {
     return clones.stream().anyMatch(run -> run.server().isInQuorum());
+  }
+
+  /** Makes new connections to the address of server {@code id} reach its clone. Needs a network. */
+  void moveAddressToClone(int id) {
+    movedAddressIds.add(id);
+  }
+
+  /** Treats server {@code id} as a clone from now on, so that it may exit. */
+  Future<Boolean> detachServer(int id) {
+    clones.add(runs.remove(id));
+    return clones.getLast().task();
+  }
+
+  boolean isLeader(int id) throws Exception {
+    int port = Addresses.parseAddress(clientAddresses.get(id)).getPort();
+    return FourLetterWordMain.send4LetterWord("127.0.0.1", port, "srvr").contains("Mode: leader");
+  }
+
+  private Ensemble createEnsemble(int processId, String localPeer) throws IOException {
+    peersByProcessId.put(processId, localPeer);
+    Map<Integer, String> peers = new HashMap<>(peersById);
+    if (network != null) {
+      for (int id : peersById.keySet()) {
+        peers.put(
+            id,
+            "127.0.0.1:%d:%d"
+                .formatted(
+                    network.openProxy(processId, () -> resolveEndpoint(id, /* portIndex= */ 1)),
+                    network.openProxy(processId, () -> resolveEndpoint(id, /* portIndex= */ 2))));
+      }
+    }
+    peers.put(Math.abs(processId), localPeer);
+    return new Ensemble(Math.abs(processId), peers);
+  }
+
+  private TestNetwork.Endpoint resolveEndpoint(int id, int portIndex) {
+    int processId = movedAddressIds.contains(id) ? -id : id;
+    String peer = peersByProcessId.getOrDefault(processId, peersById.get(id));
+    return new TestNetwork.Endpoint(
+        processId, Integer.parseInt(Splitter.on(':').splitToList(peer).get(portIndex)));
   }
 
   private Run startRun(Ensemble ensemble, Path dataDirectory, String clientAddress)

@@ -73,19 +73,39 @@ class VoteGateTest {
   }
 
   @Test
-  void cloneExitsWhenTheServerAtTheConfiguredAddressReturns() throws Exception {
+  void cloneWaitsAndExitsWhenTheServerAtTheConfiguredAddressReturns() throws Exception {
     try (var ensemble = new TestEnsemble(directory, 3)) {
       ensemble.writeValue(1, "kept");
       ensemble.crashServers(2);
       ensemble.awaitLastingState(SERVING, 1);
       Future<Boolean> clone = ensemble.startClone(2);
-      await().atMost(Duration.ofMinutes(1)).until(ensemble::isAnyCloneServing);
+      await()
+          .during(Duration.ofSeconds(5))
+          .atMost(Duration.ofMinutes(1))
+          .failFast(ensemble::isAnyCloneServing)
+          .until(() -> !clone.isDone());
 
       ensemble.startServers(2);
 
       await().atMost(Duration.ofSeconds(30)).until(clone::isDone);
       assertThat(clone.exceptionNow()).hasMessageContaining("--id 2 is in use");
       assertThat(ensemble.readValue(2)).isEqualTo("kept");
+    }
+  }
+
+  @Test
+  void firstUpgradedServerJoinsAndVotesAmongServersWithoutAGate() throws Exception {
+    try (var ensemble = new TestEnsemble(directory, 3)) {
+      ensemble.crashServers(3, 2, 1);
+      try (var _ = ensemble.startUngatedServer(1)) {
+        try (var _ = ensemble.startUngatedServer(2)) {
+          ensemble.startServers(3);
+          ensemble.writeValue(3, "kept");
+        }
+
+        ensemble.awaitLastingState(SERVING, 3);
+        assertThat(ensemble.readValue(3)).isEqualTo("kept");
+      }
     }
   }
 
