@@ -45,8 +45,40 @@ owner that reads its successor's epoch fails the confirmation.
 Each placement server reads the bound every 0.9 s and saves the highest. The bound leads the issued timestamps by over
 2 s, so the copy covers them. Groups' closed timestamps were the alternative, but they trail the commits.
 
+## Restores and rollbacks
+
+Both kept the choice between commit and abort only in ZooKeeper. Reading had predicted fences that stay. The tests, which set the
+documents back, found worse:
+
+| Lost | State of the groups | Before the change |
+|---|---|---|
+| A rollback's decision to commit | All committed | `--abort` failed, and the ranges stayed read-only |
+| The same | One prepared | `--abort` dropped the writes of the others. The prepared group kept its hold on the watermark, and later rollbacks timed out. |
+| The same | All finished | `--abort` reported that nothing was written |
+| A rollback's `finishing` phase | Some or all finished | `--abort` was refused |
+| A whole restore | Fenced | `--abort` found nothing, and the ranges served nothing |
+| A restore's decision to commit | One committed | `--abort` erased the others and succeeded |
+| A restore's decision to abort | One erased | A resume succeeded without that data |
+
+For a rollback, the lowest group now decides: a prepare and an abort both reach it first. That costs the commit one round trip, and makes the
+abort serial, so an unavailable group now also delays the abort in the higher ones. The alternative, an abort of prepared groups,
+needs a new Raft step, and those groups would hold the checkpoint until an operator acts.
+
+A group remembered that a restore had ended, but not how. It now also keeps the last 64 committed IDs, and `--abort` asks all groups
+first. If one has committed, the others follow. Erasing is otherwise safe, except under a task that continues the backup, whose base has the
+data. So `--abort` refuses under a live task, and records the restore's end, which fails a task that a node recovers later.
+
+I first made a group reject an abort after a finish. The stored log fixture has exactly that entry and expects success, so the response
+now carries the outcome.
+
+On local clusters, through the CLI: a rollback whose single metadata server went back to a copy from before the decision was finished by the next
+run, with the checksum of the restored time. A restore that was killed while loading, followed by the loss of all three metadata disks and `metadata rebuild`,
+was aborted, and then repeated with the source's checksum.
+
 ## What remains
 
+- `restore --abort` reads the groups and then acts. A restore command that outlives the loss of its decision could commit between the two,
+  so the runbook stops it first.
 - If the group table loses a newly created group, placement can reuse its ID, and that group could confirm a deletion.
 - A leader's clock jump in the last second before a loss is in no standby's copy of the bound.
 - `metadata rebuild` needs a process for every member, if only with an empty disk. It does not recover restore

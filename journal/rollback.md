@@ -96,5 +96,5 @@ timestamp are safe in the backup, because a compaction's replay state ends befor
 | A continued backup's earlier times were refused as another cluster's. | Accepted along the chain of parents |
 | The preview gave its count of crossing transactions as an upper bound. Transactions that share a timestamp count as one. | It says "about". |
 
-Not fixed: if the metadata goes back to an older version that lacks only the decision to commit, the command neither resumes nor aborts that
-rollback. The groups still commit it, and its ranges stay read-only.
+One finding was [fixed later](lost-metadata.md#restores-and-rollbacks): if the metadata lost only the decision to commit, the groups still
+committed the rollback, and its ranges would stay read-only.

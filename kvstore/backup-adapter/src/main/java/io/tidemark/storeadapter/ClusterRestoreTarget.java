@@ -15,6 +15,9 @@ import io.tidemark.api.proto.EndRestoreRequest;
 import io.tidemark.api.proto.GroupAdminResponse;
 import io.tidemark.api.proto.GroupRestoreGrpc;
 import io.tidemark.api.proto.IngestFileRequest;
+import io.tidemark.api.proto.ListRestoresRequest;
+import io.tidemark.api.proto.ListRestoresResponse;
+import io.tidemark.api.proto.RestoreInfo;
 import io.tidemark.api.restore.RestoreTarget;
 import io.tidemark.client.KeyValue;
 import io.tidemark.client.TidemarkClient;
@@ -134,6 +137,27 @@ public final class ClusterRestoreTarget implements RestoreTarget {
   @Override
   public void abortRestore(String restoreId, GroupId group) {
     endRestore(restoreId, group, EndRestoreRequest.newBuilder());
+  }
+
+  @Override
+  public StoredRestores listRestores(GroupId group) {
+    var request = ListRestoresRequest.newBuilder().setGroup(group.value()).build();
+    ListRestoresResponse response =
+        caller
+            .callLeader(
+                group,
+                createDeadline(),
+                GroupRestoreGrpc::newBlockingStub,
+                stub -> stub.listRestores(request),
+                ListRestoresResponse::getRedirect)
+            .response();
+    return new StoredRestores(
+        response.getRestoresList().stream()
+            .collect(
+                toImmutableMap(
+                    RestoreInfo::getRestoreId,
+                    restore -> KeyRanges.fromMessages(restore.getRangesList()))),
+        response.getCommittedRestoreIdsList());
   }
 
   @Override

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.tidemark.api.GroupId;
+import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
@@ -186,12 +187,36 @@ final class ClusterRollbackTarget implements RollbackTarget {
         .runStep(plan.groups(), RollbackStep.newBuilder().setFinish(client.fetchTimestamp()));
   }
 
-  /** Tells every group, so that none accepts a late fence. */
+  /**
+   * Tells every group, so that none accepts a late fence. In ascending order, the first group of
+   * any plan answers before another one drops its writes.
+   */
   @Override
-  public void abortRollback(String rollbackId) {
-    client
-        .getRollbackAdmin(rollbackId)
-        .runStep(listGroups(), RollbackStep.newBuilder().setAbort(true));
+  public boolean tryAbortRollback(String rollbackId) {
+    var abort = RollbackStep.newBuilder().setAbort(true);
+    return listGroups().stream()
+        .sorted()
+        .allMatch(
+            group ->
+                offerStep(rollbackId, group, abort)
+                    .filter(progress -> !progress.getFinished())
+                    .isPresent());
+  }
+
+  @Override
+  public boolean hasEndedInAnyGroup(String rollbackId, CommitPlan plan) {
+    return plan.groups().stream()
+        .anyMatch(group -> offerStep(rollbackId, group, RollbackStep.newBuilder()).isEmpty());
+  }
+
+  /** Runs {@code step}. Returns empty if the rollback's state in {@code group} forbids it. */
+  private Optional<RollbackProgress> offerStep(
+      String rollbackId, GroupId group, RollbackStep.Builder step) {
+    try {
+      return Optional.of(client.getRollbackAdmin(rollbackId).runStep(group, step));
+    } catch (InvalidInputException _) {
+      return Optional.empty();
+    }
   }
 
   @Override

@@ -10,8 +10,11 @@ import io.tidemark.api.proto.GroupRestoreGrpc;
 import io.tidemark.api.proto.IngestFileRequest;
 import io.tidemark.api.proto.LeaseDiskSpaceRequest;
 import io.tidemark.api.proto.LeaseDiskSpaceResponse;
+import io.tidemark.api.proto.ListRestoresRequest;
+import io.tidemark.api.proto.ListRestoresResponse;
 import io.tidemark.node.admin.GroupRollbackService;
 import io.tidemark.node.batch.ProposalPriority;
+import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
 import io.tidemark.node.ingest.DiskSpaceLeases;
 import io.tidemark.node.peer.Redirects;
@@ -66,6 +69,19 @@ public final class GroupRestoreService extends GroupRestoreGrpc.GroupRestoreImpl
       end.setEndTs(request.getEndTs());
     }
     respond(observer, request.getGroup(), Command.newBuilder().setEndRestore(end));
+  }
+
+  @Override
+  public void listRestores(
+      ListRestoresRequest request, StreamObserver<ListRestoresResponse> observer) {
+    Redirects.respondOrRedirect(
+        observer,
+        () -> {
+          HostedGroup group = groups.getLedGroup(new GroupId(request.getGroup()));
+          group.awaitReadBarrier();
+          return group.getStore().listRestores();
+        },
+        redirect -> ListRestoresResponse.newBuilder().setRedirect(redirect).build());
   }
 
   @Override

@@ -51,11 +51,11 @@ final class GroupState {
   final OutgoingMoves outgoingMoves;
   final IncomingMoves incomingMoves;
   final RegionEditor regionEditor;
+  final RestoreFences fences;
   final RestoreIngester restoreIngester;
   final RollbackWriter rollbackWriter;
   final GarbageCollector garbageCollector;
   final SplitKeyFinder splitKeyFinder;
-  private final RestoreFences fences;
   private final VersionStore versions;
   private final OutcomeStore outcomes;
 

@@ -19,6 +19,7 @@ import io.tidemark.api.feed.WatermarkWithLocks;
 import io.tidemark.api.proto.ForgetTransactionRequest;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
+import io.tidemark.api.proto.ListRestoresResponse;
 import io.tidemark.api.proto.LockInfo;
 import io.tidemark.protocol.DamagedFileException;
 import io.tidemark.store.changelog.StagedChunks;
@@ -236,6 +237,10 @@ public final class GroupStateMachine implements AutoCloseable {
   /** See {@link OutcomeStore#listStoredPins}. */
   public List<ForgetTransactionRequest> listStoredPins(long maxCommitTs, int limit) {
     return readInBulk(_ -> snapshot -> OutcomeStore.listStoredPins(snapshot, maxCommitTs, limit));
+  }
+
+  public ListRestoresResponse listRestores() {
+    return readState(state -> state.fences.listRestores());
   }
 
   /** Returns the unfinished rollbacks of key ranges. The leader must drive the prepared ones. */

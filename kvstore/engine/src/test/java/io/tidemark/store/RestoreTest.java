@@ -11,6 +11,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.proto.RestoreInfo;
 import io.tidemark.store.proto.BeginRestore;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.EndRestore;
@@ -83,8 +84,28 @@ class RestoreTest extends GroupTestBase {
 
     TestGroup replica = copyReplica(group);
     replica.assertRejection(createIngest("id"), CONFLICT);
-    replica.assertRejection(createBegin("id", RESTORED), CONFLICT);
+    replica.assertRejection(createBegin("id", RESTORED), Rejection.Reason.INVALID_ARGUMENT);
     assertThat(replica.readValue("b", 100)).isNull();
+  }
+
+  @Test
+  void snapshotKeepsTheFirstOutcomeOfEachRestore() throws IOException {
+    group.applyCommands(
+        createEnd(EndRestore.newBuilder().setRestoreId("committed").setEndTs(50)),
+        createEnd(EndRestore.newBuilder().setRestoreId("committed")),
+        createEnd(EndRestore.newBuilder().setRestoreId("aborted")),
+        createEnd(EndRestore.newBuilder().setRestoreId("aborted").setEndTs(50)),
+        createBegin("unfinished", RESTORED));
+
+    var restores = copyReplica(group).machine().listRestores();
+
+    assertThat(restores.getCommittedRestoreIdsList()).containsExactly("committed");
+    assertThat(restores.getRestoresList())
+        .containsExactly(
+            RestoreInfo.newBuilder()
+                .setRestoreId("unfinished")
+                .addRanges(RESTORED.toMessage())
+                .build());
   }
 
   @Test

@@ -4,23 +4,32 @@ import static io.tidemark.node.InProcessCluster.GROUPS;
 import static io.tidemark.node.InProcessCluster.createValues;
 import static io.tidemark.node.InProcessCluster.waitUpToTimeout;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
+import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.StateChecksum;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.proto.RollbackPlan;
 import io.tidemark.api.proto.RollbackStep;
 import io.tidemark.api.restore.RollbackTarget;
+import io.tidemark.api.restore.RollbackTarget.CommitPlan;
 import io.tidemark.client.CommitResult;
 import io.tidemark.client.KeyValue;
+import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.node.InProcessCluster;
+import io.tidemark.restore.rollback.PendingRollback;
+import io.tidemark.restore.rollback.PendingRollback.Phase;
 import io.tidemark.restore.rollback.RollbackDriver;
 import io.tidemark.restore.rollback.RollbackScope;
+import io.tidemark.restore.rollback.RollbackSummary;
 import io.tidemark.restore.sort.SortResources;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,9 +40,15 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Each test's tenant has a range in every group. No rollback here is in the metadata. */
+/** Each test's tenant has a range in every group. Its rollback has the tenant's name as its ID. */
 class ClusterRollbackTargetTest {
+  record Rollbacks(List<PendingRollback> rollbacks) {}
+
+  private static final CommitPlan PLAN = new CommitPlan(GROUPS, Duration.ofMillis(100));
+
   @RegisterExtension
   static final InProcessCluster cluster =
       new InProcessCluster(Map.of("store.load_balancing", "false"));
@@ -86,6 +101,65 @@ class ClusterRollbackTargetTest {
   }
 
   @Test
+  void abortFinishesARollbackWhoseCommitDecisionIsLost() {
+    String tenant = "lost-decision";
+    Map<Key, ByteString> expected = stageValues(tenant);
+    var _ = target.commitRollback(tenant, PLAN);
+    storeMetadata(tenant, Phase.STAGING);
+
+    assertAbortFinishes(tenant, expected);
+  }
+
+  @Test
+  void abortDropsNoWritesOfAPartlyPreparedRollback() {
+    String tenant = "partly-prepared";
+    Map<Key, ByteString> expected = stageValues(tenant);
+    storeMetadata(tenant, Phase.STAGING);
+    var plan = RollbackPlan.newBuilder().setLeadMillis(100);
+    GROUPS.forEach(group -> plan.addGroups(group.value()));
+
+    var _ =
+        cluster
+            .getClient()
+            .getRollbackAdmin(tenant)
+            .runStep(GROUPS.getFirst(), RollbackStep.newBuilder().setPrepare(plan));
+
+    assertAbortFinishes(tenant, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"STAGING, 1", "STAGING, 3", "COMMITTING, 1", "COMMITTING, 3"})
+  void abortEndsARollbackThatGroupsHaveFinished(Phase phase, int finishedGroupCount) {
+    String tenant = "finished-" + phase + finishedGroupCount;
+    Map<Key, ByteString> expected = stageValues(tenant);
+    var _ = target.commitRollback(tenant, PLAN);
+    target.finishRollback(
+        tenant, new CommitPlan(GROUPS.subList(0, finishedGroupCount), Duration.ZERO));
+    storeMetadata(tenant, phase);
+
+    assertAbortFinishes(tenant, expected);
+  }
+
+  @Test
+  void commitPreparesNoGroupOnceAnAbortHasBegun() {
+    String tenant = "lost-abort";
+    var _ = stageValues(tenant);
+    var _ =
+        cluster
+            .getClient()
+            .getRollbackAdmin(tenant)
+            .runStep(GROUPS.getFirst(), RollbackStep.newBuilder().setAbort(true));
+    storeMetadata(tenant, Phase.COMMITTING);
+
+    assertThatThrownBy(() -> target.commitRollback(tenant, PLAN))
+        .hasMessageContaining("is not in progress");
+
+    assertThat(abortRollbacks(tenant)).isEqualTo(1);
+    assertThat(scanTenant(tenant)).isEmpty();
+    assertThat(writeTenant(tenant, 1)).isInstanceOf(CommitResult.Committed.class);
+  }
+
+  @Test
   void fenceEndsEachOpenTransactionAsAWhole() {
     String tenant = "busy";
     var committedValue = new AtomicInteger();
@@ -110,7 +184,7 @@ class ClusterRollbackTargetTest {
     assertThat(fencedState.values())
         .hasSize(GROUPS.size())
         .containsOnly(ByteString.copyFromUtf8(committedValue.toString()));
-    target.abortRollback(tenant);
+    assertThat(target.tryAbortRollback(tenant)).isTrue();
   }
 
   private Map<Key, ByteString> stageValues(String tenant) {
@@ -122,11 +196,44 @@ class ClusterRollbackTargetTest {
     return values;
   }
 
+  private static void assertAbortFinishes(String tenant, Map<Key, ByteString> expected) {
+    assertThat(abortRollbacks(tenant)).isZero();
+    assertThat(scanTenant(tenant)).isEqualTo(expected);
+    assertThat(writeTenant(tenant, 1)).isInstanceOf(CommitResult.Committed.class);
+    assertThat(openRollbacks().readValue().rollbacks()).isEmpty();
+  }
+
+  /** Writes the version of the metadata in which the rollback had {@code phase}. */
+  private static void storeMetadata(String tenant, Phase phase) {
+    var staged =
+        new PendingRollback.Staged(new RollbackSummary(0, 0, 0, StateChecksum.EMPTY), 1, PLAN);
+    var rollback =
+        new PendingRollback(
+            tenant,
+            createScope(tenant),
+            IncarnationId.generate(),
+            /* restoredTs= */ 1,
+            createRanges(tenant),
+            phase,
+            phase == Phase.STAGING ? null : staged,
+            /* commitTs= */ 0);
+    openRollbacks().updateValue(_ -> new Rollbacks(List.of(rollback)));
+  }
+
+  private static Document<Rollbacks> openRollbacks() {
+    return cluster
+        .getMetadata()
+        .openDocument("rollbacks", Rollbacks.class, new Rollbacks(List.of()));
+  }
+
+  private static RollbackScope createScope(String tenant) {
+    return RollbackScope.of(new TaskName("main"), createRanges(tenant), Key.MINIMUM);
+  }
+
   private static int abortRollbacks(String tenant) {
     try (var driver =
         new RollbackDriver(cluster.getConfig(), SortResources.forProcess(), (_, _) -> {})) {
-      return driver.abortRollbacks(
-          RollbackScope.of(new TaskName("main"), createRanges(tenant), Key.MINIMUM));
+      return driver.abortRollbacks(createScope(tenant));
     }
   }
 

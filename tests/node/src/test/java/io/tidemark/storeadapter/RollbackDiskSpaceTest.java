@@ -1,5 +1,6 @@
 package io.tidemark.storeadapter;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
@@ -28,7 +29,7 @@ class RollbackDiskSpaceTest {
           .isNotInstanceOf(UnavailableException.class)
           .hasMessageContainingAll("on node node-", "not enough disk space");
 
-      target.abortRollback("id");
+      assertThat(target.tryAbortRollback("id")).isTrue();
     }
     cluster.putValues(Map.of(key, ByteString.EMPTY));
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
@@ -16,6 +17,12 @@ import io.tidemark.cli.command.ExitCode;
 import io.tidemark.client.CommitResult;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.Transaction;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.task.RegistryState;
+import io.tidemark.metadata.task.RestoreReservation;
+import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.BackupLocation;
 import io.tidemark.restore.driver.RestoreDriver;
@@ -25,6 +32,10 @@ import io.tidemark.restore.driver.RestoreRequest;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.restore.sort.SortResources;
+import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.rpc.ChannelPool;
+import io.tidemark.runtime.text.Json;
+import io.tidemark.storeadapter.ClusterRestoreTarget;
 import io.tidemark.systemtests.fixture.CliResult;
 import io.tidemark.systemtests.fixture.ClusterExtension;
 import io.tidemark.testkit.restore.LedgerBackupGenerator;
@@ -33,16 +44,21 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** The end of a restore. Each test restores its own range of its own backup. */
 class RestoreCommitIT {
   private static final TaskName TASK = new TaskName("ledger");
+  private static final JsonNode NO_STATES = Json.MAPPER.readTree("{\"restores\": {}}");
 
   @RegisterExtension static final ClusterExtension fixture = new ClusterExtension();
 
@@ -51,6 +67,7 @@ class RestoreCommitIT {
   private BackupLocation location;
   private TidemarkClient client;
   private RestoreDriver driver;
+  private MetadataClient metadata;
 
   /** Simulates a crash of the command: the driver does no cleanup for it. */
   private static final class SimulatedCrash extends RuntimeException {}
@@ -66,12 +83,14 @@ class RestoreCommitIT {
             new LedgerBackupGenerator(2, 10, load, 1).generateBackup(storage, TASK).layout(),
             null);
     client = TidemarkClient.connect(fixture.getCluster().loadConfig());
+    metadata = MetadataClient.connect(fixture.getCluster().loadConfig());
     driver = new RestoreDriver(fixture.getCluster().loadConfig());
   }
 
   @AfterEach
   void closeClients() {
     driver.close();
+    metadata.close();
     client.close();
     storage.close();
   }
@@ -97,22 +116,139 @@ class RestoreCommitIT {
   void finishesCommitAfterTheStorageIsGone() throws IOException {
     KeyRanges ranges = KeyRanges.of(KeyRange.ofUtf8("a/4", "a/8"));
     StateChecksum expected = computeExpectedChecksum(ranges);
-    RestoreListener crashWhileCommitting =
+    crashBeforeCommit(ranges, () -> {});
+    Files.move(directory.resolve("bucket"), directory.resolve("moved"));
+    runCommand("a/4..a/8", "--abort")
+        .assertFailure(ExitCode.FAILURE, "--incarnation " + location.layout().incarnation());
+
+    JsonNode output = runCommand("a/4..a/8", "--to=latest").readJson();
+
+    assertThat(output.get("checksum").stringValue()).isEqualTo(expected.toString());
+    assertThat(client.openSnapshot().computeChecksum(ranges)).isEqualTo(expected);
+  }
+
+  @Test
+  void abortErasesARestoreThatTheMetadataHasLost() {
+    KeyRanges ranges = KeyRanges.of(KeyRange.ofUtf8("a/8", "a/9"));
+    crashBeforeCommit(ranges, () -> {});
+    deleteRestoreMetadata();
+    assertThat(abortRestores("b..c")).isZero();
+
+    assertThat(abortRestores("a/8..a/9")).isEqualTo(1);
+
+    assertThat(client.openSnapshot().computeChecksum(ranges)).isEqualTo(StateChecksum.EMPTY);
+    runRestore(ranges, RestoreListener.NONE);
+    assertThat(client.openSnapshot().computeChecksum(ranges))
+        .isEqualTo(computeExpectedChecksum(ranges));
+  }
+
+  @Test
+  void abortErasesNothingUnderATaskThatMayContinueTheLostRestore() {
+    KeyRanges ranges = KeyRanges.of(KeyRange.ofUtf8("a/9", "a/a"));
+    crashBeforeCommit(ranges, () -> {});
+    deleteRestoreMetadata();
+    String storageOption = "--storage=" + fixture.getCluster().getStorageUrl();
+    fixture
+        .getCli()
+        .run("task", "start", "child", "--range=a/9..a/a", storageOption)
+        .assertSuccess();
+
+    runCommand("a/9..a/a", "--abort").assertFailure(ExitCode.FAILURE, "task 'child'");
+
+    fixture.getCli().run("task", "remove", "child").assertSuccess();
+    assertThat(abortRestores("a/9..a/a")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a/a, a/d, true", "a/d, a/f, false"})
+  void abortFinishesARestoreThatOneGroupServes(
+      String startKey, String endKey, boolean isReservationLost) {
+    KeyRanges ranges = KeyRanges.of(KeyRange.ofUtf8(startKey, endKey));
+    var loadingStates = new AtomicReference<JsonNode>();
+    crashBeforeCommit(ranges, () -> loadingStates.set(openStates().readValue()));
+    endRestoreInGroup(startKey, /* isCommit= */ true);
+    openStates().updateValue(_ -> loadingStates.get());
+    if (isReservationLost) {
+      deleteRestoreMetadata();
+    }
+
+    int abortedCount = abortRestores(startKey + ".." + endKey);
+
+    assertThat(client.openSnapshot().computeChecksum(ranges))
+        .isEqualTo(computeExpectedChecksum(ranges));
+    assertThat(abortedCount).isZero();
+    assertThat(TaskRegistry.of(metadata).readState().restores())
+        .noneMatch(RestoreReservation::isActive);
+  }
+
+  @Test
+  void resumeCommitsNoRestoreThatAGroupHasErased() {
+    KeyRanges ranges = KeyRanges.of(KeyRange.ofUtf8("a/f", "a/g"));
+    crashBeforeCommit(ranges, () -> {});
+    openStates()
+        .updateValue(
+            states -> Json.MAPPER.readTree(states.toString().replace("committing", "loading")));
+    endRestoreInGroup("a/f", /* isCommit= */ false);
+
+    assertThatThrownBy(() -> runRestore(ranges, RestoreListener.NONE))
+        .hasMessageContaining("has ended");
+
+    assertThat(abortRestores("a/f..a/g")).isEqualTo(1);
+    assertThat(client.openSnapshot().computeChecksum(ranges)).isEqualTo(StateChecksum.EMPTY);
+  }
+
+  /** Runs {@code beforeDecision} at each progress report that precedes the decision to commit. */
+  private void crashBeforeCommit(KeyRanges ranges, Runnable beforeDecision) {
+    RestoreListener listener =
         (stage, _) -> {
           if (stage == Stage.COMMITTING) {
             throw new SimulatedCrash();
           }
+          beforeDecision.run();
         };
-    assertThatThrownBy(() -> runRestore(ranges, crashWhileCommitting))
-        .isInstanceOf(SimulatedCrash.class);
-    Files.move(directory.resolve("bucket"), directory.resolve("moved"));
-    runCommand("--abort")
-        .assertFailure(ExitCode.FAILURE, "--incarnation " + location.layout().incarnation());
+    assertThatThrownBy(() -> runRestore(ranges, listener)).isInstanceOf(SimulatedCrash.class);
+  }
 
-    JsonNode output = runCommand("--to=latest").readJson();
+  /** Ends the last restore in the group that holds {@code key}. */
+  private void endRestoreInGroup(String key, boolean isCommit) {
+    GroupId group = client.getAdmin().findRegion(Key.ofUtf8(key)).group();
+    ClusterConfig config = fixture.getCluster().loadConfig();
+    String restoreId = TaskRegistry.of(metadata).readState().restores().getLast().id();
+    try (var channels = new ChannelPool(config);
+        var target =
+            new ClusterRestoreTarget(TidemarkClient.connect(config), config, metadata, channels)) {
+      if (isCommit) {
+        target.commitRestore(restoreId, group, target.fetchTimestamp());
+      } else {
+        target.abortRestore(restoreId, group);
+      }
+    }
+  }
 
-    assertThat(output.get("checksum").stringValue()).isEqualTo(expected.toString());
-    assertThat(client.openSnapshot().computeChecksum(ranges)).isEqualTo(expected);
+  private void deleteRestoreMetadata() {
+    ClusterConfig config = fixture.getCluster().loadConfig();
+    try (var session =
+        new ZooKeeperSession(
+            config.metadataAddresses(), config.tls(), MetadataClient.DEFAULT_SESSION_TIMEOUT)) {
+      new Document<>(session, "/registry", RegistryState.class, RegistryState.EMPTY)
+          .updateValue(
+              state ->
+                  new RegistryState(
+                      state.version() + 1,
+                      state.retentionTs(),
+                      state.gcTs(),
+                      state.tasks(),
+                      List.of()));
+    }
+    openStates().updateValue(_ -> NO_STATES);
+  }
+
+  private Document<JsonNode> openStates() {
+    return metadata.openDocument("restores", JsonNode.class, NO_STATES);
+  }
+
+  private int abortRestores(String range) {
+    return runCommand(range, "--abort").readJson().get("aborted_count").asInt();
   }
 
   private void runRestore(KeyRanges ranges, RestoreListener listener) {
@@ -120,14 +256,14 @@ class RestoreCommitIT {
         storage, new RestoreRequest(location, new RecoveryTarget.Latest(), ranges), listener);
   }
 
-  private CliResult runCommand(String option) {
+  private CliResult runCommand(String range, String option) {
     return fixture
         .getCli()
         .run(
             "restore",
             option,
             "--json",
-            "--range=a/4..a/8",
+            "--range=" + range,
             "--storage=" + location.storageUrl(),
             "--task=" + TASK,
             "--cluster=" + fixture.getCluster().getConfigFile());

@@ -40,8 +40,9 @@ final class RestoreAttempt {
       Backup backup, BackupLocation location, RestoreListener listener) {
     state.checkNotAborting();
     KeyRanges ranges = restore.ranges().subtract(state.loadedRanges());
+    // Even if all ranges are loaded: this fails if the metadata has lost that a group erased them.
+    cluster.reserveRanges(restore);
     if (!ranges.isEmpty()) {
-      cluster.reserveRanges(restore);
       try (var pipeline = new RestorePipeline(cluster, location, listener)) {
         RestorePipeline.SortedInput input =
             pipeline.sortRecords(new RecoveryPoint(backup, restore.restoredTs(), ranges));

@@ -108,13 +108,18 @@ public final class RestoreDriver implements AutoCloseable {
             target,
             request.ranges(),
             // Damage at an earlier point may have aborted the resumed restore.
-            point -> loadPoint(point, request, resumed.filter(this::isUnfinished), listener));
+            point ->
+                loadPoint(
+                    point,
+                    request,
+                    resumed.filter(restore -> isUnfinished(restore.reservation().id())),
+                    listener));
     return commitRestore(loaded, listener);
   }
 
-  private boolean isUnfinished(UnfinishedRestore restore) {
+  private boolean isUnfinished(String restoreId) {
     return registry.listUnfinishedRestores().stream()
-        .anyMatch(other -> other.reservation().id().equals(restore.reservation().id()));
+        .anyMatch(restore -> restore.reservation().id().equals(restoreId));
   }
 
   private UnfinishedRestore loadPoint(
@@ -218,7 +223,8 @@ public final class RestoreDriver implements AutoCloseable {
 
   /**
    * Erases the unfinished restores of {@code task} that overlap {@code ranges}, and returns their
-   * number. It succeeds without the backup's storage.
+   * number. If the metadata has none, it erases those that the metadata has lost, of any task. It
+   * succeeds without the backup's storage.
    */
   @CanIgnoreReturnValue
   public int abortRestores(TaskName task, Optional<IncarnationId> incarnation, KeyRanges ranges) {
@@ -229,8 +235,24 @@ public final class RestoreDriver implements AutoCloseable {
             .filter(restore -> restore.ranges().overlaps(ranges))
             .filter(restore -> incarnation.map(restore.source()::equals).orElse(true))
             .toList();
-    restores.forEach(this::abortRestore);
-    return restores.size();
+    return restores.isEmpty()
+        ? abortLostRestores(ranges)
+        : (int) restores.stream().filter(this::abortRestore).count();
+  }
+
+  private int abortLostRestores(KeyRanges ranges) {
+    // The groups are read first, because a restore is registered for as long as it holds ranges.
+    return (int)
+        cluster.listHeldRanges().entrySet().stream()
+            .filter(held -> held.getValue().overlaps(ranges) && !isUnfinished(held.getKey()))
+            .filter(held -> abortLostRestore(held.getKey(), held.getValue()))
+            .count();
+  }
+
+  private boolean abortLostRestore(String restoreId, KeyRanges ranges) {
+    return cluster.abortOrCommitRestore(
+        restoreId,
+        () -> registry.addLostRestore(restoreId, ranges, cluster.target().fetchTimestamp()));
   }
 
   @Override
@@ -275,7 +297,9 @@ public final class RestoreDriver implements AutoCloseable {
     }
   }
 
-  private void abortRestore(RestoreReservation restore) {
+  /** Returns false if a group had committed the restore, which is then finished instead. */
+  @CanIgnoreReturnValue
+  private boolean abortRestore(RestoreReservation restore) {
     var aborted =
         new UnfinishedRestore(
             restore, registry.updateState(restore.id(), RestoreState::beginAbort));
@@ -284,9 +308,10 @@ public final class RestoreDriver implements AutoCloseable {
           "the restore has loaded all data and may already serve it; replace --abort by %s to finish it, which needs no backup storage"
               .formatted(aborted.formatResumeOptions()));
     }
-    cluster.abortRestore(restore.id());
+    boolean isErased = cluster.abortOrCommitRestore(restore.id(), () -> {});
     aborted.findContinuation().ifPresent(RestoreDriver::closeChild);
     registry.finishRestore(restore.id(), cluster.target().fetchTimestamp());
+    return isErased;
   }
 
   /**

@@ -1,10 +1,13 @@
 package io.tidemark.restore.driver;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.RestoreReservation;
+import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.metadata.zookeeper.Document;
@@ -78,6 +81,25 @@ final class RestoreRegistry {
       deleteState(restore.id());
       throw e;
     }
+  }
+
+  /**
+   * Records the end of a restore that the metadata has lost, before its data is erased. The task
+   * that continues its backup would still have that data, so no task may be live in {@code ranges},
+   * and one that a node recovers later fails.
+   */
+  void addLostRestore(String restoreId, KeyRanges ranges, long endTs) {
+    for (TaskRecord task : tasks.readState().listLiveTasks()) {
+      if (task.spec().ranges().overlaps(ranges)) {
+        throw new InvalidInputException(
+            "task '%s' backs up ranges %s of an unfinished restore, and would miss that they are erased; remove the task first"
+                .formatted(task.getName(), task.spec().ranges().intersect(ranges)));
+      }
+    }
+    // The source and the time are unknown, and nothing reads those of an ended restore.
+    tasks.reserveRestore(
+        new RestoreReservation(
+            restoreId, ranges, IncarnationId.generate(), /* restoredTs= */ 0, endTs));
   }
 
   RestoreState readState(String restoreId) {

@@ -30,9 +30,14 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The steps of a restore that involve all groups or nodes of the target. Each is idempotent. */
 record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool channels) {
+  private static final Logger logger = LoggerFactory.getLogger(TargetCluster.class);
+
   private static final int CONCURRENT_CALLS = 64;
   private static final Duration MAX_CLOCK_WAIT = Duration.ofSeconds(30);
 
@@ -129,13 +134,43 @@ record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool 
         "the target's clock is behind the restored time",
         () -> target.fetchTimestamp() > restore.restoredTs());
     beforeServing.accept(target.fetchTimestamp());
-    // A transaction that saw the empty ranges began before they were fenced, and so before endTs.
-    long endTs = target.fetchTimestamp();
-    forEachGroup(group -> target.commitRestore(restore.id(), group, endTs));
+    commitGroups(restore.id());
   }
 
-  void abortRestore(String restoreId) {
+  private void commitGroups(String restoreId) {
+    // A transaction that saw the empty ranges began before they were fenced, and so before endTs.
+    long endTs = target.fetchTimestamp();
+    forEachGroup(group -> target.commitRestore(restoreId, group, endTs));
+  }
+
+  /**
+   * Erases the restore and returns true, unless a group has committed it. The metadata has then
+   * lost the decision to commit, so this commits the other groups too, and returns false.
+   */
+  boolean abortOrCommitRestore(String restoreId, Runnable beforeErasing) {
+    if (listStoredRestores().stream()
+        .anyMatch(stored -> stored.committedIds().contains(restoreId))) {
+      commitGroups(restoreId);
+      logger.warn("Restore {} had begun to serve its data, so it was finished instead", restoreId);
+      return false;
+    }
+    beforeErasing.run();
     forEachGroup(group -> target.abortRestore(restoreId, group));
+    return true;
+  }
+
+  /** Returns the ranges that the groups hold for unfinished restores, by restore ID. */
+  Map<String, KeyRanges> listHeldRanges() {
+    return listStoredRestores().stream()
+        .flatMap(stored -> stored.rangesByUnfinishedId().entrySet().stream())
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, KeyRanges::union));
+  }
+
+  /** Returns nothing during an upgrade, because nodes of release 0.4.0 lack the call. */
+  private List<RestoreTarget.StoredRestores> listStoredRestores() {
+    return metadata.getClusterVersion().activateLatestVersion().isEmpty()
+        ? ConcurrentCalls.mapAll(listGroups(), CONCURRENT_CALLS, target::listRestores)
+        : List.of();
   }
 
   /** Repeats a step that returned false. Routes and clocks catch up within the timeout. */

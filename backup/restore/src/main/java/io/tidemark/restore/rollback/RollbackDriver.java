@@ -132,6 +132,11 @@ public final class RollbackDriver implements AutoCloseable {
           resumed
               .filter(PendingRollback::isDecided)
               .orElseGet(() -> backup.readTarget(pinnedTarget, point -> stagePoint(scope, point)));
+      if (resumed.isPresent() && hasUnrecordedEnd(decided)) {
+        throw new TidemarkException(
+            "groups have ended rollback %s, and the metadata has lost that; run with --abort to end it in the others"
+                .formatted(decided.id()));
+      }
       listener.onEvent(Event.COMMITTING, decided);
       return RETRY_POLICY.callWithRetries(() -> commitRollback(decided.id()));
     } catch (UnavailableException e) {
@@ -155,8 +160,9 @@ public final class RollbackDriver implements AutoCloseable {
             .filter(rollback -> rollback.scope().addedPrefixHex().equals(scope.addedPrefixHex()))
             .filter(rollback -> rollback.scope().ranges().overlaps(scope.ranges()))
             .toList();
-    rollbacks.forEach(rollback -> abortRollback(rollback.id()));
-    return rollbacks.isEmpty() ? endUnregisteredRollbacks(scope) : rollbacks.size();
+    return rollbacks.isEmpty()
+        ? endUnregisteredRollbacks(scope)
+        : (int) rollbacks.stream().filter(rollback -> abortRollback(rollback.id())).count();
   }
 
   /**
@@ -164,25 +170,38 @@ public final class RollbackDriver implements AutoCloseable {
    * their fences. Returns how many it aborted.
    */
   private int endUnregisteredRollbacks(RollbackScope scope) {
-    int abortedCount = 0;
+    KeyRanges ranges = scope.mapRanges(scope.ranges());
     // The store is read first, because a rollback is registered for as long as it has a fence.
-    for (var stored : target.listRollbacks(scope.mapRanges(scope.ranges()))) {
-      if (registry.containsRollback(stored.id())) {
-        continue;
-      }
-      if (stored.plan().isEmpty()) {
-        target.abortRollback(stored.id());
-        abortedCount++;
-      } else {
-        long commitTs = target.commitRollback(stored.id(), stored.plan().get());
-        target.finishRollback(stored.id(), stored.plan().get());
+    return (int)
+        target.listRollbacks(ranges).stream()
+            .filter(stored -> !registry.containsRollback(stored.id()))
+            .filter(stored -> abortOrFinishRollback(stored.id()))
+            .count();
+  }
+
+  /**
+   * Aborts a rollback in the store and returns true, unless it has begun to commit there. The
+   * metadata has then lost that, so this finishes it, and returns false.
+   */
+  private boolean abortOrFinishRollback(String id) {
+    metadata.getClusterVersion().requireVersion(ProtocolVersion.V2, "a rollback");
+    if (target.tryAbortRollback(id)) {
+      return true;
+    }
+    for (var stored : target.listRollbacks(KeyRanges.ALL)) {
+      if (stored.id().equals(id)) {
+        RollbackTarget.CommitPlan plan = stored.plan().orElseThrow();
+        long commitTs = target.commitRollback(id, plan);
+        target.finishRollback(id, plan);
         logger.warn(
             "Rollback {} had begun to commit, so it was finished instead. To undo it, roll back to {}",
-            stored.id(),
+            id,
             commitTs - 1);
+        return false;
       }
     }
-    return abortedCount;
+    logger.warn("Rollback {} had already finished. 'tidemark backup audit' shows its undo_ts", id);
+    return false;
   }
 
   @Override
@@ -219,16 +238,19 @@ public final class RollbackDriver implements AutoCloseable {
   }
 
   private void abortFailedRollback(String id, Exception cause) {
+    boolean isAborted;
     try {
-      if (registry.containsRollback(id)) {
-        abortRollback(id);
-      } else {
-        // A concurrent command has ended it. This one may have fenced a range that moved since.
-        target.abortRollback(id);
-      }
+      // If a concurrent command has ended it, this one may have fenced a range that moved since.
+      isAborted = registry.containsRollback(id) ? abortRollback(id) : abortOrFinishRollback(id);
     } catch (TidemarkException abortFailure) {
       logger.warn("The ranges stay read-only until the command is resumed or run with --abort");
       cause.addSuppressed(abortFailure);
+      return;
+    }
+    if (!isAborted) {
+      throw new TidemarkException(
+          "an earlier command has committed rollback %s; its ranges are writable".formatted(id),
+          cause);
     }
   }
 
@@ -350,10 +372,23 @@ public final class RollbackDriver implements AutoCloseable {
     return rollback;
   }
 
-  private void abortRollback(String id) {
-    PendingRollback rollback = registry.updateRollback(id, PendingRollback::beginAbort);
-    target.abortRollback(id);
-    listener.onEvent(Event.ABORTED, rollback);
+  /** Returns false if the rollback had begun to commit, and was finished instead. */
+  private boolean abortRollback(String id) {
+    PendingRollback rollback = registry.getRollback(id);
+    if (!hasUnrecordedEnd(rollback)) {
+      rollback = registry.updateRollback(id, PendingRollback::beginAbort);
+    }
+    boolean isAborted = abortOrFinishRollback(id);
+    if (isAborted) {
+      listener.onEvent(Event.ABORTED, rollback);
+    }
     registry.removeRollback(id);
+    return isAborted;
+  }
+
+  /** Returns whether the commit cannot be resumed, because the groups are ahead of the metadata. */
+  private boolean hasUnrecordedEnd(PendingRollback rollback) {
+    return rollback.phase() == PendingRollback.Phase.COMMITTING
+        && target.hasEndedInAnyGroup(rollback.id(), rollback.requireStaged().plan());
   }
 }

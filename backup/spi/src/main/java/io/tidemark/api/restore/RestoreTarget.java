@@ -19,6 +19,14 @@ import java.util.Optional;
  * UnavailableException} after a bounded time without success.
  */
 public interface RestoreTarget extends AutoCloseable {
+  /**
+   * The restores that one group knows, independently of the cluster's metadata.
+   *
+   * @param rangesByUnfinishedId the ranges that each unfinished restore has reserved or fenced
+   * @param committedIds the most recent restores that the group has committed
+   */
+  record StoredRestores(Map<String, KeyRanges> rangesByUnfinishedId, List<String> committedIds) {}
+
   /** Returns a timestamp that is greater than every one that the cluster has issued. */
   long fetchTimestamp();
 
@@ -59,6 +67,9 @@ public interface RestoreTarget extends AutoCloseable {
 
   /** Erases what the restore has ingested in {@code group}, and makes its ranges serve again. */
   void abortRestore(String restoreId, GroupId group);
+
+  /** Reflects every call for {@code group} that has returned. */
+  StoredRestores listRestores(GroupId group);
 
   @Override
   void close();

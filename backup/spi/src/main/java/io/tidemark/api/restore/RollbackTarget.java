@@ -58,8 +58,15 @@ public interface RollbackTarget extends AutoCloseable {
   /** Lifts the fence of a committed rollback, for the transactions that begin from now on. */
   void finishRollback(String rollbackId, CommitPlan plan);
 
-  /** Drops the staged writes and lifts the fence. */
-  void abortRollback(String rollbackId);
+  /**
+   * Drops the staged writes and lifts the fence.
+   *
+   * @return false, with no write dropped, if the rollback has begun to commit or has finished
+   */
+  boolean tryAbortRollback(String rollbackId);
+
+  /** Returns whether a group of {@code plan} has finished or aborted the rollback. */
+  boolean hasEndedInAnyGroup(String rollbackId, CommitPlan plan);
 
   /** Returns the rollbacks that have a fence in {@code ranges}. */
   List<StoredRollback> listRollbacks(KeyRanges ranges);

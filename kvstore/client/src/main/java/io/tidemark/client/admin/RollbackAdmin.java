@@ -62,7 +62,9 @@ public record RollbackAdmin(
   @CanIgnoreReturnValue
   public long commitRollback(RollbackPlan plan) {
     List<GroupId> groups = plan.getGroupsList().stream().map(GroupId::new).toList();
-    runStep(groups, RollbackStep.newBuilder().setPrepare(plan));
+    // An abort also reaches the first group before the others, so that group decides between them.
+    runStep(groups.subList(0, 1), RollbackStep.newBuilder().setPrepare(plan));
+    runStep(groups.subList(1, groups.size()), RollbackStep.newBuilder().setPrepare(plan));
     long proposedTs =
         Timestamps.plus(timestamps.getAsLong(), Duration.ofMillis(plan.getLeadMillis()));
     long commitTs =

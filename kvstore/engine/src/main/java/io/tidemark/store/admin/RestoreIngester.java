@@ -51,7 +51,7 @@ public final class RestoreIngester {
     String restoreId = command.getRestoreId();
     if (fences.hasEnded(restoreId)) {
       throw new CommandRejectedException(
-          Rejection.Reason.CONFLICT, "restore %s has ended", restoreId);
+          Rejection.Reason.INVALID_ARGUMENT, "restore %s has ended", restoreId);
     }
     KeyRanges ranges =
         KeyRanges.fromMessages(command.getRangesList())
@@ -86,7 +86,7 @@ public final class RestoreIngester {
       fence.ifPresent(ranges -> versions.eraseRanges(ranges.ranges()));
       erasedRanges = erasedRanges.union(fence.orElse(KeyRanges.of()));
     }
-    fences.removeFence(command.getRestoreId());
+    fences.removeFence(command.getRestoreId(), command.hasEndTs());
   }
 
   public KeyRanges getErasedRanges() {

@@ -80,8 +80,8 @@ public final class RollbackWriter {
     String id = step.getRollbackId();
     if (step.hasFinish() || step.hasAbort()) {
       rollbacks.findRollback(id).ifPresent(rollback -> endRollback(rollback, step));
-      fences.removeFence(id);
-      return RollbackProgress.getDefaultInstance();
+      fences.removeFence(id, step.hasFinish());
+      return RollbackProgress.newBuilder().setFinished(fences.hasCommitted(id)).build();
     }
     RollbackState.Builder rollback = getRollback(step).toBuilder();
     var progress = RollbackProgress.newBuilder();

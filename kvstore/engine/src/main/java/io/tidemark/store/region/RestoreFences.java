@@ -3,6 +3,7 @@ package io.tidemark.store.region;
 import com.google.common.collect.EvictingQueue;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.proto.ListRestoresResponse;
 import io.tidemark.store.proto.GroupSnapshot;
 import io.tidemark.store.proto.RestoreFenceState;
 import io.tidemark.store.proto.RestoredRanges;
@@ -28,6 +29,7 @@ public final class RestoreFences {
 
   private final Map<String, Fence> fencesByRestoreId = new TreeMap<>();
   private final Queue<String> endedRestoreIds = EvictingQueue.create(MAX_ENDED_RESTORES);
+  private final Queue<String> committedRestoreIds = EvictingQueue.create(MAX_ENDED_RESTORES);
   private final NavigableMap<Long, KeyRanges> rangesByMinReadTs = new TreeMap<>();
   private final RollbackFences rollbacks;
 
@@ -40,6 +42,7 @@ public final class RestoreFences {
           KeyRanges.fromMessages(fence.getReservedRangesList()));
     }
     endedRestoreIds.addAll(snapshot.getEndedRestoreIdsList());
+    committedRestoreIds.addAll(snapshot.getCommittedRestoreIdsList());
     importRestoredRanges(snapshot.getRestoredRangesList());
   }
 
@@ -55,16 +58,35 @@ public final class RestoreFences {
     return endedRestoreIds.contains(restoreId);
   }
 
+  public boolean hasCommitted(String restoreId) {
+    return committedRestoreIds.contains(restoreId);
+  }
+
+  /** Returns the unfinished restores, and the last restores and rollbacks that committed. */
+  public ListRestoresResponse listRestores() {
+    var response = ListRestoresResponse.newBuilder().addAllCommittedRestoreIds(committedRestoreIds);
+    fencesByRestoreId.forEach(
+        (restoreId, fence) ->
+            response
+                .addRestoresBuilder()
+                .setRestoreId(restoreId)
+                .addAllRanges(fence.fenced().union(fence.reserved()).toMessages()));
+    return response.build();
+  }
+
   public void addFence(String restoreId, KeyRanges fenced, KeyRanges reserved) {
     fencesByRestoreId.merge(restoreId, new Fence(fenced, reserved), Fence::uniteWith);
   }
 
   /** Ends a restore or a rollback. */
-  public void removeFence(String restoreId) {
+  public void removeFence(String restoreId, boolean isCommit) {
     rollbacks.removeRollback(restoreId);
     fencesByRestoreId.remove(restoreId);
     if (!hasEnded(restoreId)) {
       endedRestoreIds.add(restoreId);
+      if (isCommit) {
+        committedRestoreIds.add(restoreId);
+      }
     }
   }
 
@@ -140,6 +162,7 @@ public final class RestoreFences {
                 .addAllReservedRanges(fence.reserved().toMessages()));
     snapshot.addAllRollbacks(rollbacks.listRollbacks());
     snapshot.addAllEndedRestoreIds(endedRestoreIds);
+    snapshot.addAllCommittedRestoreIds(committedRestoreIds);
     snapshot.addAllRestoredRanges(exportRestoredRanges(KeyRange.ALL));
   }
 }
