@@ -32,7 +32,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -149,8 +148,7 @@ class RegionMoveTest {
     Key regionKey = createRegion("e0/");
     var caller =
         new PeerLeaderCaller(
-            StoreMetadata.of(cluster.getMetadata()).getGroupTable(),
-            cluster::getChannel);
+            StoreMetadata.of(cluster.getMetadata()).getGroupTable(), cluster::getChannel);
     var mover =
         new RegionMover(
             new MoveTargetClient(caller, InProcessCluster.TIMEOUT),
