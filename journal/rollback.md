@@ -98,3 +98,15 @@ timestamp are safe in the backup, because a compaction's replay state ends befor
 
 One finding was [fixed later](lost-metadata.md#restores-and-rollbacks): if the metadata lost only the decision to commit, the groups still
 committed the rollback, and its ranges would stay read-only.
+
+## Old and new at 1 GB
+
+Three alternating runs of `bench rollback --bytes 1000000000 --rate 6000` on an idle 32-core VM. The newer commit stages several groups at once, and allows more time to apply.
+The two changes were not measured separately.
+
+| Commit | Command, s | Other ranges' commit p99, s | Maximum lag, s |
+|---|---|---|---|
+| 843b836b | 104, 94, 93 | 3.08, 2.98, 0.93 | 19.0, 19.9, 18.4 |
+| a2d62fc2 | 88, 85, 86 | 0.86, 1.36, 0.24 | 1.3, 1.9, 0.7 |
+
+The earlier single run of 843b836b had a commit p99 of 0.30 s, which understated the effect on other ranges by a factor of 3 to 10.
