@@ -1,5 +1,6 @@
 package io.tidemark.compactor;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -40,7 +41,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class CompactorServer implements ElectionListener {
   private static final Logger logger = LoggerFactory.getLogger(CompactorServer.class);
-  private static final int POLLS_PER_COMPACTION_INTERVAL = 20;
+
+  /** Each step's poll sends at least four requests for each task, even if nothing is due. */
+  private static final int POLLS_PER_COMPACTION_INTERVAL = 4;
+
+  private static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(30);
 
   private final TaskRegistry registry;
   private final DocumentDirectory<TaskSpec> maintainedTasks;
@@ -57,7 +62,10 @@ public final class CompactorServer implements ElectionListener {
     schedule =
         new MaintenanceSchedule(
             new BackupMaintainer(config, resources), config, InstantSource.system());
-    pollInterval = config.compactionInterval().dividedBy(POLLS_PER_COMPACTION_INTERVAL);
+    pollInterval =
+        Comparators.min(
+            config.compactionInterval().dividedBy(POLLS_PER_COMPACTION_INTERVAL),
+            MAX_POLL_INTERVAL);
   }
 
   /**

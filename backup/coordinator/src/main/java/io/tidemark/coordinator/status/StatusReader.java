@@ -6,10 +6,7 @@ import io.tidemark.api.proto.KeySpaceSummary;
 import io.tidemark.api.proto.TaskProgress;
 import io.tidemark.api.proto.TaskStatus;
 import io.tidemark.archive.checkpoint.Checkpoint;
-import io.tidemark.archive.window.DamageReports;
-import io.tidemark.archive.window.StoredVerification;
 import io.tidemark.coordinator.context.StorageCache;
-import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coordinator.status.StatusSample.TaskSample;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.RegistryState;
@@ -34,6 +31,9 @@ import java.util.function.Function;
  * time whichever of them is down, and runs in any coordinator or in a client. Thread-safe.
  */
 public final class StatusReader {
+  /** Compactors change their records far less often than every coordinator samples the status. */
+  private static final Duration MAX_SAMPLED_MAINTENANCE_AGE = Duration.ofSeconds(10);
+
   /** The start of the restorable window, and the lag of each part of the key space. */
   record Details(Optional<Long> earliestTs, List<KeySpaceSummary.Slice> slices) {}
 
@@ -51,6 +51,8 @@ public final class StatusReader {
   private final StorageCache storages;
   private final OwnerClient ownerClient;
   private final Duration timeout;
+  private final MaintenanceStatusCache currentMaintenance;
+  private final MaintenanceStatusCache sampledMaintenance;
 
   /** Creates a reader that waits for each source for at most {@code timeout}. */
   public StatusReader(
@@ -60,11 +62,14 @@ public final class StatusReader {
     // The call ends first, so that its error, which names the owner, is the one reported.
     this.ownerClient = new OwnerClient(metadata, channels, timeout.multipliedBy(3).dividedBy(4));
     this.timeout = timeout;
+    this.currentMaintenance = new MaintenanceStatusCache(storages, Duration.ZERO);
+    this.sampledMaintenance = new MaintenanceStatusCache(storages, MAX_SAMPLED_MAINTENANCE_AGE);
   }
 
   public TaskStatus readStatus(TaskName name) throws InterruptedException {
     RegistryView view = readRegistry().requireKnownTasks();
-    return readSample(List.of(TaskLookup.resolveName(view.state(), name)), view.failure())
+    return readSample(
+            List.of(TaskLookup.resolveName(view.state(), name)), view.failure(), currentMaintenance)
         .listStatuses()
         .getFirst();
   }
@@ -72,7 +77,7 @@ public final class StatusReader {
   /** Returns the status of every task, in registration order. */
   public List<TaskStatus> listStatuses() throws InterruptedException {
     RegistryView view = readRegistry().requireKnownTasks();
-    return readSample(view.state().tasks(), view.failure()).listStatuses();
+    return readSample(view.state().tasks(), view.failure(), currentMaintenance).listStatuses();
   }
 
   /**
@@ -132,10 +137,13 @@ public final class StatusReader {
   /** Samples every task, in registration order. No failure of a source makes it throw. */
   StatusSample readSample() throws InterruptedException {
     RegistryView view = readRegistry();
-    return readSample(view.state().tasks(), view.failure());
+    return readSample(view.state().tasks(), view.failure(), sampledMaintenance);
   }
 
-  private StatusSample readSample(List<TaskRecord> tasks, Optional<Throwable> metadataFailure)
+  private StatusSample readSample(
+      List<TaskRecord> tasks,
+      Optional<Throwable> metadataFailure,
+      MaintenanceStatusCache maintenance)
       throws InterruptedException {
     record PendingReads(
         TaskRecord task,
@@ -156,8 +164,8 @@ public final class StatusReader {
                         metadataFailure
                             .<Future<TaskProgress>>map(CompletableFuture::failedFuture)
                             .orElseGet(() -> startRead(() -> ownerClient.getTaskProgress(task))),
-                        startRead(() -> readDamage(task)),
-                        startRead(() -> readVerifiedTs(task))))
+                        startRead(() -> maintenance.readDamage(task)),
+                        startRead(() -> maintenance.readVerifiedTs(task))))
             .toList();
     List<TaskSample> samples = new ArrayList<>();
     for (PendingReads read : reads) {
@@ -181,16 +189,6 @@ public final class StatusReader {
       samples.add(new TaskSample(read.task(), status.build(), checkpoint.findFailure()));
     }
     return new StatusSample(now, metadataFailure, samples);
-  }
-
-  private Optional<String> readDamage(TaskRecord task) {
-    TaskStorage storage = storages.getStorage(task.spec());
-    return new DamageReports(storage.store(), storage.getLayout()).describeDamage();
-  }
-
-  private Optional<Long> readVerifiedTs(TaskRecord task) {
-    TaskStorage storage = storages.getStorage(task.spec());
-    return new StoredVerification(storage.store(), storage.getLayout()).readVerifiedTs();
   }
 
   private static <T> Future<T> startRead(Callable<T> read) {
