@@ -179,6 +179,21 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
     return getLogDirectory() + SEAL_MINUTE_FORMAT.format(sealTime);
   }
 
+  /** Returns the seal time in {@code name}, if that is the name of a segment. */
+  public Optional<Instant> findSealTime(String name) {
+    int startIndex = getLogDirectory().length();
+    int endIndex = name.indexOf('-', startIndex);
+    if (!name.startsWith(getLogDirectory()) || endIndex < 0) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(
+          SEAL_TIME_FORMAT.parse(name.substring(startIndex, endIndex), Instant::from));
+    } catch (DateTimeParseException _) {
+      return Optional.empty();
+    }
+  }
+
   /** Returns the minute of a segment's name or of a log position. */
   public Optional<Instant> findSealMinute(String name) {
     if (!name.startsWith(getLogDirectory())) {

@@ -141,7 +141,7 @@ public final class BackupMaintainer {
 
   /** Adds one compacted log, normally of one compaction interval. */
   Backup compactNextSpan(Backup backup) {
-    return compactor.compactNextSpan(backup, backup.getCheckpointTs());
+    return compactor.compactNextSpan(backup);
   }
 
   static Backup raiseEarliestTs(Backup backup, long earliestTs) {

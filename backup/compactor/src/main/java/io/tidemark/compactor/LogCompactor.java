@@ -12,6 +12,7 @@ import io.tidemark.restore.catalog.Usage;
 import io.tidemark.restore.window.BackupWrites;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,12 +24,12 @@ final class LogCompactor {
   private static final int MAX_INLINE_STATE_BYTES = 16 << 10;
 
   private final FileOperations operations;
-  private final Duration logSpan;
+  private final SpanPolicy spans;
 
   /** {@code logSpan} is the time that one compacted log normally covers. */
   LogCompactor(FileOperations operations, Duration logSpan) {
     this.operations = operations;
-    this.logSpan = logSpan;
+    this.spans = new SpanPolicy(logSpan);
   }
 
   /**
@@ -38,26 +39,27 @@ final class LogCompactor {
 
     Backup current = backup;
     while (current.getCompactedTs() < untilTs) {
-      current = compactNextSpan(current, untilTs);
+      current = compactNextSpan(current, latest -> spans.chooseUntilTs(latest, untilTs));
     }
     return current;
   }
 
-  /**
-   * Adds one log that ends at or before {@code limitTs}, unless a concurrent run adds one first.
-   */
-  Backup compactNextSpan(Backup backup, long limitTs) {
+  /** Adds one log that ends at or before the checkpoint, unless a concurrent run adds one first. */
+  Backup compactNextSpan(Backup backup) {
+    return compactNextSpan(backup, spans::chooseCatchUpTs);
+  }
+
+  private Backup compactNextSpan(Backup backup, ToLongFunction<Backup> chooseUntilTs) {
     // A concurrent run may delete this run's inputs or outputs.
     return backup.readWithCurrentWindow(
         current ->
             current.getCompactedTs() > backup.getCompactedTs()
                 ? current
-                : addLog(current, limitTs));
+                : addLog(current, chooseUntilTs.applyAsLong(current)));
   }
 
-  private Backup addLog(Backup backup, long limitTs) {
+  private Backup addLog(Backup backup, long untilTs) {
     long afterTs = backup.getCompactedTs();
-    long untilTs = chooseUntilTs(backup, limitTs);
     String directory = backup.layout().generateCompactedLogDirectory(afterTs, untilTs);
     var entry =
         CompactedLogEntry.newBuilder()
@@ -113,18 +115,5 @@ final class LogCompactor {
               BackupWrites.createWriter(backup)
                   .sealFile(FileFooter.newBuilder().setReplayState(state.toByteString()))));
     }
-  }
-
-  /**
-   * The next log covers one span, or all that the proof of the previous one had to read. So the
-   * segments of an outage, which each hold records of many spans, are read twice and not once for
-   * each span.
-   */
-  private long chooseUntilTs(Backup backup, long limitTs) {
-    List<CompactedLogEntry> logs = backup.window().getCompactedLogsList();
-    long spanEndTs = Timestamps.plus(backup.getCompactedTs(), logSpan);
-    return spanEndTs >= limitTs || logs.isEmpty()
-        ? Math.min(spanEndTs, limitTs)
-        : Math.clamp(backup.readReplayState(logs.getLast()).getScannedTs(), spanEndTs, limitTs);
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.compactor;
 
+import static io.tidemark.compactor.SpanPolicy.measureSpan;
+
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.restore.catalog.Backup;
@@ -39,10 +41,6 @@ record RetentionLimit(Duration retention, Duration compactionInterval) {
   }
 
   private boolean isUnusuallyLong(long span, long previousSpan) {
-    return span / 2 > Math.max(previousSpan, Timestamps.fromMillis(compactionInterval.toMillis()));
-  }
-
-  private static long measureSpan(CompactedLogEntry log) {
-    return log.getUntilTs() - log.getAfterTs();
+    return span > new SpanPolicy(compactionInterval).computeMaxRegularSpan(previousSpan);
   }
 }

@@ -8,6 +8,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.proto.CompactedLogEntry;
@@ -20,6 +21,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The cost of compaction is proportional to the log, however late its segments are. */
 class CatchUpTest extends MaintenanceFixture {
@@ -87,6 +90,48 @@ class CatchUpTest extends MaintenanceFixture {
 
     assertThat(segmentReads).isNotEmpty().doesNotContain(compactedSegments.getFirst());
     source.assertWindowIsExact();
+  }
+
+  @Test
+  void catchesUpIfEachStepTakesThreeIntervals() {
+    MaintenanceSchedule schedule = createSchedule(Duration.ZERO);
+    for (int step = 0; step < 10; step++) {
+      source.runWorkload(3 * (int) INTERVAL.toSeconds(), 1);
+      var _ = schedule.runLogStep(source.openBackup());
+    }
+
+    Backup backup = source.openBackup();
+    assertThat(backup.getCompactedTs())
+        .isGreaterThan(Timestamps.minus(backup.getCheckpointTs(), INTERVAL.multipliedBy(2)));
+    schedule.maintainer().collectGarbage(backup);
+    source.assertWindowIsExact();
+  }
+
+  /** Each second has two segments. The last case exceeds the byte limit within one interval. */
+  @ParameterizedTest
+  @CsvSource({"10, 1500, 495", "500000, 100, 28", "4000000, 20, 5"})
+  void segmentCountAndBytesLimitTheSpan(int valueBytes, int backlogSeconds, int expectedSeconds) {
+    var random = new Random(1);
+    for (int second = 0; second < backlogSeconds; second++) {
+      byte[] value = new byte[valueBytes];
+      random.nextBytes(value);
+      source.highGroup.commitWrite("n", ByteString.copyFrom(value));
+      source.flushGroups(source.lowGroup, source.highGroup);
+    }
+    source.publishCheckpoint(source.lowGroup, source.highGroup);
+    MaintenanceSchedule schedule = createSchedule(Duration.ZERO);
+
+    Backup backup = source.openBackup();
+    while (schedule.isCompactionDue(backup)) {
+      backup = schedule.runLogStep(backup);
+    }
+
+    assertThat(
+            backup.window().getCompactedLogsList().stream()
+                .mapToLong(log -> Timestamps.toMillis(log.getUntilTs() - log.getAfterTs()))
+                .max()
+                .orElseThrow())
+        .isBetween((expectedSeconds - 1) * 1000L, expectedSeconds * 1000L);
   }
 
   /** One node flushes every second, and the other only at the end. */

@@ -79,6 +79,23 @@ class RetentionTest extends MaintenanceFixture {
   }
 
   @Test
+  void longLogsOfABacklogCountTowardTheRetention() {
+    runIntervals(1, Duration.ZERO);
+    source.runWorkload(30, 1);
+
+    assertThat(runIntervals(1, Duration.ZERO).getEarliestTs()).isEqualTo(getTimestamp(5));
+  }
+
+  @Test
+  void jumpOfEveryClockDuringABacklogGivesUpNoTimeEarly() {
+    runIntervals(1, Duration.ZERO);
+    source.runWorkload(3, 1);
+    source.advanceTime(INTERVAL.multipliedBy(4));
+
+    assertThat(runIntervals(1, Duration.ZERO).getEarliestTs()).isEqualTo(START_TS);
+  }
+
+  @Test
   void fastClusterClocksGiveUpNoTimeEarly() {
     Instant start = source.getNow();
     store.clock = () -> start.plus(Duration.between(start, source.getNow()).dividedBy(2));

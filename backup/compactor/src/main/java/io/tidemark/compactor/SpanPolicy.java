@@ -1,0 +1,96 @@
+package io.tidemark.compactor;
+
+import io.tidemark.api.Timestamps;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.proto.CompactedLogEntry;
+import io.tidemark.archive.storage.ObjectSummary;
+import io.tidemark.restore.catalog.Backup;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * Decides where the next compacted log ends.
+ *
+ * @param interval the time that one compacted log normally covers
+ */
+record SpanPolicy(Duration interval) {
+  /** Small enough that {@link SnapshotPolicy}, which rounds up to whole logs, keeps its bounds. */
+  private static final long MAX_CATCH_UP_BYTES = 16 << 20;
+
+  /** One page of a listing. Reading so many segments outweighs the fixed cost of a log. */
+  private static final int MAX_CATCH_UP_SEGMENTS = 1000;
+
+  /**
+   * The next log covers one interval, or all that the proof of the previous one had to read. So the
+   * segments of an outage, which each hold records of many intervals, are read twice and not once
+   * for each interval.
+   */
+  long chooseUntilTs(Backup backup, long limitTs) {
+    List<CompactedLogEntry> logs = backup.window().getCompactedLogsList();
+    long spanEndTs = Timestamps.plus(backup.getCompactedTs(), interval);
+    return spanEndTs >= limitTs || logs.isEmpty()
+        ? Math.min(spanEndTs, limitTs)
+        : Math.clamp(backup.readReplayState(logs.getLast()).getScannedTs(), spanEndTs, limitTs);
+  }
+
+  /**
+   * As {@link #chooseUntilTs} up to the checkpoint, but combines the small intervals of a backlog.
+   * Otherwise the backlog would grow whenever the fixed cost of a log exceeds the interval.
+   */
+  long chooseCatchUpTs(Backup backup) {
+    List<CompactedLogEntry> logs = backup.window().getCompactedLogsList();
+    long minTs = chooseUntilTs(backup, backup.getCheckpointTs());
+    if (logs.isEmpty()) {
+      return minTs;
+    }
+    long maxTs =
+        Math.min(
+            backup.getCompactedTs() + computeMaxRegularSpan(measureSpan(logs.getLast())),
+            Timestamps.minus(backup.getCheckpointTs(), interval));
+    if (maxTs <= minTs) {
+      return minTs;
+    }
+    // The last interval is left to a log of its own. Directly after a long log, a jump of the
+    // clocks
+    // could have a regular span, and retention would count it.
+    long listedTs = findLastSealTs(backup, Timestamps.plus(maxTs, interval));
+    return Math.clamp(Timestamps.minus(listedTs, interval), minTs, maxTs);
+  }
+
+  /** A log with a longer span holds an outage or a jump of the clocks. */
+  long computeMaxRegularSpan(long previousSpan) {
+    return 2 * Math.max(previousSpan, Timestamps.fromMillis(interval.toMillis()));
+  }
+
+  static long measureSpan(CompactedLogEntry log) {
+    return log.getUntilTs() - log.getAfterTs();
+  }
+
+  /**
+   * Lists the uncompacted segments until {@code limitTs}, the byte or segment limit, or a gap of
+   * more than one interval. Returns the seal time that it has reached.
+   */
+  private long findLastSealTs(Backup backup, long limitTs) {
+    BackupLayout layout = backup.layout();
+    long lastTs = backup.getCompactedTs();
+    Iterator<ObjectSummary> objects =
+        backup
+            .store()
+            .listObjects(
+                layout.getLogDirectory(), layout.getLogPosition(Timestamps.toInstant(lastTs)))
+            .limit(MAX_CATCH_UP_SEGMENTS)
+            .iterator();
+    long totalBytes = 0;
+    while (lastTs < limitTs && objects.hasNext()) {
+      ObjectSummary object = objects.next();
+      long sealTs = layout.findSealTime(object.name()).map(Timestamps::fromInstant).orElse(lastTs);
+      totalBytes += object.sizeBytes();
+      if (totalBytes > MAX_CATCH_UP_BYTES || sealTs > Timestamps.plus(lastTs, interval)) {
+        break;
+      }
+      lastTs = sealTs;
+    }
+    return lastTs;
+  }
+}
