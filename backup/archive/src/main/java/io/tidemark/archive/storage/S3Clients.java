@@ -47,16 +47,7 @@ public final class S3Clients {
 
   /** Returns a client for {@code settings}, or for the process's AWS configuration if null. */
   public static S3Client createClient(@Nullable S3Settings settings) {
-    S3ClientBuilder builder = createBuilder();
-    if (settings != null) {
-      builder
-          .endpointOverride(settings.endpoint())
-          .region(Region.of(settings.region()))
-          .credentialsProvider(
-              StaticCredentialsProvider.create(
-                  AwsBasicCredentials.create(settings.accessKeyId(), settings.secretAccessKey())));
-    }
-    return buildClient(builder);
+    return buildClient(settings == null ? createBuilder() : createBuilder(settings));
   }
 
   /**
@@ -77,6 +68,15 @@ public final class S3Clients {
         .map(URI::create)
         .ifPresent(builder::endpointOverride);
     return buildClient(builder);
+  }
+
+  static S3ClientBuilder createBuilder(S3Settings settings) {
+    return createBuilder()
+        .endpointOverride(settings.endpoint())
+        .region(Region.of(settings.region()))
+        .credentialsProvider(
+            StaticCredentialsProvider.create(
+                AwsBasicCredentials.create(settings.accessKeyId(), settings.secretAccessKey())));
   }
 
   private static S3ClientBuilder createBuilder() {

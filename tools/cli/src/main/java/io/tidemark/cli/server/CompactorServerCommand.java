@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
 final class CompactorServerCommand extends RoleCommand {
   @Override
   protected AutoCloseable startRole(ServerContext context) {
+    StoragePreloader.startPreloading();
     return CompactorServer.start(context);
   }
 }

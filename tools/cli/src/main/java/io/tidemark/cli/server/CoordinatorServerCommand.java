@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
 final class CoordinatorServerCommand extends RoleCommand {
   @Override
   protected AutoCloseable startRole(ServerContext context) {
+    StoragePreloader.startPreloading();
     Coordinator coordinator = Coordinator.start(context, ObjectStores::open);
     return () -> {
       // Stopping the server first makes callers retry elsewhere, instead of meeting closed clients.

@@ -37,6 +37,7 @@ final class NodeServerCommand extends RoleCommand {
 
   @Override
   protected AutoCloseable startRole(ServerContext context) throws IOException {
+    StoragePreloader.startPreloading();
     Closer parts = Closer.create();
     MetadataClient metadata =
         MetadataClient.connectServer(context.getConfig(), MetadataClient.DEFAULT_SESSION_TIMEOUT);
