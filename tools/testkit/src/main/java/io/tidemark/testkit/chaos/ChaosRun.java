@@ -54,6 +54,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** One fault run: starts a cluster, records it under load and faults, and checks the recording. */
 public final class ChaosRun {
@@ -149,6 +150,7 @@ public final class ChaosRun {
       if (options.encrypted()) {
         Keysets.createKeyset(recording.getKeysetFile());
       }
+      warmUpTransactions(client);
       var tasks =
           new TaskCommandWorkload(
               admin, cluster.getStorageUrl(), recording.findKeysetFile(), recorder);
@@ -167,6 +169,11 @@ public final class ChaosRun {
                 tasks.cycleTask(new Random(options.seed()), () -> !ledgerResult.isDone());
                 return null;
               });
+      Instant endTime = Instant.now().plus(options.duration());
+      // The first round has no faults: it waits for the first checkpoint. Before that, commands
+      // that
+      // read the backup fail at once, and their workloads would only start one JVM after another.
+      boolean hasStarted = runRound(faultCluster, List.of(), monitor, ledger);
       var commands = new BackupCommands(cluster, MAIN_TASK, recording);
       var tenant =
           new RollbackWorkload(
@@ -183,7 +190,9 @@ public final class ChaosRun {
               () ->
                   new CopyWorkload(commands, recording)
                       .runCopies(new Random(options.seed()), () -> !ledgerResult.isDone()));
-      runRounds(faultCluster, monitor, ledger);
+      if (hasStarted) {
+        runFaultRounds(faultCluster, monitor, ledger, endTime);
+      }
       ledger.requestStop();
       churn.requestStop();
       churnResult.get();
@@ -202,12 +211,25 @@ public final class ChaosRun {
     }
   }
 
-  private void runRounds(FaultCluster faultCluster, RecoveryMonitor monitor, LedgerWorkload ledger)
+  /**
+   * Loads the classes of a transaction in this process and on the nodes, without changing any
+   * value. The first one takes seconds, in which an open-loop workload would build up a backlog.
+   */
+  private static void warmUpTransactions(TidemarkClient client) {
+    List<Key> keys = Stream.of("a/0", "a/8", "a/f", "z").map(Key::ofUtf8).toList();
+    var _ =
+        client.runTransaction(
+            transaction -> {
+              var _ = transaction.getAll(keys);
+              keys.forEach(transaction::delete);
+            });
+  }
+
+  private void runFaultRounds(
+      FaultCluster faultCluster, RecoveryMonitor monitor, LedgerWorkload ledger, Instant endTime)
       throws InterruptedException, ExecutionException {
     LocalCluster cluster = faultCluster.cluster();
-    // The first round has no faults: it waits for the first checkpoint.
-    Instant endTime = Instant.now().plus(options.duration());
-    boolean hasRecovered = runRound(faultCluster, List.of(), monitor, ledger);
+    boolean hasRecovered = true;
     var leaders = new Leaders(cluster);
     for (RoundScript script : options.scripts()) {
       hasRecovered =

@@ -9,8 +9,11 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -29,7 +32,14 @@ public final class NetworkProxy implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final int MAX_PACKET_BYTES = 1400;
 
-  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  /**
+   * Virtual threads are not preempted. If the proxy shared their few carrier threads with a
+   * workload, that workload would block every link whenever it computes or loads classes.
+   */
+  private final ExecutorService executor =
+      Executors.newThreadPerTaskExecutor(
+          Thread.ofPlatform().name("network-proxy-", 1).daemon().factory());
+
   private final List<Partition> partitions = new CopyOnWriteArrayList<>();
   private final IntFunction<String> processByPort;
 
@@ -80,7 +90,7 @@ public final class NetworkProxy implements AutoCloseable {
 
   private int openListener(String source, Connector connector) {
     try {
-      var listener = new ServerSocket(0, 1024, InetAddress.getLoopbackAddress());
+      ServerSocket listener = ServerSocketChannel.open().bind(getLoopbackAddress(0), 1024).socket();
       executor.submit(
           () -> {
             try (listener) {
@@ -117,7 +127,11 @@ public final class NetworkProxy implements AutoCloseable {
   }
 
   private static Socket connectLoopback(int port) throws IOException {
-    return new Socket(InetAddress.getLoopbackAddress(), port);
+    return SocketChannel.open(getLoopbackAddress(port)).socket();
+  }
+
+  private static InetSocketAddress getLoopbackAddress(int port) {
+    return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
   }
 
   private long relayConnection(String source, Socket connection, Connector connector)
@@ -153,7 +167,7 @@ public final class NetworkProxy implements AutoCloseable {
     }
   }
 
-  /** Closes every listener and connection: interrupting a virtual thread closes its socket. */
+  /** Closes every listener and connection: interrupting a thread closes its channel. */
   @Override
   public void close() {
     executor.shutdownNow();

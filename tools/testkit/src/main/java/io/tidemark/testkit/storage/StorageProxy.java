@@ -40,7 +40,9 @@ public final class StorageProxy implements AutoCloseable {
     System.setProperty("sun.net.httpserver.nodelay", "true");
   }
 
-  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("storage-proxy-", 1).daemon().factory());
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
   private final List<StorageRule> rules = new CopyOnWriteArrayList<>();
   private final List<Consumer<StorageWrite>> listeners = new CopyOnWriteArrayList<>();
