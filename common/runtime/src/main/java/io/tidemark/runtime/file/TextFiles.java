@@ -18,6 +18,7 @@ import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.apache.commons.io.input.BOMInputStream;
 
@@ -75,7 +76,7 @@ public final class TextFiles {
    */
   public static void writeText(Path file, String text) {
     try {
-      installFile(writeTemporarySibling(file, text), file);
+      installText(file, text, Optional.empty());
     } catch (IOException e) {
       throw new TidemarkException("cannot write %s: %s".formatted(file, e), e);
     }
@@ -89,29 +90,29 @@ public final class TextFiles {
     try {
       Path target = file.toRealPath();
       var attributes = Files.readAttributes(target, PosixFileAttributes.class);
-      Path temporaryFile = writeTemporarySibling(target, text);
-      try {
-        var view = Files.getFileAttributeView(temporaryFile, PosixFileAttributeView.class);
-        view.setOwner(attributes.owner());
-        view.setGroup(attributes.group());
-        view.setPermissions(attributes.permissions());
-        installFile(temporaryFile, target);
-      } finally {
-        Files.deleteIfExists(temporaryFile);
-      }
+      installText(target, text, Optional.of(attributes));
     } catch (IOException e) {
       throw new TidemarkException("cannot replace %s: %s".formatted(file, e), e);
     }
   }
 
-  private static Path writeTemporarySibling(Path file, String text) throws IOException {
+  private static void installText(Path file, String text, Optional<PosixFileAttributes> attributes)
+      throws IOException {
     Path directory = Files.createDirectories(file.toAbsolutePath().getParent());
-    return Files.write(Files.createTempFile(directory, null, null), text.getBytes(UTF_8));
-  }
-
-  private static void installFile(Path temporaryFile, Path file) throws IOException {
-    LocalFiles.syncPath(temporaryFile);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-    LocalFiles.syncPath(file.resolveSibling("."));
+    Path temporaryFile = Files.createTempFile(directory, null, null);
+    try {
+      Files.write(temporaryFile, text.getBytes(UTF_8));
+      if (attributes.isPresent()) {
+        var view = Files.getFileAttributeView(temporaryFile, PosixFileAttributeView.class);
+        view.setOwner(attributes.get().owner());
+        view.setGroup(attributes.get().group());
+        view.setPermissions(attributes.get().permissions());
+      }
+      LocalFiles.syncPath(temporaryFile);
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+    LocalFiles.syncPath(directory);
   }
 }
