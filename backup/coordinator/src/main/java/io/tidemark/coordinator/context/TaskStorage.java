@@ -33,8 +33,12 @@ public record TaskStorage(TaskSpec spec, ObjectStore store) {
    */
   public void checkWriteAccess() {
     var _ = readCheckpoint();
-    new WriteKeySelector(this::store, getLayout(), loadEncryption()).checkKey();
+    createKeySelector().checkKey();
     UploadProbe.uploadProbe(store, getLayout());
+  }
+
+  public WriteKeySelector createKeySelector() {
+    return new WriteKeySelector(this::store, getLayout(), loadEncryption());
   }
 
   /** Creates the key record of an encrypted task if it is absent. */

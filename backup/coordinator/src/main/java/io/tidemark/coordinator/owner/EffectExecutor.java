@@ -106,6 +106,11 @@ final class EffectExecutor implements AutoCloseable {
     }
   }
 
+  boolean isSnapshotBlockedByKeyset() {
+    BaseSnapshotDriver driver = snapshotDriver;
+    return driver != null && driver.hasWrongKeyset();
+  }
+
   Optional<SnapshotProgress> findSnapshotProgress() {
     return Optional.ofNullable(snapshotDriver).flatMap(BaseSnapshotDriver::findProgress);
   }

@@ -150,7 +150,7 @@ final class TaskDriver implements AutoCloseable {
   Stream<String> streamStalledDuties() {
     Stream.Builder<String> duties = Stream.builder();
     synchronized (machine) {
-      if (machine.isStorageStalled(System.nanoTime())) {
+      if (machine.isStorageStalled(System.nanoTime()) || executor.isSnapshotBlockedByKeyset()) {
         duties.add(OwnerDuties.nameWriteDuty(spec));
       }
     }

@@ -12,8 +12,8 @@ import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.RegionSet;
 import io.tidemark.api.proto.SnapshotRangesRequest;
 import io.tidemark.api.proto.SnapshotRangesResponse;
+import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.format.BlockFileWriter;
-import io.tidemark.archive.keys.WriteKeySelector;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coordinator.decision.TaskCoverage;
@@ -53,6 +53,7 @@ public final class BaseSnapshotDriver implements AutoCloseable {
   private final PeriodicTask roundTask;
   private volatile SnapshotProgress progress = SnapshotProgress.NONE;
   private volatile boolean complete;
+  private volatile boolean hasWrongKeyset;
 
   /** Written only by the thread of {@code roundTask}. */
   private volatile @Nullable SnapshotFileSet files;
@@ -85,6 +86,11 @@ public final class BaseSnapshotDriver implements AutoCloseable {
         fileSet == null ? progress : progress.withStoredBytes(fileSet.getStoredBytes()));
   }
 
+  /** Returns whether the snapshot waits for this coordinator to get a permitted keyset. */
+  public boolean hasWrongKeyset() {
+    return hasWrongKeyset;
+  }
+
   @Override
   public void close() {
     roundTask.close();
@@ -109,6 +115,7 @@ public final class BaseSnapshotDriver implements AutoCloseable {
 
   private void advanceSnapshot() throws InterruptedException {
     if (files == null) {
+      checkKeyset();
       if (storage.readCheckpoint().task().parent().isPresent()) {
         finishSnapshot(writeInheritedManifest());
         return;
@@ -136,11 +143,20 @@ public final class BaseSnapshotDriver implements AutoCloseable {
     }
   }
 
+  /** Runs before any scan, because an owner with another keyset could read none of its files. */
+  private void checkKeyset() {
+    try {
+      storage.createKeySelector().checkKey();
+      hasWrongKeyset = false;
+    } catch (KeysetException e) {
+      hasWrongKeyset = true;
+      throw new KeysetException("on %s, %s".formatted(context.name(), e.getMessage()));
+    }
+  }
+
   /** The base of a continued incarnation is in its parent, so its manifest has only the ranges. */
   private String writeInheritedManifest() {
-    BlockFileWriter writer =
-        new WriteKeySelector(storage::store, storage.getLayout(), storage.loadEncryption())
-            .createWriter();
+    BlockFileWriter writer = storage.createKeySelector().createWriter();
     return SnapshotFileSet.storeManifest(
         storage.store(),
         storage.getLayout(),
