@@ -24,6 +24,7 @@ final class AddressCheck {
   private final UUID runId;
   private final int quorumPeerCount;
   private final Map<Integer, UUID> lastRunIdsByServer = new ConcurrentHashMap<>();
+  private final Set<Integer> answeringPeerIds = ConcurrentHashMap.newKeySet();
   private final Set<Integer> confirmingPeerIds = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Boolean> confirmation = new CompletableFuture<>();
   private final CompletableFuture<String> duplicateAddress = new CompletableFuture<>();
@@ -69,7 +70,7 @@ final class AddressCheck {
     confirmAddress();
     if (!isConfirmed()) {
       // The first server of an upgrade has no peer that can confirm its address.
-      return !duplicateAddress.isDone() && (hasRejoined || peers.lacksVoteGate(leaderId));
+      return !duplicateAddress.isDone() && (hasRejoined || lacksVoteGate(leaderId));
     }
     // Only if a peer had reached this run before the call is its last run not an earlier one.
     Set<Integer> peerIds = Set.copyOf(confirmingPeerIds);
@@ -102,7 +103,13 @@ final class AddressCheck {
     return new FoundRun(ensemble.getElectionAddress(serverId), lastRunIdsByServer.get(serverId));
   }
 
+  /** A peer that has answered before has the gate, even if a later connection to it is reset. */
+  private boolean lacksVoteGate(int peerId) {
+    return !answeringPeerIds.contains(peerId) && peers.lacksVoteGate(peerId);
+  }
+
   private void applyAnswer(int peerId, FoundRun found) {
+    answeringPeerIds.add(peerId);
     if (runId.equals(found.runId())) {
       confirmingPeerIds.add(peerId);
       confirmation.complete(true);
