@@ -52,8 +52,7 @@ record SpanPolicy(Duration interval) {
       return minTs;
     }
     // The last interval is left to a log of its own. Directly after a long log, a jump of the
-    // clocks
-    // could have a regular span, and retention would count it.
+    // clocks could have a regular span, and retention would count it.
     long listedTs = findLastSealTs(backup, Timestamps.plus(maxTs, interval));
     return Math.clamp(Timestamps.minus(listedTs, interval), minTs, maxTs);
   }

@@ -171,8 +171,7 @@ public final class ChaosRun {
               });
       Instant endTime = Instant.now().plus(options.duration());
       // The first round has no faults: it waits for the first checkpoint. Before that, commands
-      // that
-      // read the backup fail at once, and their workloads would only start one JVM after another.
+      // that read the backup fail at once, so their workloads would only keep starting JVMs.
       boolean hasStarted = runRound(faultCluster, List.of(), monitor, ledger);
       var commands = new BackupCommands(cluster, MAIN_TASK, recording);
       var tenant =
