@@ -28,6 +28,9 @@
 | The Raft index minus the revision | Kept. It never falls in one history, and a restore lowers it by about the snapshot's revision. It shows nothing after a rollback of the disks. |
 | The Raft term | Not built. A young cluster and a restored one both have term 2. |
 | A checksum of the whole state | Not built. It is exact, but needs previous values in the watch, and a full scan at each failover. |
+| `HashKV` at the last revision | Not built. The hash must be stored before the fork, so each watermark would need one, and one took 0.4 to 0.6 s with 136,000 keys. A compaction 100 revisions earlier changed the hash of the same revision, and one at the revision made the call fail. It would show nothing after any compaction. |
+| The key count at the last revision | Not built. It took 0.09 to 0.17 s for the same keys, again for each watermark, and misses a fork that only changes values. |
+| A hash of the last N revisions | Not built. Each watermark would read N revisions, and N repeated heartbeats would still hide the fork. |
 | A marker key | Not built. The backup would need the right to write. |
 
 One connection reaches one history, so a revision is hashed once for each connection. The reader also compares its own
@@ -44,12 +47,47 @@ For each 1,000 revisions that it sends, etcd reads the whole rest of the backlog
 | The watch stays on its member, and probes it with a serializable read | Caught up in 58 s |
 
 Both ran once, at a load average of 250 to 350 on 32 cores. The first guess, that the size limit alone was the cause, was
-wrong. The log of that run also showed that a canceled watch leaked its buffers. Parallel watches at steps of 1,000
-revisions would share the passes; they were not built, because each holds a response in etcd's memory.
+wrong. The log of that run also showed that a canceled watch leaked its buffers.
 
-They are the next step. With one key in each revision and 1,000 writes/s, the reader went from about revision 40,000 to 166,031 in 120 s,
+With one key in each revision and 1,000 writes/s, the reader went from about revision 40,000 to 166,031 in 120 s,
 while etcd reached 413,037: no gain on the writers. With 500-byte values and 100 keys in a revision, the first version had no trouble
 either: it caught up in 3.5 s against 5.5 s, with the same lag (p99 0.89 against 0.92 s; one run each, on an overloaded machine).
+
+### Parallel watches
+
+etcd's source confirms the cause, in a commit from the development of 3.4 and in one after 3.5; the tag 3.4.16 itself was not read. Every 100 ms, `syncWatchers` takes the lock that
+writes need, decodes every event from the lowest revision that a watch needs, and gives each watch at most 1,000 revisions. 3.6 reused the events between
+scans, and reverted that in March 2026 (etcd pull request 21443). etcd issue 22264 of August 2026 reports the same stall, and its two fixes were open when read.
+
+One scan serves all watches. A reader alone then read 250,000 revisions of one key and 500 bytes, while 64 writers offered 1,000 writes/s to the same member.
+The variants alternated three times on one cluster of three members, on four cores of a machine with a load average of 60 to 140.
+
+| Variant | Time, s | Writes/s meanwhile | Slowest write, s |
+|---|---|---|---|
+| One watch | Only 52,000, 53,000 and 58,000 revisions in 30 | 675, 724, 840 | 0.67, 0.73, 0.65 |
+| 16 watches on one stream, one response each | 9.6, 7.7, 7.3 | 735, 727, 853 | 0.67, 0.68, 0.53 |
+| **64 watches** | 6.0, 5.8, 4.5 | 506, 428, 596 | 0.98, 0.98, 0.78 |
+| 256 watches | 3.8, 3.6, 2.8 | 672, 708, 797 | 1.86, 2.02, 1.42 |
+| 16 watches, four responses each | 7.5, 8.4, 8.6 | 674, 557, 737 | 0.68, 0.84, 0.97 |
+| 64 streams with one watch each | 5.4, 5.7, 4.4 | 475, 541, 477 | 1.03, 0.95, 0.96 |
+
+- **64, not 256.** A scan compares each event with each watch. With 256, one scan reached the watermark's timeout of 2 s.
+- **One stream.** A stream for each watch is simpler, because flow control keeps the order. But etcd limits its queue for each stream. With a reader that
+  had stopped reading, the member stayed at 0.6 GB for 120 s with one stream. With 64 streams it reached 8.4 GB in 113 s and was still growing (one run each).
+- **A reader starts with one watch.** Its response gives the backlog and the size of a response, and so the number of watches. A live watch is never replaced,
+  because its queued events survive a compaction.
+- **Memory.** Responses arrive in random order, and the reader drops the highest ones when its buffer is full. A response above the channel's limit halves the
+  number of watches, and only a single watch uses fragments.
+
+The other variants were prototypes and are not in the repository. `EtcdBenchmark -DrevisionKeys=1` measured the whole backup on the same cores:
+
+| Adapter | Backlog, revisions | Catch-up, s |
+|---|---|---|
+| One watch | 320,684 | Timed out after 120 |
+| Parallel watches | 291,058, 317,818, 320,616 | 13.6, 19.1, 26.4 |
+| The same with `-DbacklogKeys=250000` | 501,171 | 33.6 |
+
+The time is still quadratic. etcd also starts a second scan 100 ms after the first, which is wasted if the stream is still open then.
 
 ## One contract suite
 
