@@ -93,6 +93,7 @@ The other entries follow by topic.
 - [Heartbeats waited behind large entries](heartbeat-stream.md)
 - [Loading a snapshot without sorting it](snapshot-restore.md)
 - [Snapshots of any size, and reads in proportion to the question](bounded-reads.md)
+- [A narrow read of the uncompacted log](uncompacted-reads.md)
 - [40,000 SST files in one group](restored-file-count.md)
 - [A complete proof in bounded memory](proof-memory.md)
 - [Verification, the latest provable time and real buckets](verification.md)

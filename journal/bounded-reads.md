@@ -92,3 +92,4 @@ record, so the filter now walks the sorted block once. The runs alternated on 8 
 Each of these segments is one block that spans nearly all keys, so the read still downloads and decompresses the whole log. Smaller blocks
 would cost every writer compression, and were not tried. At the target, 20 uncompacted minutes are 16 times this log, which would take
 about 3.5 minutes. **A narrow read of the latest time thus misses the goal of one minute; a read up to the compacted time meets it.**
+A [later entry](uncompacted-reads.md) measures it.
