@@ -2,10 +2,12 @@ package io.tidemark.runtime.file;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.tidemark.api.InvalidInputException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
@@ -46,7 +48,11 @@ public final class LocalFiles {
 
   /** Creates {@code directory} and its parents with mode 0700. An existing one keeps its mode. */
   public static Path createPrivateDirectories(Path directory) throws IOException {
-    return Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(PRIVATE_MODE));
+    try {
+      return Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(PRIVATE_MODE));
+    } catch (FileAlreadyExistsException e) {
+      throw new InvalidInputException(e.getFile() + " exists and is not a directory", e);
+    }
   }
 
   /**
