@@ -150,7 +150,7 @@ public final class ChaosRun {
       if (options.encrypted()) {
         Keysets.createKeyset(recording.getKeysetFile());
       }
-      warmUpTransactions(client);
+      long warmUpTs = warmUpTransactions(client);
       var tasks =
           new TaskCommandWorkload(
               admin, cluster.getStorageUrl(), recording.findKeysetFile(), recorder);
@@ -166,7 +166,7 @@ public final class ChaosRun {
       Future<?> taskCycles =
           executor.submit(
               () -> {
-                tasks.cycleTask(new Random(options.seed()), () -> !ledgerResult.isDone());
+                tasks.cycleTask(new Random(options.seed()), warmUpTs, () -> !ledgerResult.isDone());
                 return null;
               });
       Instant endTime = Instant.now().plus(options.duration());
@@ -213,8 +213,10 @@ public final class ChaosRun {
   /**
    * Loads the classes of a transaction in this process and on the nodes, without changing any
    * value. The first one takes seconds, in which an open-loop workload would build up a backlog.
+   *
+   * @return a timestamp after that transaction, which the history does not record
    */
-  private static void warmUpTransactions(TidemarkClient client) {
+  private static long warmUpTransactions(TidemarkClient client) {
     List<Key> keys = Stream.of("a/0", "a/8", "a/f", "z").map(Key::ofUtf8).toList();
     var _ =
         client.runTransaction(
@@ -222,6 +224,7 @@ public final class ChaosRun {
               var _ = transaction.getAll(keys);
               keys.forEach(transaction::delete);
             });
+    return client.fetchTimestamp();
   }
 
   private void runFaultRounds(

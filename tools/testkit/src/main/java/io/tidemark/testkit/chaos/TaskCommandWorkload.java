@@ -53,7 +53,8 @@ public record TaskCommandWorkload(
   }
 
   /** Starts, pauses, resumes and removes one name, with varying ranges and start times. */
-  void cycleTask(Random random, BooleanSupplier isRunning) throws InterruptedException {
+  void cycleTask(Random random, long minStartTs, BooleanSupplier isRunning)
+      throws InterruptedException {
     var name = new TaskName("cycled");
     while (isRunning.getAsBoolean()) {
       sleepRandomly(random);
@@ -61,7 +62,10 @@ public record TaskCommandWorkload(
           List.of(
               new Bounds("", "a/" + random.nextInt(10, 50)),
               new Bounds("a/" + random.nextInt(30, 99), ""));
-      long startTs = Timestamps.fromInstant(Instant.now().minusMillis(random.nextInt(10_000)));
+      long startTs =
+          Math.max(
+              minStartTs,
+              Timestamps.fromInstant(Instant.now().minusMillis(random.nextInt(10_000))));
       Task task;
       try {
         task =
