@@ -119,3 +119,10 @@ A burst of 15 s of load cut the rate from 397,000 to about 75,000 writes a secon
 Commit 7b3b454 ran 1,500 writes a second with churn, compaction and retention on three nodes with 1 GiB heaps. Threads, file descriptors and the memory of all
 other roles leveled off. **The nodes' resident memory did not**: 1,050–1,103 MiB after 20 minutes, 1,275–1,357 after 60, and 1,414–1,651 after 119.
 Their heap and RocksDB budgets add up to 1,536 MiB, so this run cannot tell filling caches from a leak. [Later runs](node-memory.md) found no leak.
+
+## One machine again, on 7681e218
+
+Three alternating runs on 3 nodes gave a p99 of 0.38, 0.38 and 0.38 s for 631bcc43, and 0.39, 0.39 and 0.37 s for 7681e218: no change.
+
+On 30 nodes, 7681e218 had 0.50, 0.57 and 0.97 s, where 631bcc43 had 0.46, 0.45 and 0.42 s on another VM. The VM's processors waited 64, 153 and 589 s for the host
+during those rounds, which matches their order. Old and new did not alternate at that size, so a small regression is not ruled out.
