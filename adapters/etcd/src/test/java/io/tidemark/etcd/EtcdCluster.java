@@ -24,7 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,6 +33,10 @@ import java.util.stream.Stream;
 final class EtcdCluster implements AutoCloseable {
   private static final Pattern PAIR =
       Pattern.compile("\\{\"key\":\"([^\"]*)\"[^}]*?(?:\"value\":\"([^\"]*)\")?}");
+
+  /** Above the ports that the launcher reserves, and below the ephemeral ones. */
+  private static final AtomicInteger nextPort =
+      new AtomicInteger(9200 + (int) (ProcessHandle.current().pid() % 8) * 300);
 
   private final Path directory;
   private final List<String> clientAddresses = new ArrayList<>();
@@ -58,10 +62,9 @@ final class EtcdCluster implements AutoCloseable {
     }
   }
 
-  /** Stays below the ephemeral range, in which a connection could take the port meanwhile. */
   private static String findFreeAddress() {
     while (true) {
-      int port = ThreadLocalRandom.current().nextInt(2400, 7000);
+      int port = nextPort.getAndIncrement();
       try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
         return "127.0.0.1:" + port;
       } catch (IOException _) {
