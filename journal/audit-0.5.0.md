@@ -375,3 +375,78 @@ copies, the checksum of `backup verify`, most of rollback and the client's trans
 Reading suggested that a clock that steps on a running placement leader could raise the timestamp bound before the next comparison, and that one node with a huge
 `disk_reserve_bytes` would fail the tasks. The nodes' readings advance with the monotonic clock, and the task kept running. The first version of the `wrong-certificate` fault
 waited five minutes for a process whose health check could never pass.
+
+## Fifth audit: the last cells and the last fixes
+
+A fifth model, which wrote no product code, ran the cells marked "not run", read every code commit from 8c2167a2 to 0d162229, and ran `chaos` on 7681e218.
+The runs had 4 or 8 of 32 shared cores, at load averages of 45 to 201, so the times are indications only.
+
+### The remaining cells
+
+These ran on a2d62fc2, with three nodes, TLS, encryption, compaction and four shared keys. After each fault the leader was killed, so that the faulty standby took over.
+All 26,287 payments committed. The store, seven dry runs and one restore into a new cluster equaled the history. The checkpoint and its epoch never fell in 2,302 samples.
+
+| Fault | Largest lag | Where the cause appears |
+|---|---|---|
+| A placement server's `timestamp-bound` has a flipped bit, holds random bytes, or is unreadable | 2.6 s | Only in its log |
+| A standby coordinator's data directory, which holds no state, is replaced by a file | 4.4 s | Only in the error of its next start |
+| A standby coordinator and the compactor exchange addresses | 2.4 s | Not in status |
+| A standby placement server and the compactor exchange addresses | 0.5 s; a stall after the kill | Not in status (finding 4) |
+| A standby with a wrong keyset becomes the owner of a running task | 3.7 s | Not in status; see findings 2 and 3 |
+
+### Findings
+
+None is a wrong checkpoint, a wrong restore or a lost commit.
+
+1. **A failed write left its temporary file.** A placement server leaked about one a second. Fixed in d2ec4362.
+2. **An owner with a wrong keyset stalled a base snapshot** without resigning, and status named a healthy node. Fixed in 1176f290.
+3. **`task start` through such a coordinator succeeds, and permits only its key.** Every node then reports a wrong keyset, and `keyset add` refuses
+   the right one. The task must be removed and started again. This is documented, not fixed.
+4. **Status does not name an unreachable placement service.** With no placement server at a configured address, it showed only `no_report` for each node. Open.
+5. **A new test class overwrote `NarrowReadTest`** and its four tests. Restored in 5d657e5a.
+6. **One reset connection could admit a cloned metadata server**, which took the leader for one of 0.4.0. This was found by reading, and has no test.
+   Since 25681c3e it needs a leader that has never answered that clone.
+7. **`chaos` reported its own warm-up transaction as a violation**, because the history lacks it. Seed 940801 failed that way. Since 7681e218 no task starts before
+   that transaction; the checker is unchanged.
+
+### Promises
+
+| Promise | Check | Result |
+|---|---|---|
+| A checkpoint is durable, and a restore is exact | The objects at each publish and delete; exports against the history | Held |
+| The checkpoint never decreases | 5,580 checks | Held |
+| Only the current owner publishes | 8,364 checks | Held |
+| A removal is final | 13,007 checks | Held |
+| A healthy task lags by at most 30 s | The lag fell below 4 s within 6.1 s after each round | Held |
+| No commit is lost or misread, timestamps increase, and a rollback is atomic | 71,355 payments, 19 rollbacks and the final scans | Held |
+| Under one fault, commits and the checkpoint go on unaided | The lag and commit rate of each round | Held in `chaos`; finding 3 is an exception |
+| Status names the cause | The cells above | Not met |
+
+Every `chaos` run had TLS, encryption, compaction, five nodes, four shared keys, 300 writes a second and 100 region changes a minute. Together they injected all 49 kinds of fault.
+
+| Run on 7681e218 | Faults | Load average | Result |
+|---|---|---|---|
+| Seed 950901; five metadata servers | 22 rounds, drawn from all kinds | 71 to 137 | No violation |
+| Seed 950902 | 21 rounds, drawn from the remaining kinds | 91 to 201 | No violation; 407 payments aborted and 768 dropped |
+| Seed 950903 | A power cut of everything, a kill and a pause | 142 to 159 | No violation; 257 payments aborted and 161 dropped |
+| Upgrade from 96ca237 under a client of 0.4.0 | Eleven restarts | 74 at the end | All 3,295 payments committed; store and export exact |
+
+The two runs with aborts each stopped the whole cluster once; the aborts were not examined further. The lag reached 7.4 s with one node on a wrong storage location.
+
+### Replaced tests
+
+| Test | Verdict |
+|---|---|
+| `BucketRecoveryIT` | As strict: the same two bounds, as separate assertions. `transaction_count` went with its field. |
+| `ClusterCommandsIT` | As strict: the same refusal and exit status, with the new message. |
+| `VoteGateTest`, `BacklogLimitTest` | Stricter: the clone must not serve, and a second setting is wrong. |
+| `RestoreTest`, `RetentionTest` | As strict: one rejection reason and one setup follow intended changes. |
+
+### Not covered
+
+The fixes of findings 1 and 2 were read, and not run again by this audit. It ran no planted bugs, no simulation, nothing on etcd and nothing on separate machines.
+
+### Wrong guesses
+
+Reading suggested that the new `committed_restore_ids` could make replica digests differ after an upgrade, and that a parallel etcd watch could start at a compacted revision and
+lose its deletes. A digest does not cover that field, and the reader checks the key count after any compaction.
