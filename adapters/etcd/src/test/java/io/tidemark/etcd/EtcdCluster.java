@@ -36,7 +36,7 @@ final class EtcdCluster implements AutoCloseable {
 
   /** Above the ports that the launcher reserves, and below the ephemeral ones. */
   private static final AtomicInteger nextPort =
-      new AtomicInteger(9200 + (int) (ProcessHandle.current().pid() % 8) * 300);
+      new AtomicInteger(11_000 + (int) (ProcessHandle.current().pid() % 3) * 300);
 
   private final Path directory;
   private final List<String> clientAddresses = new ArrayList<>();
