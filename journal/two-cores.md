@@ -45,6 +45,7 @@ The logs and the order of the storage writes showed four causes:
 3. **The copy workload started one JVM after another**, each of which failed because nothing was restorable yet. That took about a tenth of the CPU time. The copy and rollback workloads now
    start after the first round. They still run during every fault.
 4. **The first payment took 9 s or more**, while new ones kept arriving. One transaction that changes no value now runs before the task starts.
+   At first, the second task could start before that transaction, whose deletes the history lacks. Commit 7681e218 fixed that false violation.
 
 The limits, rates and seed are unchanged, and the base snapshot still runs under payments and churn.
 
@@ -77,3 +78,30 @@ Each is one run, unless it has several figures.
 | Platform threads for the network proxy alone | over 30 |
 
 Wrong guesses: that the load was the cause, although with a quarter of it the round still took 29.7 s; and that the harness lacked CPU priority.
+
+## Result
+
+The suite ran on d36cbdb9, split over four pairs of cores. It did not run as one `bin/test`. The parts add up to about 2 hours and 45 minutes.
+
+| Part | Result |
+|---|---|
+| Model check, static checks and unit tests | Passed, except one test of `ClonePartitionTest` |
+| All 45 classes of multi-process tests | Passed. One test was skipped, because `promtool` was missing. |
+| The etcd adapter's tests | Passed |
+| On 0d162229: `ChaosIT`, `OwnerKeysetIT`, `TextFilesTest` and the narrow read tests | Passed |
+
+`ChaosIT` passed all three of its runs after the fixes, and `MaintenanceIT` both. `RollbackIT` took 679 and 730 s of its 1,200.
+
+On two cores, the minute of `ChaosIT` leaves time for few faults, so two scripted runs covered the newer kinds:
+
+- `power-cut`, `hung-disk` and `power-cut-cluster` passed.
+- With `--tls`, the cluster recovered from `no-memory`, `wrong-settings`, `wrong-certificate` and `metadata-partition`, at 1-4 commits a second. A client's
+  request then timed out with "not the leader", which ended the run before its recording was checked. The cause is unknown.
+
+### Open: ClonePartitionTest
+
+In `cloneAtAnotherAddressFormsNoSecondQuorum`, two connected metadata servers of three did not serve within a minute. The class passed six more runs on 0d162229, in 32-66 s.
+
+The log of a slow run shows a loop. The follower connects 0.04-0.55 s before its leader listens, fails, and starts a new round of the election. The leader waits 5 s for it, and
+then also starts again. The test's proxy accepts a connection that a real network would refuse, which disables ZooKeeper's own retries. My guess was that this is the whole cause.
+But with five attempts 100 ms apart in the proxy, twelve runs still took 41-62 s, so I dropped that change. Whether a real network can show this loop is not known.
