@@ -4,11 +4,9 @@ import static io.tidemark.compactor.AgentWrittenBackup.START_TS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.reflect.Reflection;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.WriteResult;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.StoredDirectory;
 import io.tidemark.restore.sort.SortResources;
@@ -23,8 +21,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies a child whose parent is damaged. */
 class AncestorCopyTest extends MaintenanceFixture {
-  private static final class ProcessKilledException extends RuntimeException {}
-
   private InMemoryObjectStore destination = new InMemoryObjectStore();
 
   /** The parent has snapshots at 0 and 10 s, four compacted logs, and segments from 20 to 24 s. */
@@ -74,17 +70,7 @@ class AncestorCopyTest extends MaintenanceFixture {
     do {
       destination = new InMemoryObjectStore();
       remainingWrites.set(killIndex++);
-      ObjectStore faulty =
-          Reflection.newProxy(
-              ObjectStore.class,
-              (_, method, arguments) -> {
-                if ((method.getReturnType() == WriteResult.class
-                        || method.getName().equals("putImmutable"))
-                    && remainingWrites.getAndDecrement() <= 0) {
-                  throw new ProcessKilledException();
-                }
-                return method.invoke(destination, arguments);
-              });
+      ObjectStore faulty = killAfterWrites(destination, remainingWrites);
       try {
         child.assertWindowIsExact(copyBackup(child, faulty));
       } catch (ProcessKilledException _) {

@@ -13,7 +13,6 @@ import io.tidemark.archive.encryption.Keysets;
 import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectSummary;
-import io.tidemark.archive.storage.WriteResult;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.restore.sort.SortResources;
@@ -30,8 +29,6 @@ import org.junit.jupiter.api.Test;
 
 /** Compares a copy with the history of its source, under kills, compaction and damage. */
 class BackupCopierTest extends MaintenanceFixture {
-  private static final class ProcessKilledException extends RuntimeException {}
-
   private InMemoryObjectStore destination = new InMemoryObjectStore();
   private Encryption encryption = Encryption.NONE;
 
@@ -43,17 +40,7 @@ class BackupCopierTest extends MaintenanceFixture {
       destination = new InMemoryObjectStore();
       source = new AgentWrittenBackup(new InMemoryObjectStore(), encryption, Optional.empty());
       remainingWrites.set(killIndex++);
-      ObjectStore faulty =
-          Reflection.newProxy(
-              ObjectStore.class,
-              (_, method, arguments) -> {
-                if ((method.getReturnType() == WriteResult.class
-                        || method.getName().equals("putImmutable"))
-                    && remainingWrites.getAndDecrement() <= 0) {
-                  throw new ProcessKilledException();
-                }
-                return method.invoke(destination, arguments);
-              });
+      ObjectStore faulty = killAfterWrites(destination, remainingWrites);
       try {
         for (int round = 0; round < 2; round++) {
           // The source deletes segments that the copy has never seen.

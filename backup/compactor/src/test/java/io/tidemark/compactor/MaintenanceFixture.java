@@ -1,17 +1,23 @@
 package io.tidemark.compactor;
 
+import com.google.common.reflect.Reflection;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.WriteResult;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.config.MaintenanceConfig;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A backup in memory, and maintenance that compacts it in logs of five seconds. */
 abstract class MaintenanceFixture {
+  static final class ProcessKilledException extends RuntimeException {}
+
   static final Duration INTERVAL = Duration.ofSeconds(5);
 
   @TempDir Path directory;
@@ -49,5 +55,21 @@ abstract class MaintenanceFixture {
 
   final byte[] readObject(String name) {
     return store.getObject(name).orElseThrow().content();
+  }
+
+  /**
+   * Returns a view of {@code target} that fails each write once {@code remainingWrites} is zero.
+   */
+  static ObjectStore killAfterWrites(ObjectStore target, AtomicInteger remainingWrites) {
+    return Reflection.newProxy(
+        ObjectStore.class,
+        (_, method, arguments) -> {
+          if ((method.getReturnType() == WriteResult.class
+                  || method.getName().equals("putImmutable"))
+              && remainingWrites.getAndDecrement() <= 0) {
+            throw new ProcessKilledException();
+          }
+          return method.invoke(target, arguments);
+        });
   }
 }

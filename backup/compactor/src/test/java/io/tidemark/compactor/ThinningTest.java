@@ -27,8 +27,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The backup has an empty base snapshot and three later ones, of which the second is redundant. */
 class ThinningTest extends MaintenanceFixture {
-  private static final class ProcessKilledException extends RuntimeException {}
-
   private final List<Long> snapshotTimes = new ArrayList<>();
 
   @BeforeEach
