@@ -47,27 +47,27 @@ public final class BlockCompression {
   /** Returns the content of {@code frame}, a heap buffer, or throws {@link ZstdException}. */
   public static byte[] decompressBlock(ByteBuffer frame) {
     byte[] content = new byte[Math.toIntExact(getContentLength(frame))];
-    decompressInto(frame, content);
+    decompressInto(frame, content, content.length);
     return content;
   }
 
   /** Applies {@code reader} to the content of {@code frame}, usually without allocating it. */
   static <R> R decompressBlock(ByteBuffer frame, ContentReader<R> reader) {
-    if (getContentLength(frame) > REUSED_BUFFER_BYTES) {
+    int length = Math.toIntExact(getContentLength(frame));
+    if (length > REUSED_BUFFER_BYTES) {
       byte[] content = decompressBlock(frame);
       return reader.readContent(content, content.length);
     }
     return useContext(
         IDLE_BUFFERS,
         () -> new byte[REUSED_BUFFER_BYTES],
-        buffer -> reader.readContent(buffer, decompressInto(frame, buffer)));
+        buffer -> reader.readContent(buffer, decompressInto(frame, buffer, length)));
   }
 
   /** Returns the length of the content, which zstd checks against the declared one. */
   @CanIgnoreReturnValue
-  private static int decompressInto(ByteBuffer frame, byte[] target) {
+  private static int decompressInto(ByteBuffer frame, byte[] target, int length) {
     int offset = frame.arrayOffset() + frame.position();
-    int length = Math.toIntExact(getContentLength(frame));
     return useContext(
         IDLE_DECOMPRESSORS,
         ZstdDecompressCtx::new,
