@@ -38,7 +38,7 @@ public record Checkpoint(
     this(task, revision, owner, lifecycle, publication, Map.of());
   }
 
-  /** Returns the checkpoint of a backup that was generated without a cluster. */
+  /** Returns a checkpoint that no owner published, for a generated backup or a shortened copy. */
   public static Checkpoint createSynthetic(TaskDescriptor task, Publication publication) {
     var owner = new Owner("synthetic", 1);
     return new Checkpoint(task, 1, Optional.of(owner), Lifecycle.INITIAL, Optional.of(publication));
