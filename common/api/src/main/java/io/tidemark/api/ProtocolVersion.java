@@ -8,10 +8,12 @@ public enum ProtocolVersion {
   /** Releases 0.1.0 to 0.4.0. */
   V1(1),
   /** Release 0.5.0. */
-  V2(2);
+  V2(2),
+  /** Release 0.6.0. */
+  V3(3);
 
   /** The newest version that this program supports. */
-  public static final ProtocolVersion LATEST = V2;
+  public static final ProtocolVersion LATEST = V3;
 
   private final int number;
 

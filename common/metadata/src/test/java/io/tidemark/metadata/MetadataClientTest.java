@@ -120,10 +120,10 @@ class MetadataClientTest {
 
       upgraded.getMembership().registerMember(compactor).close();
       assertThat(version.activateLatestVersion()).isEmpty();
-      assertThat(version.getActiveVersion()).isEqualTo(ProtocolVersion.V2);
+      assertThat(version.getActiveVersion()).isEqualTo(ProtocolVersion.LATEST);
       await()
           .atMost(TIMEOUT)
-          .until(() -> observer.getClusterVersion().getActiveVersion() == ProtocolVersion.V2);
+          .until(() -> observer.getClusterVersion().getActiveVersion() == ProtocolVersion.LATEST);
     }
   }
 
