@@ -49,9 +49,10 @@ final class SidecarHarness implements StoreHarness, AutoCloseable {
                 directory.toFile(), -1, -1, -1, false, -1, -1, -1, properties, "127.0.0.1"),
             /* start= */ true);
     metadata =
-        MetadataClient.connect(
+        MetadataClient.connectServer(
             ClusterConfig.create(
-                "contract", List.of(server.getConnectString()), List.of(), List.of()));
+                "contract", List.of(server.getConnectString()), List.of(), List.of()),
+            MetadataClient.DEFAULT_SESSION_TIMEOUT);
     timeline = new Timeline(metadata, source);
     timeline.advanceTimeline();
     feed = new SourceFeed(metadata, source, "sidecar");

@@ -7,6 +7,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param formatVersion the number of the active protocol version. Every release refuses a number
  *     that it does not support.
- * @param clusterId null until the first client connects
+ * @param clusterId null until the first server connects
  */
 record ClusterIdentity(int formatVersion, @Nullable String clusterId) {}

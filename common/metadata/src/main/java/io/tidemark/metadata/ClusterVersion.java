@@ -91,11 +91,11 @@ public final class ClusterVersion {
 
   private List<String> readOutdatedProcesses() {
     // A compactor of the first version has no member record, so only its candidacy shows it.
+    // A record without a liveness znode may be that of a later release which it has replaced.
     SortedSet<String> names = new TreeSet<>(compactorElection.readCandidateNames());
+    names.removeAll(membership.readLiveNames());
     for (Member member : membership.readMembers()) {
-      if (member.getProtocolNumber() >= ProtocolVersion.LATEST.getNumber()) {
-        names.remove(member.name());
-      } else {
+      if (member.getProtocolNumber() < ProtocolVersion.LATEST.getNumber()) {
         names.add(member.name());
       }
     }

@@ -43,6 +43,7 @@ public final class MetadataClient implements AutoCloseable {
   public static final Duration DEFAULT_SESSION_TIMEOUT = Duration.ofSeconds(10);
 
   private static final Duration CLIENT_CONNECT_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration CONNECT_RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration SERVER_CONNECT_TIMEOUT = Duration.ofMinutes(10);
   private static final String IDENTITY_PATH = "/cluster";
 
@@ -63,7 +64,12 @@ public final class MetadataClient implements AutoCloseable {
 
   /** Connects a short-lived client, such as a command, which fails quickly if ZooKeeper is down. */
   public static MetadataClient connect(ClusterConfig config) {
-    return connect(config, DEFAULT_SESSION_TIMEOUT, CLIENT_CONNECT_TIMEOUT);
+    return connectCommand(config, CLIENT_CONNECT_TIMEOUT);
+  }
+
+  /** Connects a command. It never claims new metadata servers, but waits until a server has. */
+  public static MetadataClient connectCommand(ClusterConfig config, Duration connectTimeout) {
+    return connect(config, DEFAULT_SESSION_TIMEOUT, connectTimeout, MetadataClient::readIdentity);
   }
 
   /** Connects a server, which may start before ZooKeeper and therefore waits for it. */
@@ -72,13 +78,26 @@ public final class MetadataClient implements AutoCloseable {
   }
 
   /**
-   * Connects to the ZooKeeper servers of {@code config}.
+   * Connects to the ZooKeeper servers of {@code config}, and claims them for its cluster if they
+   * are new.
    *
    * @throws InvalidInputException if they belong to another cluster, or to a newer release
    * @throws UnavailableException if they do not answer within about {@code connectTimeout}
    */
   public static MetadataClient connect(
       ClusterConfig config, Duration sessionTimeout, Duration connectTimeout) {
+    return connect(
+        config,
+        sessionTimeout,
+        connectTimeout,
+        identity -> recordIdentity(identity, config.clusterId()));
+  }
+
+  private static MetadataClient connect(
+      ClusterConfig config,
+      Duration sessionTimeout,
+      Duration connectTimeout,
+      Function<Document<ClusterIdentity>, ClusterIdentity> identityLoader) {
     String clusterId = config.clusterId();
     var session = new ZooKeeperSession(config.metadataAddresses(), config.tls(), sessionTimeout);
     var identity =
@@ -88,13 +107,13 @@ public final class MetadataClient implements AutoCloseable {
             ClusterIdentity.class,
             new ClusterIdentity(ProtocolVersion.LATEST.getNumber(), null));
     try {
-      RetryPolicy.ofFixedDelay(Duration.ZERO)
+      RetryPolicy.ofFixedDelay(CONNECT_RETRY_DELAY)
           .withTimeout(connectTimeout)
           .withCondition(
               (failure, _) ->
                   failure instanceof UnavailableException
                       && !Thread.currentThread().isInterrupted())
-          .runWithRetries(() -> checkIdentity(recordIdentity(identity, clusterId), clusterId));
+          .runWithRetries(() -> checkIdentity(identityLoader.apply(identity), clusterId));
       session.requireIdentity(
           IDENTITY_PATH, ClusterIdentity.class, actual -> checkIdentity(actual, clusterId));
       return new MetadataClient(session, clusterId, identity);
@@ -224,6 +243,15 @@ public final class MetadataClient implements AutoCloseable {
   @Override
   public void close() {
     session.close();
+  }
+
+  private static ClusterIdentity readIdentity(Document<ClusterIdentity> identity) {
+    ClusterIdentity actual = identity.readValue();
+    if (actual.clusterId() == null) {
+      throw new UnavailableException(
+          "the metadata servers hold no cluster yet; start the cluster's other servers first");
+    }
+    return actual;
   }
 
   private static ClusterIdentity recordIdentity(

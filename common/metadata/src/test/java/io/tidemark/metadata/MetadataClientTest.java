@@ -82,6 +82,24 @@ class MetadataClientTest {
   }
 
   @Test
+  void commandDoesNotClaimNewServers(@TempDir Path directory) throws Exception {
+    try (TestingServer newServer = TestZooKeeper.startServer(directory)) {
+      List<String> addresses = List.of(newServer.getConnectString());
+      ClusterConfig other = ClusterConfig.create("other", addresses, List.of(), List.of());
+      ClusterConfig own = ClusterConfig.create("test", addresses, List.of(), List.of());
+
+      assertThatThrownBy(() -> MetadataClient.connectCommand(other, Duration.ofSeconds(1)).close())
+          .isInstanceOf(UnavailableException.class);
+
+      MetadataClient.connectServer(own, TIMEOUT).close();
+      try (var command = MetadataClient.connectCommand(own, TIMEOUT)) {
+        assertThat(command.getClusterVersion().getActiveVersion())
+            .isEqualTo(ProtocolVersion.LATEST);
+      }
+    }
+  }
+
+  @Test
   void newClusterUsesTheLatestProtocolVersion() {
     assertThat(first.getClusterVersion().getActiveVersion()).isEqualTo(ProtocolVersion.LATEST);
   }
@@ -119,7 +137,13 @@ class MetadataClientTest {
       assertThat(observer.getClusterVersion().getActiveVersion()).isEqualTo(ProtocolVersion.V1);
 
       upgraded.getMembership().registerMember(compactor).close();
-      assertThat(version.activateLatestVersion()).isEmpty();
+      assertThat(version.activateLatestVersion())
+          .as("a candidate that has gone back to the first version, and left a later record")
+          .containsExactly("compactor-1");
+
+      try (var _ = upgraded.getMembership().registerMember(compactor)) {
+        await().atMost(TIMEOUT).until(() -> version.activateLatestVersion().isEmpty());
+      }
       assertThat(version.getActiveVersion()).isEqualTo(ProtocolVersion.LATEST);
       await()
           .atMost(TIMEOUT)

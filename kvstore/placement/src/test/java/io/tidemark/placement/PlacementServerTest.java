@@ -51,7 +51,8 @@ class PlacementServerTest {
       ClusterConfig config = createConfig(zooKeeper, addresses);
       try (var channels = new ChannelPool(config);
           var client = TidemarkClient.connect(config, channels);
-          var metadata = MetadataClient.connect(config);
+          var metadata =
+              MetadataClient.connectServer(config, MetadataClient.DEFAULT_SESSION_TIMEOUT);
           ServerContext node = openContext("node-1", zooKeeper);
           var _ = new HeartbeatSender(node, metadata.getMembership(), () -> List.of(GROUP))) {
         long firstTs;
@@ -81,7 +82,9 @@ class PlacementServerTest {
         ServerContext leader = openContext("placement-1", zooKeeper);
         ServerContext standby = openContext("placement-2", zooKeeper);
         ServerContext node = openContext("node-1", zooKeeper);
-        var metadata = MetadataClient.connect(leader.getConfig());
+        var metadata =
+            MetadataClient.connectServer(
+                leader.getConfig(), MetadataClient.DEFAULT_SESSION_TIMEOUT);
         var client =
             TidemarkClient.connect(
                 createConfig(zooKeeper, List.of(standby.getAdvertisedAddress())))) {

@@ -26,8 +26,7 @@ public abstract class GroupSetupCommand extends BaseCommand {
 
   protected final void sendUntilServing(BiConsumer<ClusterConfig, Membership> request) {
     ClusterConfig config = clusterOption.loadConfig();
-    try (MetadataClient metadata =
-        MetadataClient.connect(config, MetadataClient.DEFAULT_SESSION_TIMEOUT, timeout)) {
+    try (MetadataClient metadata = MetadataClient.connectCommand(config, timeout)) {
       RetryPolicy.forPolling(timeout)
           .retryStep(
               "the replication groups", () -> request.accept(config, metadata.getMembership()));
