@@ -6,6 +6,8 @@ import io.tidemark.metadata.server.PeerMessages.FindRun;
 import io.tidemark.metadata.server.PeerMessages.FoundRun;
 import io.tidemark.metadata.server.PeerMessages.GetLastRun;
 import io.tidemark.metadata.server.PeerMessages.GetRun;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -17,23 +19,29 @@ import java.util.concurrent.ConcurrentHashMap;
  * counts two processes with one ID as the same voter, so two quorums would not have to overlap. The
  * peers call the address, because a cloned machine can resolve the host name to itself.
  * Thread-safe.
+ *
+ * <p>Peers can also disagree about an address. So enough of them must reach a new run that every
+ * quorum of an earlier run includes one, which then tells the earlier run to exit.
  */
 final class AddressCheck {
   private final Ensemble ensemble;
   private final PeerCaller peers;
   private final UUID runId;
-  private final int quorumPeerCount;
+  private final VoteRule rule;
   private final Map<Integer, UUID> lastRunIdsByServer = new ConcurrentHashMap<>();
+  private final Set<UUID> supersededRunIds = new HashSet<>();
   private final Set<Integer> answeringPeerIds = ConcurrentHashMap.newKeySet();
   private final Set<Integer> confirmingPeerIds = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Boolean> confirmation = new CompletableFuture<>();
   private final CompletableFuture<String> duplicateAddress = new CompletableFuture<>();
+  private volatile int requiredPeerCount;
 
-  AddressCheck(Ensemble ensemble, PeerCaller peers, UUID runId, int quorumPeerCount) {
+  AddressCheck(Ensemble ensemble, PeerCaller peers, UUID runId, VoteRule rule) {
     this.ensemble = ensemble;
     this.peers = peers;
     this.runId = runId;
-    this.quorumPeerCount = quorumPeerCount;
+    this.rule = rule;
+    requiredPeerCount = rule.getPollPeerCount();
   }
 
   void addConfirmationListener(Runnable listener) {
@@ -44,7 +52,18 @@ final class AddressCheck {
     var _ = duplicateAddress.thenRun(listener);
   }
 
-  /** Returns whether a peer has reached this process at its address, or there is no peer. */
+  /** Lets the peers of one quorum suffice, because no earlier run of this server can return. */
+  void markEarlierRunsStopped() {
+    requiredPeerCount = rule.getQuorumPeerCount();
+    updateConfirmation();
+  }
+
+  /** Returns those of {@code peerIds} that have not reached this process at its address. */
+  List<Integer> listUnconfirmingPeers(Set<Integer> peerIds) {
+    return peerIds.stream().filter(peerId -> !confirmingPeerIds.contains(peerId)).toList();
+  }
+
+  /** Returns whether enough peers have reached this process at its address, or there is no peer. */
   boolean isConfirmed() {
     return confirmation.isDone() || ensemble.listPeerIds().isEmpty();
   }
@@ -62,20 +81,26 @@ final class AddressCheck {
   }
 
   /**
-   * Returns whether this process may act on the election of {@code leaderId}. If its address has
-   * passed to another process, then each quorum has a peer that helped that process to join, and
-   * that remembers it even if it no longer reaches it.
+   * Returns whether this process may act on the result of an election. If its address has passed to
+   * another process, then each quorum has a peer that helped that process to join, and that
+   * remembers it even if it no longer reaches it.
    */
-  boolean mayJoinLeader(int leaderId, boolean hasRejoined) {
+  boolean mayJoinLeader(boolean hasRejoined) {
     confirmAddress();
     if (!isConfirmed()) {
-      // The first server of an upgrade has no peer that can confirm its address.
-      return !duplicateAddress.isDone() && (hasRejoined || lacksVoteGate(leaderId));
+      // During an upgrade from 0.4.0, some peers cannot confirm an address.
+      return !duplicateAddress.isDone()
+          && (hasRejoined
+              || ensemble.listPeerIds().stream()
+                      .filter(peerId -> confirmingPeerIds.contains(peerId) || lacksVoteGate(peerId))
+                      .count()
+                  >= requiredPeerCount);
     }
     // Only if a peer had reached this run before the call is its last run not an earlier one.
     Set<Integer> peerIds = Set.copyOf(confirmingPeerIds);
     Map<Integer, FoundRun> answers =
-        peers.callPeers(new GetLastRun(ensemble.localId()), FoundRun.class, quorumPeerCount);
+        peers.callPeers(
+            new GetLastRun(ensemble.localId()), FoundRun.class, rule.getQuorumPeerCount());
     Maps.filterKeys(answers, peerIds::contains).forEach(this::applyAnswer);
     return !duplicateAddress.isDone();
   }
@@ -91,16 +116,37 @@ final class AddressCheck {
 
   /** Answers a {@link FindRun}. */
   FoundRun findRun(int serverId) {
-    UUID foundRunId = peers.callPeer(serverId, new GetRun(), UUID.class).orElse(null);
-    if (foundRunId != null) {
-      lastRunIdsByServer.put(serverId, foundRunId);
-    }
+    UUID foundRunId =
+        peers
+            .callPeer(serverId, new GetRun(), UUID.class)
+            .map(found -> recordRun(serverId, found))
+            .orElse(null);
     return new FoundRun(ensemble.getElectionAddress(serverId), foundRunId);
   }
 
   /** Answers a {@link GetLastRun}. */
   FoundRun getLastRun(int serverId) {
     return new FoundRun(ensemble.getElectionAddress(serverId), lastRunIdsByServer.get(serverId));
+  }
+
+  /** Returns the latest run of the server. A run that has lost the address never gets it back. */
+  private synchronized UUID recordRun(int serverId, UUID foundRunId) {
+    return lastRunIdsByServer.merge(
+        serverId,
+        foundRunId,
+        (last, found) -> {
+          if (last.equals(found) || supersededRunIds.contains(found)) {
+            return last;
+          }
+          supersededRunIds.add(last);
+          return found;
+        });
+  }
+
+  private void updateConfirmation() {
+    if (confirmingPeerIds.size() >= requiredPeerCount) {
+      confirmation.complete(true);
+    }
   }
 
   /** A peer that has answered before has the gate, even if a later connection to it is reset. */
@@ -112,7 +158,7 @@ final class AddressCheck {
     answeringPeerIds.add(peerId);
     if (runId.equals(found.runId())) {
       confirmingPeerIds.add(peerId);
-      confirmation.complete(true);
+      updateConfirmation();
     } else if (found.runId() != null) {
       duplicateAddress.complete(found.address());
     }

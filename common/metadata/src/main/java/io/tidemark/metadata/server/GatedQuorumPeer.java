@@ -1,6 +1,7 @@
 package io.tidemark.metadata.server;
 
 import io.tidemark.runtime.concurrent.PeriodicTask;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
@@ -11,6 +12,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.FastLeaderElection;
+import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GatedQuorumPeer extends QuorumPeer {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration LEADER_POLL_DELAY = Duration.ofMillis(20);
 
   /**
    * ZooKeeper never times out an election connection. After a partition, TCP would wait for up to
@@ -41,10 +45,13 @@ final class GatedQuorumPeer extends QuorumPeer {
   /** The zxid that the running round of the election presents. Written under roundLock. */
   private volatile @Nullable Long roundZxid;
 
+  private volatile boolean isQuorumPortOpen;
+
   GatedQuorumPeer(ServerDisk disk, VoteGate gate) throws SaslException {
     this.disk = disk;
     this.gate = gate;
     gate.setFloorListener(this::interruptRound);
+    gate.setLeaderStartCheck(this::isStartingToLead);
   }
 
   /** Returns whether {@code state}, read from the disk of this stopped peer, lacks nothing. */
@@ -76,6 +83,13 @@ final class GatedQuorumPeer extends QuorumPeer {
   protected void updateElectionVote(long newEpoch) {
     super.updateElectionVote(newEpoch);
     gate.markRejoined();
+  }
+
+  /** The constructor of {@link Leader} opens the quorum port. */
+  @Override
+  protected synchronized void setLeader(@Nullable Leader newLeader) {
+    super.setLeader(newLeader);
+    isQuorumPortOpen = newLeader != null;
   }
 
   @Override
@@ -155,13 +169,37 @@ final class GatedQuorumPeer extends QuorumPeer {
       if (floor.isPresent()
           && !new LogPosition(vote.getPeerEpoch(), vote.getZxid()).covers(floor.get().position())) {
         gate.discardFloor();
-      } else if (gate.getAddressCheck().mayJoinLeader((int) vote.getId(), gate.hasRejoined())) {
+      } else if (gate.getAddressCheck().mayJoinLeader(gate.hasRejoined())) {
+        awaitLeaderStart(vote);
         return vote;
       }
       setPeerState(ServerState.LOOKING);
       Thread.sleep(RETRY_DELAY);
     }
     return null;
+  }
+
+  /**
+   * A ZooKeeper follower gives its leader only 400 ms to open the quorum port, and then starts
+   * another election. A slower leader would never get a follower.
+   */
+  private void awaitLeaderStart(Vote vote) {
+    if (vote.getId() != getMyId()) {
+      var _ =
+          RetryPolicy.ofFixedDelay(LEADER_POLL_DELAY)
+              .withTimeout(Duration.ofMillis((long) getTickTime() * getInitLimit()))
+              .waitUntil(
+                  () ->
+                      !isRunning()
+                          || !gate.isStartingToLead((int) vote.getId(), vote.getElectionEpoch()));
+    }
+  }
+
+  private boolean isStartingToLead(long electionRound) {
+    return !isQuorumPortOpen
+        && getElectionAlg() instanceof FastLeaderElection election
+        && election.getLogicalClock() == electionRound
+        && election.getVote().getId() == getMyId();
   }
 
   private Optional<VoterState> beginRound() throws IOException {

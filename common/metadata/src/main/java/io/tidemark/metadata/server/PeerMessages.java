@@ -19,6 +19,7 @@ final class PeerMessages {
     @JsonSubTypes.Type(value = GetRun.class, name = "get_run"),
     @JsonSubTypes.Type(value = FindRun.class, name = "find_run"),
     @JsonSubTypes.Type(value = GetLastRun.class, name = "get_last_run"),
+    @JsonSubTypes.Type(value = IsStartingToLead.class, name = "is_starting_to_lead"),
     @JsonSubTypes.Type(value = GetStatus.class, name = "get_status"),
     @JsonSubTypes.Type(value = OverrideGate.class, name = "override")
   })
@@ -41,6 +42,11 @@ final class PeerMessages {
 
   /** Is answered at once, by the last {@link FoundRun} for {@code serverId} that had a run. */
   record GetLastRun(int serverId) implements Request {}
+
+  /**
+   * Asks whether the recipient is a candidate in that round, and has yet to open its quorum port.
+   */
+  record IsStartingToLead(long electionRound) implements Request {}
 
   record GetStatus() implements Request {}
 

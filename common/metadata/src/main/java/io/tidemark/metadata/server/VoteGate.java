@@ -5,6 +5,7 @@ import io.tidemark.metadata.server.PeerMessages.FindRun;
 import io.tidemark.metadata.server.PeerMessages.GetLastRun;
 import io.tidemark.metadata.server.PeerMessages.GetRun;
 import io.tidemark.metadata.server.PeerMessages.GetStatus;
+import io.tidemark.metadata.server.PeerMessages.IsStartingToLead;
 import io.tidemark.metadata.server.PeerMessages.OverrideGate;
 import io.tidemark.metadata.server.PeerMessages.PollRequest;
 import io.tidemark.metadata.server.PeerMessages.PollResponse;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +38,7 @@ final class VoteGate {
   private final PeerCaller peers;
   private final AddressCheck addressCheck;
   private volatile Runnable floorListener = () -> {};
+  private volatile LongPredicate leaderStartCheck = _ -> false;
 
   private VoterState disk;
   private boolean isElecting;
@@ -52,7 +55,7 @@ final class VoteGate {
     this.isServing = isServing;
     rule = new VoteRule(ensemble.peersById().size());
     peers = new PeerCaller(ensemble, port);
-    addressCheck = new AddressCheck(ensemble, peers, runId, rule.getQuorumPeerCount());
+    addressCheck = new AddressCheck(ensemble, peers, runId, rule);
   }
 
   AddressCheck getAddressCheck() {
@@ -62,6 +65,16 @@ final class VoteGate {
   void setFloorListener(Runnable listener) {
     floorListener = listener;
     addressCheck.addConfirmationListener(listener);
+  }
+
+  /** Sets the function that answers {@link IsStartingToLead}. */
+  void setLeaderStartCheck(LongPredicate check) {
+    leaderStartCheck = check;
+  }
+
+  /** Returns false also if the peer does not answer. */
+  boolean isStartingToLead(int peerId, long electionRound) {
+    return peers.callPeer(peerId, new IsStartingToLead(electionRound), Boolean.class).orElse(false);
   }
 
   /** Returns the floor of this server's vote, or empty if it must not vote. */
@@ -105,7 +118,7 @@ final class VoteGate {
   /** Asks every peer once, unless this server has rejoined. */
   void pollPeers() {
     if (!hasRejoined() && applyAnswers(collectAnswers(runId))) {
-      floorListener.run();
+      announceFloor();
     }
   }
 
@@ -151,12 +164,18 @@ final class VoteGate {
     }
     List<Integer> unresponsiveServers =
         ensemble.listPeerIds().stream().filter(peer -> !answersByPeer.containsKey(peer)).toList();
-    if (!addressCheck.isConfirmed() && !answersByPeer.isEmpty()) {
+    List<Integer> unconfirmingServers = addressCheck.listUnconfirmingPeers(answersByPeer.keySet());
+    if (!addressCheck.isConfirmed() && !unconfirmingServers.isEmpty()) {
       return new GateStatus(
           id,
           State.WAITING,
           unresponsiveServers,
-          "no other server reaches it at the --peer address of server " + id);
+          "%s it at the --peer address of server %d"
+              .formatted(
+                  unconfirmingServers.size() == answersByPeer.size()
+                      ? "no other server reaches"
+                      : "servers %s do not reach".formatted(unconfirmingServers),
+                  id));
     }
     String detail =
         disk.position().hasData()
@@ -179,14 +198,26 @@ final class VoteGate {
       case GetRun _ -> runId;
       case FindRun(int serverId) -> addressCheck.findRun(serverId);
       case GetLastRun(int serverId) -> addressCheck.getLastRun(serverId);
+      case IsStartingToLead(long electionRound) -> leaderStartCheck.test(electionRound);
       case GetStatus _ -> getStatus();
       case OverrideGate _ -> {
         if (applyOverride(collectAnswers(runId))) {
-          floorListener.run();
+          announceFloor();
         }
         yield getStatus();
       }
     };
+  }
+
+  private void announceFloor() {
+    if (areEarlierRunsStopped()) {
+      addressCheck.markEarlierRunsStopped();
+    }
+    floorListener.run();
+  }
+
+  private synchronized boolean areEarlierRunsStopped() {
+    return isOverridden || rule.hasShutdownRecord(disk, answersByPeer.values());
   }
 
   private synchronized @Nullable VoterState getElectingState() {

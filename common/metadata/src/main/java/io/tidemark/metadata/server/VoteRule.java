@@ -30,11 +30,15 @@ record VoteRule(int serverCount) {
     if (!disk.position().hasData()) {
       return Optional.empty();
     }
-    long recordCount =
-        answers.stream().filter(answer -> disk.equals(answer.shutdownRecord())).count();
-    return recordCount >= getQuorumPeerCount()
+    return hasShutdownRecord(disk, answers)
         ? Optional.of(disk)
         : mergeElectingPeers(disk, answers, getPollPeerCount());
+  }
+
+  /** Returns whether the previous run has stopped cleanly, with {@code disk}. */
+  boolean hasShutdownRecord(VoterState disk, Collection<PollResponse> answers) {
+    return answers.stream().filter(answer -> disk.equals(answer.shutdownRecord())).count()
+        >= getQuorumPeerCount();
   }
 
   /** Returns the newest data of a quorum, which may lack acknowledged writes. */

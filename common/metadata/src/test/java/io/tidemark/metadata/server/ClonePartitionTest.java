@@ -79,4 +79,17 @@ class ClonePartitionTest {
     network.isolateProcesses();
     assertThat(ensemble.readValue(thirdId)).isEqualTo("new");
   }
+
+  @Test
+  void cloneThatOnlyOnePeerReachesWaitsForTheOther() {
+    ensemble.setStaleResolvers(thirdId);
+    ensemble.moveAddressToClone(clonedId);
+
+    assertThat(RetryPolicy.forPolling(JOIN_TIMEOUT).waitUntil(ensemble::isAnyCloneServing))
+        .as("the clone serves while server %d can form a quorum with the original", thirdId)
+        .isFalse();
+
+    ensemble.setStaleResolvers();
+    await().atMost(TIMEOUT).until(ensemble::isAnyCloneServing);
+  }
 }

@@ -53,6 +53,7 @@ final class TestEnsemble implements AutoCloseable {
   private final List<Run> clones = new ArrayList<>();
   private final Map<Integer, String> peersByProcessId = new ConcurrentHashMap<>();
   private final Set<Integer> movedAddressIds = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> staleResolverIds = ConcurrentHashMap.newKeySet();
   private final @Nullable TestNetwork network;
 
   TestEnsemble(Path directory, int serverCount) throws IOException {
@@ -143,6 +144,12 @@ final class TestEnsemble implements AutoCloseable {
     movedAddressIds.add(id);
   }
 
+  /** Makes only the servers {@code ids} still reach the original at an address that has moved. */
+  void setStaleResolvers(Integer... ids) {
+    staleResolverIds.addAll(List.of(ids));
+    staleResolverIds.retainAll(List.of(ids));
+  }
+
   /** Treats server {@code id} as a clone from now on, so that it may exit. */
   Future<Boolean> detachServer(int id) {
     clones.add(runs.remove(id));
@@ -163,16 +170,18 @@ final class TestEnsemble implements AutoCloseable {
             id,
             "127.0.0.1:%d:%d"
                 .formatted(
-                    network.openProxy(processId, () -> resolveEndpoint(id, /* portIndex= */ 1)),
-                    network.openProxy(processId, () -> resolveEndpoint(id, /* portIndex= */ 2))));
+                    network.openProxy(
+                        processId, () -> resolveEndpoint(processId, id, /* portIndex= */ 1)),
+                    network.openProxy(
+                        processId, () -> resolveEndpoint(processId, id, /* portIndex= */ 2))));
       }
     }
     peers.put(Math.abs(processId), localPeer);
     return new Ensemble(Math.abs(processId), peers);
   }
 
-  private TestNetwork.Endpoint resolveEndpoint(int id, int portIndex) {
-    int processId = movedAddressIds.contains(id) ? -id : id;
+  private TestNetwork.Endpoint resolveEndpoint(int sourceId, int id, int portIndex) {
+    int processId = movedAddressIds.contains(id) && !staleResolverIds.contains(sourceId) ? -id : id;
     String peer = peersByProcessId.getOrDefault(processId, peersById.get(id));
     return new TestNetwork.Endpoint(
         processId, Integer.parseInt(Splitter.on(':').splitToList(peer).get(portIndex)));

@@ -1,12 +1,16 @@
 package io.tidemark.metadata.server;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -19,11 +23,17 @@ final class TestNetwork implements AutoCloseable {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
   private final Queue<Closeable> sockets = new ConcurrentLinkedQueue<>();
+  private final Map<Integer, Duration> delaysBySource = new ConcurrentHashMap<>();
   private volatile Set<Integer> isolatedIds = Set.of();
 
   /** Drops all bytes between {@code processIds} and the other processes. */
   void isolateProcesses(Integer... processIds) {
     isolatedIds = Set.of(processIds);
+  }
+
+  /** Delays the first bytes of each new connection from {@code processId}. */
+  void delayConnections(int processId, Duration delay) {
+    delaysBySource.put(processId, delay);
   }
 
   /** Returns a port for {@code sourceId}. Each connection resolves {@code target} again. */
@@ -56,6 +66,7 @@ final class TestNetwork implements AutoCloseable {
           Set<Integer> side = isolatedIds;
           return side.contains(sourceId) == side.contains(target.processId());
         };
+    Uninterruptibles.sleepUninterruptibly(delaysBySource.getOrDefault(sourceId, Duration.ZERO));
     try (client;
         var server = new Socket(LOOPBACK, target.port())) {
       Thread.startVirtualThread(() -> forwardBytes(server, client, isConnected));

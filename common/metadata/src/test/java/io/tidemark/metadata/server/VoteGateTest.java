@@ -8,6 +8,8 @@ import static org.awaitility.Awaitility.await;
 import io.tidemark.metadata.zookeeper.MetadataGeneration;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -153,6 +155,31 @@ class VoteGateTest {
       ensemble.startServers(3);
 
       assertThat(ensemble.readValue(3)).isEqualTo("kept");
+    }
+  }
+
+  @Test
+  void followerWaitsForALeaderThatIsSlowToOpenItsQuorumPort() throws Exception {
+    try (var network = new TestNetwork();
+        var ensemble = new TestEnsemble(directory, 3, network)) {
+      List<Integer> followerIds = new ArrayList<>();
+      int leaderId = 0;
+      for (int id = 1; id <= 3; id++) {
+        if (ensemble.isLeader(id)) {
+          leaderId = id;
+        } else {
+          followerIds.add(id);
+        }
+      }
+      // With equal logs the higher ID wins, and then calls its peer before it opens the port.
+      int successorId = followerIds.getLast();
+      network.delayConnections(successorId, Duration.ofMillis(600));
+
+      ensemble.crashServers(leaderId);
+
+      await().atMost(Duration.ofMinutes(1)).until(() -> ensemble.isLeader(successorId));
+      ensemble.writeValue(followerIds.getFirst(), "new");
+      assertThat(ensemble.readValue(successorId)).isEqualTo("new");
     }
   }
 }
