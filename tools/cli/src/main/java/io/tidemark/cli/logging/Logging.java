@@ -10,6 +10,7 @@ import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import ch.qos.logback.core.spi.FilterReply;
+import com.google.common.collect.ImmutableList;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 
@@ -19,6 +20,10 @@ import org.slf4j.bridge.SLF4JBridgeHandler;
  */
 public final class Logging extends ContextAwareBase implements Configurator {
   private static final int FATAL_EXIT_STATUS = 1;
+
+  /** These handle only metadata. Others print requests, credentials and frames below INFO. */
+  private static final ImmutableList<String> METADATA_LIBRARIES =
+      ImmutableList.of("org.apache.zookeeper", "org.apache.curator");
 
   /** Applies the settings for commands, which report a library's failure as their own error. */
   @Override
@@ -39,6 +44,16 @@ public final class Logging extends ContextAwareBase implements Configurator {
     handler.start();
     loggerContext.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(handler);
     Thread.setDefaultUncaughtExceptionHandler(handler);
+  }
+
+  /**
+   * Sets {@code level}, but at least INFO for every library that may handle a secret or a value.
+   */
+  static void setLibraryLevel(LoggerContext loggerContext, Level level) {
+    loggerContext
+        .getLogger(Logger.ROOT_LOGGER_NAME)
+        .setLevel(level.isGreaterOrEqual(Level.INFO) ? level : Level.INFO);
+    METADATA_LIBRARIES.forEach(name -> loggerContext.getLogger(name).setLevel(level));
   }
 
   private static void applySettings(
@@ -64,7 +79,8 @@ public final class Logging extends ContextAwareBase implements Configurator {
     Logger root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
     root.detachAndStopAllAppenders();
     root.addAppender(appender);
-    root.setLevel(Level.toLevel(System.getenv("TIDEMARK_LIBRARY_LOG_LEVEL"), libraryLevel));
+    setLibraryLevel(
+        loggerContext, Level.toLevel(System.getenv("TIDEMARK_LIBRARY_LOG_LEVEL"), libraryLevel));
     loggerContext
         .getLogger("io.tidemark")
         .setLevel(Level.toLevel(System.getenv("TIDEMARK_LOG_LEVEL"), level));
