@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.slf4j.LoggerFactory;
-import org.slf4j.helpers.Reporter;
 
 /**
  * Initializes the libraries of a cluster client on other threads, while the main thread builds the
@@ -33,10 +32,9 @@ final class LibraryPreloader implements AutoCloseable {
     if (arguments.length > 0
         && CLIENT_COMMANDS.contains(arguments[0])
         && Runtime.getRuntime().availableProcessors() >= MIN_PROCESSOR_COUNT) {
-      // SLF4J replays what other threads log while it starts, and would print a warning about that.
-      System.setProperty(Reporter.SLF4J_INTERNAL_VERBOSITY_KEY, "ERROR");
-      var _ = executor.submit(LoggerFactory::getILoggerFactory);
       var _ = executor.submit(LibraryPreloader::computeCurveTable);
+      // SLF4J fails for good if another thread creates a logger just as its initialization ends.
+      var _ = LoggerFactory.getILoggerFactory();
       var _ = executor.submit(TlsCredentials::loadLibraries);
       var _ = executor.submit(ChannelPool::loadLibraries);
       var _ =
