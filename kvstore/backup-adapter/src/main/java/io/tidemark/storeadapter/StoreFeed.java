@@ -66,7 +66,8 @@ public final class StoreFeed implements ChangeFeed, SnapshotSource {
         OpenStream.newBuilder()
             .setIncarnation(incarnation.value())
             .setRegistryVersion(registryVersion)
-            .setFloorTs(floorTs);
+            .setFloorTs(floorTs)
+            .setStartsAtFloor(true);
     StreamState stream =
         groups
             .getGroup(group)

@@ -22,7 +22,8 @@ final class CommandDispatcher {
       switch (command.getKindCase()) {
         case KV -> result.setKv(OperationEvaluator.applyWrite(state, command.getKv(), version));
         case CLOSE_TIMESTAMP -> state.watermarks.closeTimestamp(command.getCloseTimestamp());
-        case OPEN_STREAM -> result.setStream(state.streams.openStream(command.getOpenStream()));
+        case OPEN_STREAM ->
+            result.setStream(state.streams.openStream(command.getOpenStream(), version));
         case COMMIT_CURSOR -> state.streams.commitCursor(command.getCommitCursor());
         case ADVANCE_RETENTION -> state.advanceRetention(command.getAdvanceRetention());
         case CREATE_REGIONS ->

@@ -15,6 +15,7 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.Rejection;
 import io.tidemark.store.proto.StreamState;
 import io.tidemark.store.storage.Table;
@@ -23,6 +24,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ChangelogTest extends GroupTestBase {
   private TestGroup group;
@@ -66,6 +69,25 @@ class ChangelogTest extends GroupTestBase {
     assertThat(group.applyCommands(createOpenStream("task", 1, 15)).getStream())
         .extracting(StreamState::getFirstOffset, StreamState::getCursor)
         .containsExactly(1L, 1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, true, 39, 1",
+    "3, true, 40, 3",
+    "3, true, 50, 4",
+    "3, false, 50, 0",
+    "2, true, 50, 0"
+  })
+  void streamSkipsOnlyThePrefixAtOrBelowItsFloor(
+      int protocolVersion, boolean startsAtFloor, long floorTs, long expectedOffset) {
+    Command.Builder command = createOpenStream("task", 1, floorTs).toBuilder();
+    command.getOpenStreamBuilder().setStartsAtFloor(startsAtFloor);
+
+    assertThat(group.applyEntry(1, protocolVersion, command.build()).getFirst().getStream())
+        .extracting(StreamState::getFirstOffset, StreamState::getCursor)
+        .containsExactly(expectedOffset, expectedOffset);
+    assertThat(group.getOffsets()).isEqualTo(new OffsetRange(0, 4));
   }
 
   @Test

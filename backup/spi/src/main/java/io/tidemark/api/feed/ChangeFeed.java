@@ -25,8 +25,8 @@ public interface ChangeFeed {
   void addLeadershipListener(Runnable listener);
 
   /**
-   * Opens the incarnation's stream at the changelog's truncation point, unless it is already open.
-   * The stream is replicated state, and holds the changelog from its cursor onwards.
+   * Opens the incarnation's stream before every change above {@code floorTs}, unless it is already
+   * open. The stream is replicated state, and holds the changelog from its cursor onwards.
    *
    * @param registryVersion the version of the task registry at which the incarnation was registered
    * @param floorTs the task's start time, or its published checkpoint

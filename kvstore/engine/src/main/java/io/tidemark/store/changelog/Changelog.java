@@ -114,22 +114,29 @@ public final class Changelog {
     openChunkBytes = 0;
   }
 
-  /**
-   * Drops the longest prefix of whole chunks that ends at or below {@code maxOffset} and has no
-   * commit timestamp above {@code retentionTs}.
-   */
+  /** Drops the prefix that {@link #findPrefixEnd} finds. */
   public void truncatePrefix(long maxOffset, long retentionTs) {
+    firstOffset = findPrefixEnd(maxOffset, retentionTs);
+  }
+
+  /**
+   * Returns the end of the longest prefix of whole chunks that ends at or below {@code maxOffset}
+   * and has no commit timestamp above {@code retentionTs}.
+   */
+  long findPrefixEnd(long maxOffset, long retentionTs) {
     sealChunk();
+    long prefixEnd = firstOffset;
     long searchEnd = Math.min(maxOffset, endOffset);
-    while (firstOffset < searchEnd) {
-      long middle = (firstOffset + searchEnd) >>> 1;
+    while (prefixEnd < searchEnd) {
+      long middle = (prefixEnd + searchEnd) >>> 1;
       ChunkKey chunk = findChunk(middle);
       if (chunk.endOffset() <= maxOffset && chunk.maxCommitTs() <= retentionTs) {
-        firstOffset = chunk.endOffset();
+        prefixEnd = chunk.endOffset();
       } else {
         searchEnd = middle;
       }
     }
+    return prefixEnd;
   }
 
   /** Returns the row keys of the truncated chunks, which nothing reads again. */

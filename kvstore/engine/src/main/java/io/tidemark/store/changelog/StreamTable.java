@@ -1,6 +1,7 @@
 package io.tidemark.store.changelog;
 
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.Timestamps;
 import io.tidemark.store.error.CommandRejectedException;
 import io.tidemark.store.mvcc.GroupTimestamps;
@@ -27,10 +28,10 @@ public final class StreamTable {
   }
 
   /**
-   * Opens a stream at the truncation point. Everything before that point committed at or below the
-   * retention timestamp, so the stream has every write above {@code floor_ts}.
+   * Opens a stream that has every write above {@code floor_ts}. It starts where a truncation to
+   * {@code floor_ts} would end, so that it holds nothing of another task's backlog.
    */
-  public StreamState openStream(OpenStream command) {
+  public StreamState openStream(OpenStream command, ProtocolVersion version) {
     StreamState existing = streamsByIncarnation.get(command.getIncarnation());
     if (existing != null) {
       return existing;
@@ -42,7 +43,10 @@ public final class StreamTable {
           Timestamps.format(command.getFloorTs()),
           Timestamps.format(timestamps.getRetentionTs()));
     }
-    long firstOffset = changelog.getOffsets().first();
+    long firstOffset =
+        command.getStartsAtFloor() && version.isAtLeast(ProtocolVersion.V3)
+            ? changelog.findPrefixEnd(Long.MAX_VALUE, command.getFloorTs())
+            : changelog.getOffsets().first();
     StreamState stream =
         StreamState.newBuilder()
             .setIncarnation(command.getIncarnation())

@@ -121,7 +121,8 @@ final class AgentRun {
         OpenStream.newBuilder()
             .setIncarnation(task.getIncarnation().value())
             .setRegistryVersion(task.registryVersion())
-            .setFloorTs(task.holdTs());
+            .setFloorTs(task.holdTs())
+            .setStartsAtFloor(true);
     callGroup(
         replica,
         Command.newBuilder().setOpenStream(request),
