@@ -189,4 +189,36 @@ class TaskCommandsIT {
     assertThat(cli.run("task", "list", "--json").readJson().findValuesAsString("name"))
         .doesNotContain("orphan");
   }
+
+  @Test
+  void removalAsksForTheIncarnationIfTheNameHasAnUnfinishedRemoval(@TempDir Path directory)
+      throws IOException {
+    String stuck =
+        cli.run("task", "start", "twice", "--storage=file://" + directory, "--json")
+            .readJson()
+            .get("incarnation")
+            .asString();
+    cli.run("task", "pause", "twice").assertSuccess();
+    Files.delete(directory.resolve("twice", stuck, "checkpoint.json"));
+    cli.run("task", "remove", "twice", "--timeout=5s").assertFailure(ExitCode.FAILURE, "timed out");
+    String current =
+        cli.run("task", "start", "twice", storage, "--json")
+            .readJson()
+            .get("incarnation")
+            .asString();
+
+    cli.run("task", "remove", "twice", "--force")
+        .assertFailure(ExitCode.FAILURE, "select one with --incarnation");
+    cli.run("task", "remove", "twice")
+        .assertFailure(ExitCode.FAILURE, "select one with --incarnation");
+    cli.run("task", "remove", "twice", "--force", "--timeout=2s", "--incarnation", stuck)
+        .assertFailure(ExitCode.FAILURE, "storage has not confirmed the removal");
+
+    cli.run("task", "wait", "twice", "--until=now").assertSuccess();
+    assertThat(
+            cli.run("task", "remove", "twice", "--json").readJson().get("incarnation").asString())
+        .isEqualTo(current);
+    assertThat(cli.run("task", "list", "--json").readJson().findValuesAsString("name"))
+        .doesNotContain("twice");
+  }
 }

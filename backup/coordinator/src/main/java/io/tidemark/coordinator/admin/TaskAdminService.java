@@ -100,6 +100,10 @@ public final class TaskAdminService extends TaskAdminGrpc.TaskAdminImplBase {
               + (response.hasCheckpointTs()
                   ? " at checkpoint " + Timestamps.format(response.getCheckpointTs())
                   : " before the first checkpoint"));
+      if (intended.state() == CheckpointState.REMOVED) {
+        // A record that outlived the acknowledgement would make the name ambiguous.
+        context.getRegistry().finishRemoval(task.get().getIncarnation());
+      }
     } else {
       readRemovedCheckpoint(request.getTask())
           .findCheckpointTs()

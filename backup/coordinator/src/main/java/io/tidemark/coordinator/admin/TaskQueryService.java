@@ -9,6 +9,7 @@ import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.proto.AgentGrpc;
+import io.tidemark.api.proto.CheckCoordinatorResponse;
 import io.tidemark.api.proto.FlushNowRequest;
 import io.tidemark.api.proto.ListTasksResponse;
 import io.tidemark.api.proto.PollCheckpointRequest;
@@ -41,13 +42,13 @@ public final class TaskQueryService extends TaskQueryGrpc.TaskQueryImplBase {
   }
 
   @Override
-  public void checkCoordinator(Empty request, StreamObserver<Empty> observer) {
+  public void checkCoordinator(Empty request, StreamObserver<CheckCoordinatorResponse> observer) {
     RpcErrors.respond(
         observer,
-        () -> {
-          context.getRegistry().readState();
-          return Empty.getDefaultInstance();
-        });
+        () ->
+            CheckCoordinatorResponse.newBuilder()
+                .setRegistryVersion(context.getRegistry().readState().version())
+                .build());
   }
 
   @Override
@@ -56,8 +57,7 @@ public final class TaskQueryService extends TaskQueryGrpc.TaskQueryImplBase {
         observer,
         () ->
             TaskLookup.createReference(
-                TaskLookup.resolveName(
-                    context.getRegistry().readState(), new TaskName(request.getName()))));
+                TaskLookup.resolveRequest(context.getRegistry().readState(), request)));
   }
 
   @Override

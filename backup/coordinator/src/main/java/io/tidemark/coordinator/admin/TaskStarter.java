@@ -45,6 +45,11 @@ record TaskStarter(CoordinatorContext context) {
     HeapBudget heapBudget = HeapBudget.create(context, context.sourceStore().sampleRegions());
     // A dry run, so that a refused request leaves nothing in storage.
     heapBudget.checkTasks(registry.registerTask(spec));
+    long observedVersion =
+        request.hasObservedRegistryVersion()
+            ? request.getObservedRegistryVersion()
+            : registry.version();
+    context.getRegistry().checkNoLaterRemoval(registry, spec, observedVersion);
     TaskStorage storage = context.storages().getStorage(spec);
     Optional<Keyset> keyset = storage.loadEncryption().findKeyset();
     probeStorage(storage);
@@ -73,7 +78,10 @@ record TaskStarter(CoordinatorContext context) {
       // An earlier attempt may have created the object, with an earlier default start time.
       return context
           .getRegistry()
-          .registerTask(createSpec(request, checkpoint.task().startTs()), heapBudget::checkTasks)
+          .registerTask(
+              createSpec(request, checkpoint.task().startTs()),
+              observedVersion,
+              heapBudget::checkTasks)
           .findTask(spec.incarnation())
           .orElseThrow();
     } catch (InvalidInputException e) {

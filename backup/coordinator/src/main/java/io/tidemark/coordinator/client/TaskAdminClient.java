@@ -16,6 +16,7 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.ChangeTaskRequest;
 import io.tidemark.api.proto.ChangeTaskRequest.Action;
 import io.tidemark.api.proto.ChangeTaskResponse;
+import io.tidemark.api.proto.CheckCoordinatorResponse;
 import io.tidemark.api.proto.PollCheckpointRequest;
 import io.tidemark.api.proto.PollCheckpointResponse;
 import io.tidemark.api.proto.StartTaskRequest;
@@ -90,10 +91,18 @@ public final class TaskAdminClient implements AutoCloseable {
   /** Registers a new incarnation. Nothing is restorable until its base snapshot completes. */
   @CanIgnoreReturnValue
   public TaskReference startTask(TaskOptions options, Duration timeout) {
-    StartTaskRequest request = options.toRequest(IncarnationId.generate());
+    StartTaskRequest.Builder request = options.toRequest(IncarnationId.generate()).toBuilder();
     Deadline deadline = createDeadline(timeout);
+    CheckCoordinatorResponse observed =
+        retryUntil(
+            deadline,
+            () -> coordinators.queryAny(stub -> stub.checkCoordinator(Empty.getDefaultInstance())));
+    if (observed.hasRegistryVersion()) {
+      request.setObservedRegistryVersion(observed.getRegistryVersion());
+    }
     return retryUntil(
-        deadline, () -> createAdminStub(deadline, START_ATTEMPT_TIMEOUT).startTask(request));
+        deadline,
+        () -> createAdminStub(deadline, START_ATTEMPT_TIMEOUT).startTask(request.build()));
   }
 
   /**
@@ -138,7 +147,19 @@ public final class TaskAdminClient implements AutoCloseable {
   /** Ends the incarnation, which publishes nothing afterward. Its backup stays restorable. */
   @CanIgnoreReturnValue
   public ChangeTaskResponse removeTask(TaskName name, Duration timeout) {
-    return changeTask(name, Action.REMOVE, timeout);
+    return removeTask(name, Optional.empty(), timeout);
+  }
+
+  /**
+   * As {@link #removeTask(TaskName, Duration)}.
+   *
+   * @param incarnation required if the name also has an unfinished removal
+   */
+  @CanIgnoreReturnValue
+  public ChangeTaskResponse removeTask(
+      TaskName name, Optional<IncarnationId> incarnation, Duration timeout) {
+    Deadline deadline = createDeadline(timeout);
+    return sendRemoval(resolveRemoval(name, incarnation, deadline), Action.REMOVE, deadline);
   }
 
   /**
@@ -147,13 +168,14 @@ public final class TaskAdminClient implements AutoCloseable {
    * throws, because a publish that is in flight may land.
    */
   @CanIgnoreReturnValue
-  public ChangeTaskResponse forceRemoveTask(TaskName name, Duration timeout) {
+  public ChangeTaskResponse forceRemoveTask(
+      TaskName name, Optional<IncarnationId> incarnation, Duration timeout) {
     Deadline deadline = createDeadline(timeout);
-    TaskReference task = resolveTask(name, deadline);
+    TaskReference task = resolveRemoval(name, incarnation, deadline);
     try {
-      return changeTask(task, Action.REMOVE, deadline);
+      return sendRemoval(task, Action.REMOVE, deadline);
     } catch (UnavailableException _) {
-      return changeTask(task, Action.FORCE_REMOVE, createDeadline(ATTEMPT_TIMEOUT));
+      return sendRemoval(task, Action.FORCE_REMOVE, createDeadline(ATTEMPT_TIMEOUT));
     }
   }
 
@@ -248,9 +270,46 @@ public final class TaskAdminClient implements AutoCloseable {
         deadline, () -> createAdminStub(deadline, ATTEMPT_TIMEOUT).changeTask(request));
   }
 
+  /**
+   * Repeats a removal that another command has overtaken. Only a caller that still waits does so,
+   * so a request that arrives after its timeout stays refused.
+   */
+  private ChangeTaskResponse sendRemoval(TaskReference task, Action action, Deadline deadline) {
+    try {
+      return changeTask(task, action, deadline);
+    } catch (InvalidInputException e) {
+      TaskReference current =
+          resolveRemoval(
+              new TaskName(task.getName()),
+              Optional.of(new IncarnationId(task.getIncarnation())),
+              deadline);
+      if (current.getIntentVersion() == task.getIntentVersion()) {
+        throw e;
+      }
+      return sendRemoval(current, action, deadline);
+    }
+  }
+
+  private TaskReference resolveRemoval(
+      TaskName name, Optional<IncarnationId> incarnation, Deadline deadline) {
+    TaskNameRequest.Builder request =
+        createNameRequest(name).toBuilder().setRequiresSingleMatch(true);
+    incarnation.map(IncarnationId::value).ifPresent(request::setIncarnation);
+    TaskReference task = resolveTask(request.build(), deadline);
+    if (request.hasIncarnation() && !request.getIncarnation().equals(task.getIncarnation())) {
+      throw new InvalidInputException(
+          "a coordinator of a release before 0.6.0 cannot select incarnation %s; upgrade the coordinators first"
+              .formatted(request.getIncarnation()));
+    }
+    return task;
+  }
+
   private TaskReference resolveTask(TaskName name, Deadline deadline) {
-    return retryUntil(
-        deadline, () -> coordinators.queryAny(stub -> stub.resolveTask(createNameRequest(name))));
+    return resolveTask(createNameRequest(name), deadline);
+  }
+
+  private TaskReference resolveTask(TaskNameRequest request, Deadline deadline) {
+    return retryUntil(deadline, () -> coordinators.queryAny(stub -> stub.resolveTask(request)));
   }
 
   private TaskAdminGrpc.TaskAdminBlockingStub createAdminStub(

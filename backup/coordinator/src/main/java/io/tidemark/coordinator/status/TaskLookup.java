@@ -1,10 +1,15 @@
 package io.tidemark.coordinator.status;
 
+import static java.util.stream.Collectors.joining;
+
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TaskName;
+import io.tidemark.api.proto.TaskNameRequest;
 import io.tidemark.api.proto.TaskReference;
 import io.tidemark.metadata.task.RegistryState;
+import io.tidemark.metadata.task.TaskIntent;
 import io.tidemark.metadata.task.TaskRecord;
+import java.util.List;
 
 /** Resolves the task names and references of requests. */
 public final class TaskLookup {
@@ -12,10 +17,36 @@ public final class TaskLookup {
 
   /** Returns the task named {@code name} or, if there is none, its latest unfinished removal. */
   public static TaskRecord resolveName(RegistryState registry, TaskName name) {
-    return registry.tasks().reversed().stream()
-        .filter(task -> task.getName().equals(name))
-        .findFirst()
+    return registry
+        .findTask(name)
+        .or(() -> listIncarnations(registry, name).reversed().stream().findFirst())
         .orElseThrow(() -> new InvalidInputException("task '%s' does not exist".formatted(name)));
+  }
+
+  /** As {@link #resolveName}, with the selection and the ambiguity check of {@code request}. */
+  public static TaskRecord resolveRequest(RegistryState registry, TaskNameRequest request) {
+    var name = new TaskName(request.getName());
+    List<TaskRecord> incarnations = listIncarnations(registry, name);
+    if (request.hasIncarnation()) {
+      return incarnations.stream()
+          .filter(task -> task.getIncarnation().value().equals(request.getIncarnation()))
+          .findFirst()
+          .orElseThrow(
+              () ->
+                  new InvalidInputException(
+                      "task '%s' has no registered incarnation %s"
+                          .formatted(name, request.getIncarnation())));
+    }
+    if (request.getRequiresSingleMatch() && incarnations.size() > 1) {
+      throw new InvalidInputException(
+          "task '%s' has several incarnations; select one with --incarnation: %s"
+              .formatted(
+                  name,
+                  incarnations.stream()
+                      .map(TaskLookup::describeIncarnation)
+                      .collect(joining(", "))));
+    }
+    return resolveName(registry, name);
   }
 
   public static TaskReference createReference(TaskRecord task) {
@@ -26,5 +57,17 @@ public final class TaskLookup {
         .setIntentVersion(task.intentVersion())
         .setStorageUrl(task.spec().storageUrl())
         .build();
+  }
+
+  private static List<TaskRecord> listIncarnations(RegistryState registry, TaskName name) {
+    return registry.tasks().stream().filter(task -> task.getName().equals(name)).toList();
+  }
+
+  private static String describeIncarnation(TaskRecord task) {
+    return "%s (%s, in %s)"
+        .formatted(
+            task.getIncarnation(),
+            task.intent() == TaskIntent.REMOVE ? "an unfinished removal" : "the current task",
+            task.spec().storageUrl());
   }
 }

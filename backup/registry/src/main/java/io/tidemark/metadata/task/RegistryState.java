@@ -137,9 +137,7 @@ public record RegistryState(
             return updated.withLifecycle(task.intent(), task.failureReason(), version + 1);
           }
           if (!updated.equals(task)) {
-            throw new InvalidInputException(
-                "a later command has changed incarnation %s since intent version %d"
-                    .formatted(incarnation, observedIntentVersion));
+            throw createSupersededException(incarnation, observedIntentVersion);
           }
           return task;
         });
@@ -170,6 +168,28 @@ public record RegistryState(
   }
 
   /**
+   * Records a command's intent unless that would undo a later command. As {@link #updateSpec} does,
+   * it raises the intent version even if the intent stays the same.
+   *
+   * @param observedIntentVersion the task's intent version when the command was issued
+   */
+  public RegistryState setIntent(
+      IncarnationId incarnation, TaskIntent intent, long observedIntentVersion) {
+    RegistryState next = setIntent(incarnation, intent);
+    Optional<TaskRecord> task = findTask(incarnation).filter(TaskRecord::isLive);
+    if (task.isEmpty()) {
+      return next;
+    }
+    if (task.get().intentVersion() == observedIntentVersion) {
+      return updateTask(incarnation, live -> live.withLifecycle(intent, null, version + 1));
+    }
+    if (!next.equals(this)) {
+      throw createSupersededException(incarnation, observedIntentVersion);
+    }
+    return this;
+  }
+
+  /**
    * Makes a live task follow a pause or resume that its checkpoint object holds, unless this
    * registry knows that command or a later one. It forgets commands if ZooKeeper restarts from an
    * old disk.
@@ -190,18 +210,17 @@ public record RegistryState(
   }
 
   /**
-   * Adds a task that the metadata has lost. It ends at once if another task has its name, or if a
-   * restore has since bypassed its changelog.
+   * Adds a task that the metadata has lost, unless another task has its name: only storage or an
+   * operator can say which of the two has ended. It fails at once if a restore has since bypassed
+   * its changelog.
    */
   public RegistryState recoverTask(TaskRecord task) {
-    if (findTask(task.getIncarnation()).isPresent()) {
+    if (findTask(task.getIncarnation()).isPresent() || findTask(task.getName()).isPresent()) {
       return this;
     }
     long nextVersion = Math.max(version, task.intentVersion()) + 1;
     TaskRecord recovered = task;
-    if (findTask(task.getName()).isPresent()) {
-      recovered = task.withLifecycle(TaskIntent.REMOVE, null, nextVersion);
-    } else if (restores.stream()
+    if (restores.stream()
         .anyMatch(
             restore ->
                 restore.endsAfter(task.holdTs())
@@ -313,6 +332,13 @@ public record RegistryState(
                         ? restore.finishAt(endTs)
                         : restore)
             .toList());
+  }
+
+  private static InvalidInputException createSupersededException(
+      IncarnationId incarnation, long observedIntentVersion) {
+    return new InvalidInputException(
+        "a later command has changed incarnation %s since intent version %d"
+            .formatted(incarnation, observedIntentVersion));
   }
 
   private void checkNoRestoreAfter(KeyRanges ranges, long startTs) {

@@ -4,13 +4,14 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.ProtocolVersion;
+import io.tidemark.api.TaskName;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.metadata.zookeeper.DocumentDirectory;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -19,6 +20,7 @@ import java.util.function.UnaryOperator;
  * write applies the transition of the same name and returns the resulting state. Thread-safe.
  */
 public final class TaskRegistry {
+  private final ZooKeeperSession session;
   private final Document<RegistryState> document;
   private final Supplier<ProtocolVersion> activeVersion;
 
@@ -28,7 +30,7 @@ public final class TaskRegistry {
   private final DocumentDirectory<TaskSpec> maintainedTasks;
 
   private TaskRegistry(MetadataClient metadata) {
-    ZooKeeperSession session = metadata.getSession();
+    session = metadata.getSession();
     activeVersion = metadata.getClusterVersion()::getActiveVersion;
     document = new Document<>(session, "/registry", RegistryState.class, RegistryState.EMPTY);
     endedTasks = new DocumentDirectory<>(session, "/ended-tasks", String.class);
@@ -72,18 +74,22 @@ public final class TaskRegistry {
 
   @CanIgnoreReturnValue
   public RegistryState registerTask(TaskSpec spec) {
-    return registerTask(spec, _ -> {});
+    return registerTask(spec, Long.MAX_VALUE, _ -> {});
   }
 
   /**
    * Registers a task unless {@code admissionCheck}, which must be pure, throws for the resulting
    * state.
+   *
+   * @param observedVersion the registry's version when the command was issued
    */
-  public RegistryState registerTask(TaskSpec spec, Consumer<RegistryState> admissionCheck) {
+  public RegistryState registerTask(
+      TaskSpec spec, long observedVersion, Consumer<RegistryState> admissionCheck) {
     return document.updateValue(
         state -> {
           RegistryState next = state.registerTask(spec);
           if (!next.equals(state)) {
+            checkNoLaterRemoval(state, spec, observedVersion);
             admissionCheck.accept(next);
           }
           return next;
@@ -95,28 +101,11 @@ public final class TaskRegistry {
     return document.updateValue(state -> state.setIntent(incarnation, intent));
   }
 
-  /**
-   * Records an intent unless it would undo a later command, as a delayed pause or resume could.
-   *
-   * @param observedIntentVersion the task's intent version when the command was issued
-   */
+  @CanIgnoreReturnValue
   public RegistryState setIntent(
       IncarnationId incarnation, TaskIntent intent, long observedIntentVersion) {
     return document.updateValue(
-        state -> {
-          RegistryState next = state.setIntent(incarnation, intent);
-          boolean isSuperseded =
-              state
-                  .findTask(incarnation)
-                  .filter(task -> task.intentVersion() != observedIntentVersion)
-                  .isPresent();
-          if (isSuperseded && intent != TaskIntent.REMOVE && !next.equals(state)) {
-            throw new InvalidInputException(
-                "a later command has changed incarnation %s since intent version %d"
-                    .formatted(incarnation, observedIntentVersion));
-          }
-          return next;
-        });
+        state -> state.setIntent(incarnation, intent, observedIntentVersion));
   }
 
   @CanIgnoreReturnValue
@@ -134,9 +123,13 @@ public final class TaskRegistry {
   @CanIgnoreReturnValue
   public RegistryState finishRemoval(IncarnationId incarnation) {
     RegistryState current = readState();
-    if (current.finishRemoval(incarnation).equals(current)) {
+    Optional<TaskRecord> task =
+        current.findTask(incarnation).filter(found -> found.intent() == TaskIntent.REMOVE);
+    if (task.isEmpty()) {
       return current;
     }
+    openRemovalVersion(task.get().getName())
+        .updateValue(version -> Math.max(version, task.get().intentVersion()));
     recordEnd(incarnation, "removed");
     return document.updateValue(state -> state.finishRemoval(incarnation));
   }
@@ -150,16 +143,15 @@ public final class TaskRegistry {
     return endedTasks.readValue(incarnation.value()).isPresent();
   }
 
-  /** Returns true if {@code task} was absent without a recorded end, and has been added again. */
-  public boolean recoverTask(TaskRecord task) {
-    IncarnationId incarnation = task.getIncarnation();
-    Predicate<RegistryState> isLost =
-        state -> state.findTask(incarnation).isEmpty() && !hasRecordedEnd(incarnation);
-    if (!isLost.test(readState())) {
-      return false;
-    }
-    document.updateValue(state -> isLost.test(state) ? state.recoverTask(task) : state);
-    return true;
+  /** Returns whether {@code state} lacks {@code incarnation} without a record of its end. */
+  public boolean isLost(RegistryState state, IncarnationId incarnation) {
+    return state.findTask(incarnation).isEmpty() && !hasRecordedEnd(incarnation);
+  }
+
+  /** Changes nothing unless {@code task} {@linkplain #isLost is lost}. */
+  public RegistryState recoverTask(TaskRecord task) {
+    return document.updateValue(
+        state -> isLost(state, task.getIncarnation()) ? state.recoverTask(task) : state);
   }
 
   @CanIgnoreReturnValue
@@ -200,5 +192,29 @@ public final class TaskRegistry {
       IncarnationId incarnation, UnaryOperator<TaskSpec> update, long observedIntentVersion) {
     return document.updateValue(
         state -> state.updateSpec(incarnation, update, observedIntentVersion));
+  }
+
+  /** Refuses a delayed start request that would undo a removal of its incarnation or its name. */
+  public void checkNoLaterRemoval(RegistryState state, TaskSpec spec, long observedVersion) {
+    if (hasRecordedEnd(spec.incarnation())) {
+      throw new InvalidInputException(
+          "incarnation %s has been removed".formatted(spec.incarnation()));
+    }
+    long removalVersion =
+        state.tasks().stream()
+            .filter(
+                task -> task.getName().equals(spec.name()) && task.intent() == TaskIntent.REMOVE)
+            .mapToLong(TaskRecord::intentVersion)
+            .reduce(openRemovalVersion(spec.name()).readValue(), Math::max);
+    if (removalVersion > observedVersion) {
+      throw new InvalidInputException(
+          "a later command has removed task '%s' since registry version %d; repeat 'task start' to start it again"
+              .formatted(spec.name(), observedVersion));
+    }
+  }
+
+  /** Opens the highest intent version of the finished removals of {@code name}. */
+  private Document<Long> openRemovalVersion(TaskName name) {
+    return new Document<>(session, "/removed-task-names/" + name.value(), Long.class, 0L);
   }
 }

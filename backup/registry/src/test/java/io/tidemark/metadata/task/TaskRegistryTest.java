@@ -23,6 +23,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class TaskRegistryTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -76,6 +78,56 @@ class TaskRegistryTest {
         .hasMessageContaining("a later command");
     assertThat(registry.updateSpec(spec.incarnation(), _ -> spec, observedVersion))
         .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PAUSE", "REMOVE"})
+  void delayedCommandCannotUndoALaterResumeOfARunningTask(TaskIntent delayedIntent) {
+    TaskRegistry registry = TaskRegistry.of(first);
+    TaskSpec spec = createSpec("ledger");
+    long observedVersion = registry.registerTask(spec).tasks().getFirst().intentVersion();
+
+    RegistryState expected =
+        registry.setIntent(spec.incarnation(), TaskIntent.RUN, observedVersion);
+
+    assertThatThrownBy(() -> registry.setIntent(spec.incarnation(), delayedIntent, observedVersion))
+        .hasMessageContaining("a later command");
+    assertThat(registry.setIntent(spec.incarnation(), TaskIntent.RUN, observedVersion))
+        .as("a retry of the resume")
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void failureDoesNotRefuseARemoval() {
+    TaskRegistry registry = TaskRegistry.of(first);
+    TaskSpec spec = createSpec("ledger");
+    long observedVersion = registry.registerTask(spec).tasks().getFirst().intentVersion();
+    registry.failTask(spec.incarnation(), "the backlog is too large");
+
+    assertThat(registry.setIntent(spec.incarnation(), TaskIntent.REMOVE, observedVersion).tasks())
+        .extracting(TaskRecord::intent)
+        .containsExactly(TaskIntent.REMOVE);
+  }
+
+  @Test
+  void delayedStartCannotUndoALaterRemoval() {
+    TaskRegistry registry = TaskRegistry.of(first);
+    TaskSpec removed = createSpec("ledger");
+    TaskSpec delayed = createSpec("ledger");
+    long observedVersion = registry.registerTask(removed).version();
+
+    long removalVersion = registry.setIntent(removed.incarnation(), TaskIntent.REMOVE).version();
+    assertThatThrownBy(() -> registry.registerTask(delayed, observedVersion, _ -> {}))
+        .hasMessageContaining("a later command has removed task 'ledger'");
+    registry.finishRemoval(removed.incarnation());
+    assertThatThrownBy(() -> registry.registerTask(delayed, observedVersion, _ -> {}))
+        .hasMessageContaining("a later command has removed task 'ledger'");
+    assertThatThrownBy(() -> registry.registerTask(removed))
+        .hasMessage("incarnation %s has been removed", removed.incarnation());
+
+    assertThat(registry.registerTask(createSpec("other"), observedVersion, _ -> {}).tasks())
+        .hasSize(1);
+    assertThat(registry.registerTask(delayed, removalVersion, _ -> {}).tasks()).hasSize(2);
   }
 
   @Test

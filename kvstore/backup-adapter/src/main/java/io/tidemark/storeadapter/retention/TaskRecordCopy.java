@@ -1,17 +1,30 @@
 package io.tidemark.storeadapter.retention;
 
 import com.google.common.collect.Lists;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.CheckpointState;
+import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.metadata.task.RegistryState;
+import io.tidemark.metadata.task.TaskIntent;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.metadata.zookeeper.LocalCopy;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the live tasks on the node's disk, and registers one again if the registry lacks it without
- * a record of its end. Not thread-safe.
+ * a record of its end. If two incarnations claim one name, only a removal in storage or a command
+ * ends one of them. Not thread-safe.
  */
 final class TaskRecordCopy {
   private static final Logger logger = LoggerFactory.getLogger(TaskRecordCopy.class);
@@ -20,7 +33,8 @@ final class TaskRecordCopy {
 
   private final TaskRegistry registry;
   private final LocalCopy<Content> copy;
-  private List<TaskRecord> savedTasks;
+  private final Set<IncarnationId> waitingIncarnations = new HashSet<>();
+  private volatile List<TaskRecord> savedTasks;
 
   TaskRecordCopy(TaskRegistry registry, Path dataDirectory) {
     this.registry = registry;
@@ -28,21 +42,75 @@ final class TaskRecordCopy {
     savedTasks = copy.readValue().map(Content::tasks).orElse(List.of());
   }
 
+  /** Returns the incarnations in the copy. Any thread may call it. */
+  List<IncarnationId> listSavedIncarnations() {
+    return Lists.transform(savedTasks, TaskRecord::getIncarnation);
+  }
+
   void reconcileTasks() {
     if (haveEqualSettings(savedTasks, registry.getCachedState().listLiveTasks())) {
       return;
     }
-    for (TaskRecord task : savedTasks) {
-      if (registry.recoverTask(task)) {
-        logger.warn(
-            "Registered task {} (incarnation {}) again; the metadata had lost it",
-            task.getName(),
-            task.getIncarnation());
-      }
+    List<TaskRecord> lostTasks = listLostTasks(registry.readState());
+    // No task waits for the storage of another one.
+    lostTasks.forEach(this::recoverTask);
+    RegistryState state = registry.readState();
+    List<TaskRecord> currentTasks =
+        Stream.concat(state.listLiveTasks().stream(), listLostTasks(state).stream()).toList();
+    if (!currentTasks.equals(savedTasks)) {
+      copy.writeValue(new Content(currentTasks));
+      savedTasks = currentTasks;
     }
-    List<TaskRecord> liveTasks = registry.readState().listLiveTasks();
-    copy.writeValue(new Content(liveTasks));
-    savedTasks = liveTasks;
+    for (TaskRecord task : lostTasks) {
+      recoverRemoval(task);
+      state
+          .findTask(task.getName())
+          .filter(other -> !other.getIncarnation().equals(task.getIncarnation()))
+          .ifPresent(this::recoverRemoval);
+    }
+  }
+
+  private List<TaskRecord> listLostTasks(RegistryState state) {
+    return savedTasks.stream()
+        .filter(task -> registry.isLost(state, task.getIncarnation()))
+        .toList();
+  }
+
+  private void recoverTask(TaskRecord task) {
+    RegistryState state = registry.recoverTask(task);
+    if (state.findTask(task.getIncarnation()).isPresent()) {
+      logger.warn(
+          "Registered task {} (incarnation {}) again; the metadata had lost it",
+          task.getName(),
+          task.getIncarnation());
+    } else if (waitingIncarnations.add(task.getIncarnation())) {
+      logger.warn(
+          "The metadata has lost incarnation {} of task {}, and another incarnation has that name. Unless storage shows one of them as removed, the lost one keeps its history until 'task remove' frees the name",
+          task.getIncarnation(),
+          task.getName());
+    }
+  }
+
+  /** Repeats in the registry a removal that the checkpoint object of {@code task} records. */
+  private void recoverRemoval(TaskRecord task) {
+    if (isRemovedInStorage(task)) {
+      registry.recordEnd(task.getIncarnation(), "removed");
+      registry.setIntent(task.getIncarnation(), TaskIntent.REMOVE);
+    }
+  }
+
+  private static boolean isRemovedInStorage(TaskRecord task) {
+    try (ObjectStore store = ObjectStores.open(task.spec().storageUrl())) {
+      var layout = new BackupLayout(task.getName(), task.getIncarnation());
+      return new CheckpointStore(store, layout).readCheckpoint().getState()
+          == CheckpointState.REMOVED;
+    } catch (TidemarkException e) {
+      logger.debug(
+          "Cannot read the checkpoint of incarnation {}: {}",
+          task.getIncarnation(),
+          e.getMessage());
+      return false;
+    }
   }
 
   /** A hold that is too low only retains more, and the owner recovers the intent from storage. */

@@ -3,6 +3,7 @@ package io.tidemark.storeadapter.retention;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
@@ -11,6 +12,7 @@ import io.tidemark.runtime.concurrent.PeriodicTask;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /** Schedules a node's periodic work for tasks. Each job has its own thread. */
 public final class TaskRetention implements AutoCloseable {
@@ -23,6 +25,7 @@ public final class TaskRetention implements AutoCloseable {
   private final MetadataClient metadata;
   private final TaskRegistry registry;
   private final BacklogLimiter limiter;
+  private final TaskRecordCopy taskCopy;
   private final List<PeriodicTask> tasks;
 
   /** Starts the jobs. */
@@ -42,10 +45,10 @@ public final class TaskRetention implements AutoCloseable {
             context.getDiskReserve(),
             registry,
             timestampSource);
-    var taskCopy = new TaskRecordCopy(registry, context.getDataDirectory());
+    taskCopy = new TaskRecordCopy(registry, context.getDataDirectory());
     tasks =
         List.of(
-            PeriodicTask.start("task-copy", INTERVAL, () -> reconcileTasks(taskCopy)),
+            PeriodicTask.start("task-copy", INTERVAL, this::reconcileTasks),
             PeriodicTask.start(
                 "retention", INTERVAL, () -> groups.forEachLedGroup(this::advanceRetention)),
             PeriodicTask.start(
@@ -64,10 +67,16 @@ public final class TaskRetention implements AutoCloseable {
   }
 
   private void advanceRetention(HostedGroup group) {
-    RetentionPropagator.advanceRetention(
-        group,
-        registry.getCachedState(),
-        incarnation -> !areEndsRecorded() || resolveAbsentTask(group, incarnation));
+    RegistryState state = registry.getCachedState();
+    Predicate<IncarnationId> hasEnded =
+        incarnation -> !areEndsRecorded() || resolveAbsentTask(group, incarnation);
+    // A lost task may have no stream in this group, for example if it has been paused since before
+    // the group existed.
+    if (taskCopy.listSavedIncarnations().stream()
+        .allMatch(
+            incarnation -> state.findTask(incarnation).isPresent() || hasEnded.test(incarnation))) {
+      RetentionPropagator.advanceRetention(group, state, hasEnded);
+    }
   }
 
   /** Returns whether a task has ended. If no node has its record, the backlog limit ends it. */
@@ -80,7 +89,7 @@ public final class TaskRetention implements AutoCloseable {
   }
 
   /** A node without replicas may have a disk from another initialization of the cluster. */
-  private void reconcileTasks(TaskRecordCopy taskCopy) {
+  private void reconcileTasks() {
     if (areEndsRecorded() && !groups.listGroups().isEmpty()) {
       taskCopy.reconcileTasks();
     }

@@ -59,14 +59,14 @@ class RetentionPropagatorTest {
   }
 
   @Test
-  void recoveredTaskEndsIfItsNameHasBeenReused() {
+  void lostTaskKeepsItsStreamIfItsNameHasBeenReused() {
     TaskSpec successor = createSpec();
     RegistryState recovered = RegistryState.EMPTY.registerTask(successor).recoverTask(task);
 
     assertThat(
             RetentionPropagator.planAdvance(streams, recovered, _ -> false)
                 .getLiveIncarnationsList())
-        .containsExactly(successor.incarnation().value());
+        .containsExactly(successor.incarnation().value(), spec.incarnation().value());
   }
 
   private static TaskSpec createSpec() {

@@ -1,10 +1,13 @@
 package io.tidemark.cli.task;
 
+import io.tidemark.api.IncarnationId;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.proto.ChangeTaskResponse;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.coordinator.client.TaskAdminClient;
 import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -21,12 +24,22 @@ final class TaskRemoveCommand extends TaskChangeCommand {
           "If storage has not recorded the removal within --timeout, delete the registration anyway and exit with status 1. Use it only if the storage is permanently gone.")
   private boolean force;
 
+  @Option(
+      names = "--incarnation",
+      paramLabel = "ID",
+      description =
+          "The incarnation to remove. Required if the name also has an unfinished removal.")
+  private @Nullable IncarnationId incarnation;
+
   TaskRemoveCommand() {
     super(CheckpointState.REMOVED);
   }
 
   @Override
   ChangeTaskResponse changeTask(TaskAdminClient client, TaskName name, Duration timeout) {
-    return force ? client.forceRemoveTask(name, timeout) : client.removeTask(name, timeout);
+    Optional<IncarnationId> selected = Optional.ofNullable(incarnation);
+    return force
+        ? client.forceRemoveTask(name, selected, timeout)
+        : client.removeTask(name, selected, timeout);
   }
 }
