@@ -151,6 +151,30 @@ class MetadataClientTest {
     }
   }
 
+  /** Expected to fail: such a compactor leaves no trace once it has stopped. */
+  @Test
+  void knownIssueStoppedCompactorOfTheFirstVersionIsNotListed() {
+    try (ZooKeeperSession session = openSession()) {
+      writeProtocolNumber(session, 1);
+    }
+    var listener = new RecordingListener();
+    try (MetadataClient compactor = connectClient("test");
+        var _ = compactor.getElection(MemberRole.COMPACTOR).joinElection("compactor-1", listener)) {
+      listener.awaitTerm(0);
+    }
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> first.getElection(MemberRole.COMPACTOR).readCandidateNames().isEmpty());
+
+    try (MetadataClient upgraded = connectClient("test")) {
+      List<String> outdatedProcesses = upgraded.getClusterVersion().activateLatestVersion();
+
+      assertThatThrownBy(() -> assertThat(outdatedProcesses).containsExactly("compactor-1"))
+          .isInstanceOf(AssertionError.class)
+          .hasMessageContaining("compactor-1");
+    }
+  }
+
   @Test
   void updateThatChangesNothingIsNotDecidedOnAStaleRead() {
     Document<String> document = first.openDocument("name", String.class, "");
