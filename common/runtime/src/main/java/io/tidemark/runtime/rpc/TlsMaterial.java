@@ -69,7 +69,17 @@ record TlsMaterial(
         .filter(
             authority ->
                 authority.getSubjectX500Principal().equals(certificate.getIssuerX500Principal()))
+        .filter(authority -> isSignedBy(certificate, authority))
         .max(Comparator.comparing(X509Certificate::getNotAfter));
+  }
+
+  private static boolean isSignedBy(X509Certificate certificate, X509Certificate authority) {
+    try {
+      certificate.verify(authority.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException _) {
+      return false;
+    }
   }
 
   private static boolean isKeyPair(X509Certificate certificate, PrivateKey privateKey) {

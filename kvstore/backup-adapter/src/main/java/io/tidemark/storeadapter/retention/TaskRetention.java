@@ -68,14 +68,16 @@ public final class TaskRetention implements AutoCloseable {
 
   private void advanceRetention(HostedGroup group) {
     RegistryState state = registry.getCachedState();
-    Predicate<IncarnationId> hasEnded =
-        incarnation -> !areEndsRecorded() || resolveAbsentTask(group, incarnation);
+    boolean areEndsRecorded = areEndsRecorded();
+    Predicate<IncarnationId> hasEnded = incarnation -> resolveAbsentTask(group, incarnation);
     // A lost task may have no stream in this group, for example if it has been paused since before
     // the group existed.
-    if (taskCopy.listSavedIncarnations().stream()
-        .allMatch(
-            incarnation -> state.findTask(incarnation).isPresent() || hasEnded.test(incarnation))) {
-      RetentionPropagator.advanceRetention(group, state, hasEnded);
+    if (!areEndsRecorded
+        || taskCopy.listSavedIncarnations().stream()
+            .allMatch(
+                incarnation ->
+                    state.findTask(incarnation).isPresent() || hasEnded.test(incarnation))) {
+      RetentionPropagator.advanceRetention(group, state, hasEnded, areEndsRecorded);
     }
   }
 

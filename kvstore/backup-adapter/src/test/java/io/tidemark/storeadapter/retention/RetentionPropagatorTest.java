@@ -33,7 +33,9 @@ class RetentionPropagatorTest {
 
   @Test
   void absentTaskKeepsItsStreamAndAllHistory() {
-    AdvanceRetention advance = RetentionPropagator.planAdvance(streams, withoutTask, _ -> false);
+    AdvanceRetention advance =
+        RetentionPropagator.planAdvance(
+            streams, withoutTask, _ -> false, /* areEndsRecorded= */ true);
 
     assertThat(advance.getLiveIncarnationsList()).containsExactly(spec.incarnation().value());
     assertThat(List.of(advance.getRetentionTs(), advance.getGcTs())).containsOnly(0L);
@@ -41,7 +43,9 @@ class RetentionPropagatorTest {
 
   @Test
   void recordedEndDropsTheStreamEvenIfTheRegistryVersionHasFallen() {
-    AdvanceRetention advance = RetentionPropagator.planAdvance(streams, withoutTask, _ -> true);
+    AdvanceRetention advance =
+        RetentionPropagator.planAdvance(
+            streams, withoutTask, _ -> true, /* areEndsRecorded= */ true);
 
     assertThat(advance.getLiveIncarnationsList()).isEmpty();
     assertThat(advance.getRegistryVersion()).isEqualTo(REGISTRY_VERSION);
@@ -49,10 +53,21 @@ class RetentionPropagatorTest {
   }
 
   @Test
+  void staleRegistryOfTheFirstVersionCannotEndALaterStream() {
+    AdvanceRetention advance =
+        RetentionPropagator.planAdvance(
+            streams, withoutTask, _ -> true, /* areEndsRecorded= */ false);
+
+    assertThat(advance.getRegistryVersion()).isLessThan(REGISTRY_VERSION);
+  }
+
+  @Test
   void recoveredTaskHoldsHistoryThatTheRegistryHadReleased() {
     RegistryState recovered = withoutTask.recoverTask(task);
 
-    AdvanceRetention advance = RetentionPropagator.planAdvance(streams, recovered, _ -> false);
+    AdvanceRetention advance =
+        RetentionPropagator.planAdvance(
+            streams, recovered, _ -> false, /* areEndsRecorded= */ true);
 
     assertThat(recovered.version()).isGreaterThan(REGISTRY_VERSION);
     assertThat(List.of(advance.getRetentionTs(), advance.getGcTs())).containsOnly(START_TS);
@@ -64,7 +79,8 @@ class RetentionPropagatorTest {
     RegistryState recovered = RegistryState.EMPTY.registerTask(successor).recoverTask(task);
 
     assertThat(
-            RetentionPropagator.planAdvance(streams, recovered, _ -> false)
+            RetentionPropagator.planAdvance(
+                    streams, recovered, _ -> false, /* areEndsRecorded= */ true)
                 .getLiveIncarnationsList())
         .containsExactly(successor.incarnation().value(), spec.incarnation().value());
   }

@@ -4,6 +4,7 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ClusterOptions;
+import io.tidemark.launcher.process.ClusterDirectory;
 import java.nio.file.Path;
 import java.time.Duration;
 import picocli.CommandLine.Command;
@@ -49,7 +50,9 @@ final class ClusterUpCommand extends BaseCommand {
         To set TIDEMARK_CLUSTER, STORAGE_URL and the storage credentials in this shell:
           source %s\
         """
-            .formatted(cluster.getStorageUrl(), cluster.getEnvironmentFile()));
+            .formatted(
+                cluster.getStorageUrl(),
+                ClusterDirectory.quoteForShell(cluster.getEnvironmentFile().toString())));
   }
 
   private ClusterOptions parseOptions() {

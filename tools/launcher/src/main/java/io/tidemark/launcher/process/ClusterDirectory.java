@@ -106,7 +106,7 @@ public final class ClusterDirectory {
 
   /** Returns the object store's bucket or, if the cluster has none, a local directory. */
   public String getStorageUrl(ClusterPlan plan) {
-    return plan.hasObjectStore() ? Minio.STORAGE_URL : root.toUri() + BACKUP_DIRECTORY;
+    return plan.hasObjectStore() ? Minio.STORAGE_URL : "file://" + root.resolve(BACKUP_DIRECTORY);
   }
 
   public Path getDataDirectory(ClusterPlan plan, ProcessSpec process) {
@@ -149,15 +149,17 @@ public final class ClusterDirectory {
     return root.resolve("initial-split-keys.hex");
   }
 
+  /** Returns {@code text} as one word of a POSIX shell. */
+  public static String quoteForShell(String text) {
+    return "'" + text.replace("'", "'\\''") + "'";
+  }
+
   private String formatExports(ClusterPlan plan) {
     Map<String, String> variables = new TreeMap<>(plan.environment());
     variables.put("TIDEMARK_CLUSTER", getConfigFile().toString());
     variables.put("STORAGE_URL", getStorageUrl(plan));
     return variables.entrySet().stream()
-        .map(
-            entry ->
-                "export %s='%s'\n"
-                    .formatted(entry.getKey(), entry.getValue().replace("'", "'\\''")))
+        .map(entry -> "export %s=%s\n".formatted(entry.getKey(), quoteForShell(entry.getValue())))
         .collect(joining());
   }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
+import io.tidemark.archive.storage.StorageUrl;
+import io.tidemark.launcher.process.ClusterDirectory;
 import io.tidemark.launcher.tls.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,6 +36,15 @@ class ClusterPlannerTest {
         .doesNotHaveDuplicates()
         .allMatch(
             port -> port >= BASE_PORT && port < BASE_PORT + ClusterPlanner.countPorts(options));
+  }
+
+  @Test
+  void storageUrlOfADirectoryWithASpaceNamesThatDirectory() throws IOException {
+    Path root = directory.toRealPath().resolve("my cluster");
+    ClusterPlan plan = createPlan(new ClusterOptions().setObjectStore(false));
+
+    assertThat(StorageUrl.parse(new ClusterDirectory(root).getStorageUrl(plan)))
+        .isEqualTo(new StorageUrl.Directory(root.resolve("backup")));
   }
 
   @Test

@@ -74,6 +74,15 @@ class CertificateRenewalTest {
   }
 
   @Test
+  void ignoresAnAuthorityWithTheSameSubjectAndAnotherKey() throws Exception {
+    Certificate oldRoot = createAuthority("root", null, 5);
+    writeFiles(List.of(oldRoot, root), createLeaf("node", oldRoot, HOST));
+    credentials.reloadFiles();
+
+    assertExpiresInDays(5);
+  }
+
+  @Test
   void keepsPreviousFilesIfChainIsNotTrusted() throws Exception {
     writeFiles(List.of(root), createLeaf("node", intermediate, HOST));
     assertReloadRefused("unable to find valid certification path");

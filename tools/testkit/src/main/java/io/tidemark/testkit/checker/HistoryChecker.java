@@ -151,7 +151,7 @@ public final class HistoryChecker {
     long previousTs = 0;
     for (Path copy :
         new TreeSet<>(MoreFiles.listFiles(Files.createDirectories(recording.getCopyDirectory())))) {
-      try (ObjectStore store = ObjectStores.open(copy.toUri().toString())) {
+      try (ObjectStore store = ObjectStores.open("file://" + copy.toAbsolutePath())) {
         long checkpointTs =
             store.containsObject(layout.getCheckpointName())
                 ? new BackupCatalog(store).readCheckpoint(layout).findCheckpointTs().orElse(0)
@@ -182,7 +182,7 @@ public final class HistoryChecker {
         Files.createLink(object, recording.getBodyFile(event));
       }
     }
-    try (ObjectStore store = ObjectStores.open(bucket.toUri().toString())) {
+    try (ObjectStore store = ObjectStores.open("file://" + bucket.toAbsolutePath())) {
       stateChecker.checkBackup(store, task, random);
     }
     MoreFiles.deleteRecursively(bucket, ALLOW_INSECURE);
@@ -195,7 +195,8 @@ public final class HistoryChecker {
   /** Returns the block file of a body, or each segment of a combined object, wholly in memory. */
   private List<BlockFileReader> openBody(StorageEvent put, Encryption bodyEncryption) {
     int sizeBytes = Math.toIntExact(recording.getBodyFile(put).toFile().length());
-    try (ObjectStore bodies = ObjectStores.open(recording.getBodyDirectory().toUri().toString())) {
+    try (ObjectStore bodies =
+        ObjectStores.open("file://" + recording.getBodyDirectory().toAbsolutePath())) {
       return LogObjects.openSegments(
           bodies, requireNonNull(put.bodyFile()), sizeBytes, bodyEncryption, sizeBytes);
     }
