@@ -4,12 +4,14 @@ import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
 import io.tidemark.api.GroupId;
+import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.CheckTransactionRequest;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.LockInfo;
 import io.tidemark.api.proto.ResolveLocksRequest;
+import io.tidemark.api.proto.RollbackRequest;
 import io.tidemark.api.proto.TransactionStatus;
 import io.tidemark.client.routing.RouteCache;
 import io.tidemark.runtime.concurrent.Deadlines;
@@ -59,6 +61,35 @@ public final class LockResolver {
       GroupId group, List<LockInfo> locks, long currentTs, Duration timeout) {
     var request = new Request(group, currentTs, Mode.PUSH, /* isUrgent= */ false);
     return resolveLocks(request, locks, Deadlines.createDeadline(timeout));
+  }
+
+  /**
+   * Confirms with the primary of {@code lock} that applying {@code stated} to the transaction's
+   * locks is correct. If that is ROLLED_BACK, it rolls back an undecided transaction.
+   *
+   * @throws InvalidInputException if the primary's status contradicts {@code stated}
+   */
+  public void confirmStatus(LockInfo lock, TransactionStatus stated, Deadline deadline) {
+    // Nothing has expired at start_ts. Unlike a rollback, a check also answers below gc_ts.
+    var request =
+        new Request(
+            new GroupId(lock.getPrimaryGroup()),
+            lock.getStartTs(),
+            Mode.CHECK,
+            /* isUrgent= */ false);
+    TransactionStatus actual = checkTransaction(request, lock, deadline);
+    if (stated.getState() == TransactionStatus.State.ROLLED_BACK && !isDecided(actual)) {
+      var rollback =
+          RollbackRequest.newBuilder()
+              .setStartTs(lock.getStartTs())
+              .setPrimaryKey(lock.getPrimaryKey());
+      actual = callPrimary(lock, () -> KvOperation.newBuilder().setRollback(rollback), deadline);
+    }
+    if (!isImpliedBy(stated, actual)) {
+      throw new InvalidInputException(
+          "the transaction with start_ts=%d has %s, but the request states %s"
+              .formatted(lock.getStartTs(), describeStatus(actual), describeStatus(stated)));
+    }
   }
 
   /**
@@ -140,8 +171,14 @@ public final class LockResolver {
             .setCurrentTs(request.currentTs())
             .setLockExpiryTs(lock.getExpiryTs())
             .setPush(request.mode() == Mode.PUSH);
-    Supplier<KvOperation.Builder> factory =
-        () -> KvOperation.newBuilder().setIsUrgent(request.isUrgent()).setCheckTransaction(check);
+    return callPrimary(
+        lock,
+        () -> KvOperation.newBuilder().setIsUrgent(request.isUrgent()).setCheckTransaction(check),
+        deadline);
+  }
+
+  private TransactionStatus callPrimary(
+      LockInfo lock, Supplier<KvOperation.Builder> factory, Deadline deadline) {
     var hintedGroup = new GroupId(lock.getPrimaryGroup());
     GroupId group =
         routes.containsGroup(hintedGroup)
@@ -157,5 +194,23 @@ public final class LockResolver {
         request.group(),
         () -> KvOperation.newBuilder().setIsUrgent(request.isUrgent()).setResolveLocks(resolution),
         deadline);
+  }
+
+  private static boolean isDecided(TransactionStatus status) {
+    return status.getState() == TransactionStatus.State.COMMITTED
+        || status.getState() == TransactionStatus.State.ROLLED_BACK;
+  }
+
+  private static boolean isImpliedBy(TransactionStatus stated, TransactionStatus actual) {
+    if (stated.getState() == TransactionStatus.State.PENDING) {
+      return actual.getState() == TransactionStatus.State.ROLLED_BACK
+          || stated.getMinCommitTs() <= Math.max(actual.getMinCommitTs(), actual.getCommitTs());
+    }
+    return stated.getState() == actual.getState() && stated.getCommitTs() == actual.getCommitTs();
+  }
+
+  private static String describeStatus(TransactionStatus status) {
+    return "state=%s min_commit_ts=%d commit_ts=%d"
+        .formatted(status.getState(), status.getMinCommitTs(), status.getCommitTs());
   }
 }

@@ -1,17 +1,20 @@
 package io.tidemark.client;
 
 import io.grpc.Deadline;
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.GetTimestampsRequest;
 import io.tidemark.client.routing.PlacementClient;
 import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.config.ClientConfig;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches timestamps from placement, with one RPC for all concurrent requests that are not urgent.
@@ -24,12 +27,16 @@ public final class TimestampClient implements AutoCloseable {
   /** Also the largest number of timestamps that placement issues in one call. */
   private static final int MAX_QUEUED_REQUESTS = 65_536;
 
+  /** A timestamp that placement issued after the monotonic time {@code requestNanos}. */
+  private record Reading(long timestamp, long requestNanos) {}
+
   private final PlacementClient placement;
   private final ClientConfig config;
   private final BlockingQueue<CompletableFuture<Long>> requests =
       new LinkedBlockingQueue<>(MAX_QUEUED_REQUESTS);
   private final PeriodicTask sender;
   private volatile boolean closed;
+  private volatile @Nullable Reading lastReading;
 
   public TimestampClient(PlacementClient placement, ClientConfig config) {
     this.placement = placement;
@@ -68,6 +75,19 @@ public final class TimestampClient implements AutoCloseable {
     return request;
   }
 
+  /**
+   * Returns the last timestamp received plus the monotonic time since it was requested, or 0 if
+   * there is none. Unless placement's clock has stepped, that is ahead of the cluster's time by at
+   * most one round trip. It is not an issued timestamp. Never blocks.
+   */
+  public long estimateCurrentTs() {
+    Reading reading = lastReading;
+    return reading == null
+        ? 0
+        : Timestamps.plus(
+            reading.timestamp(), Duration.ofNanos(System.nanoTime() - reading.requestNanos()));
+  }
+
   /** Fails all pending requests. */
   @Override
   public void close() {
@@ -102,7 +122,10 @@ public final class TimestampClient implements AutoCloseable {
           if (closed) {
             throw new ClientClosedException();
           }
-          return stub.getTimestamps(request).getFirstTs();
+          long requestNanos = System.nanoTime();
+          long firstTs = stub.getTimestamps(request).getFirstTs();
+          lastReading = new Reading(firstTs + count - 1, requestNanos);
+          return firstTs;
         });
   }
 

@@ -18,6 +18,7 @@ import io.tidemark.api.proto.Mutation;
 import io.tidemark.api.proto.PrewriteRequest;
 import io.tidemark.api.proto.ResolveLocksRequest;
 import io.tidemark.api.proto.TransactionStatus;
+import io.tidemark.protocol.StatusChecksums;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -141,7 +142,9 @@ final class TwoPhaseCommit {
   void rollBackKeys() {
     lease.stopRenewal();
     var status =
-        TransactionStatus.newBuilder().setState(TransactionStatus.State.ROLLED_BACK).build();
+        StatusChecksums.addChecksum(
+            startTs,
+            TransactionStatus.newBuilder().setState(TransactionStatus.State.ROLLED_BACK).build());
     context.background().startTask(() -> resolveKeys(mutations.keySet(), status));
   }
 

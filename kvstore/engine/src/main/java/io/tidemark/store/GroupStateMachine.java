@@ -166,6 +166,14 @@ public final class GroupStateMachine implements AutoCloseable {
         : readInBulk(state -> OperationEvaluator.prepareScan(state, operation));
   }
 
+  /**
+   * Returns the result of a {@code resolve_locks} operation that would change nothing, and
+   * otherwise {@code LOCKED} with one of its locks. It needs the barrier of {@link #executeRead}.
+   */
+  public KvResult previewResolution(KvOperation operation) {
+    return readState(state -> OperationEvaluator.previewResolution(state, operation));
+  }
+
   public boolean isKeyLocked(Key key) {
     return readState(state -> state.locks.findLock(key) != null);
   }

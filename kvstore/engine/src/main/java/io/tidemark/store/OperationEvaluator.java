@@ -24,12 +24,14 @@ final class OperationEvaluator {
       switch (operation.getRequestCase()) {
         case PREWRITE ->
             result.setStatus(state.prewriter.prewriteKeys(operation.getPrewrite(), version));
-        case COMMIT -> result.setStatus(resolver.commitTransaction(operation.getCommit()));
-        case ROLLBACK -> result.setStatus(resolver.rollBackTransaction(operation.getRollback()));
+        case COMMIT -> result.setStatus(resolver.commitTransaction(operation.getCommit(), version));
+        case ROLLBACK ->
+            result.setStatus(resolver.rollBackTransaction(operation.getRollback(), version));
         case CHECK_TRANSACTION ->
-            result.setStatus(resolver.checkTransaction(operation.getCheckTransaction()));
+            result.setStatus(resolver.checkTransaction(operation.getCheckTransaction(), version));
         case RESOLVE_LOCKS -> resolver.resolveLocks(operation.getResolveLocks());
-        case HEARTBEAT -> result.setStatus(resolver.extendExpiry(operation.getHeartbeat()));
+        case HEARTBEAT ->
+            result.setStatus(resolver.extendExpiry(operation.getHeartbeat(), version));
         case FORGET_TRANSACTION -> resolver.forgetTransaction(operation.getForgetTransaction());
         case GET, SCAN, CHECKSUM, RESERVE_KEY, RELEASE_KEY, REQUEST_NOT_SET ->
             throw new InvalidInputException(
@@ -45,6 +47,20 @@ final class OperationEvaluator {
     var result = KvResult.newBuilder().setId(operation.getId());
     try {
       result.setGet(state.reader.readValue(operation.getGet()));
+    } catch (OperationFailedException | InvalidInputException exception) {
+      result.setError(toError(exception));
+    }
+    return result.build();
+  }
+
+  static KvResult previewResolution(GroupState state, KvOperation operation) {
+    var result = KvResult.newBuilder().setId(operation.getId());
+    try {
+      state.resolver.listTargetLocks(operation.getResolveLocks()).stream()
+          .findFirst()
+          .ifPresent(
+              lock ->
+                  result.getErrorBuilder().setCode(KvError.Code.LOCKED).addLocks(lock.toInfo()));
     } catch (OperationFailedException | InvalidInputException exception) {
       result.setError(toError(exception));
     }

@@ -212,7 +212,7 @@ public final class Node implements Closeable {
   }
 
   private void startKvService() {
-    var service = new KvService(groups);
+    var service = new KvService(groups, client);
     parts.register(service::close);
     context.getRpcServer().addDirectService(service, Role.CLIENT);
   }

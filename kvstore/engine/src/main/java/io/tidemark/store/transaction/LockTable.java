@@ -54,6 +54,19 @@ public final class LockTable {
     return lock != null && lock.startTs() == startTs ? lock : null;
   }
 
+  /** Returns the primary key that the transaction's locks name, unless it is {@code key}. */
+  @Nullable Key findOtherPrimaryKey(Key key, long startTs) {
+    Lock lock = findLock(key, startTs);
+    if (lock != null) {
+      return lock.isPrimary() ? null : lock.primaryKey();
+    }
+    TransactionLocks transaction = transactionsByStartTs.get(startTs);
+    // A faulty client can name several primaries, and each of its locks must remain resolvable.
+    return transaction == null || transaction.hasLockWithPrimaryKey(key)
+        ? null
+        : transaction.getFirstLock().primaryKey();
+  }
+
   /** Returns a live view of the locks in {@code range}, in key order. */
   public Collection<Lock> findLocks(KeyRange range) {
     return Collections.unmodifiableCollection(

@@ -48,6 +48,11 @@ final class TransactionLocks {
     return locksByKey.firstEntry().getValue();
   }
 
+  /** Visits only one lock if {@code key} is the primary key of all of them. */
+  boolean hasLockWithPrimaryKey(Key key) {
+    return locksByKey.values().stream().anyMatch(lock -> lock.primaryKey().equals(key));
+  }
+
   @Nullable Lock getPrimaryLock() {
     return primaryLock;
   }

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.proto.CheckTransactionRequest;
 import io.tidemark.api.proto.CommitRequest;
 import io.tidemark.api.proto.ForgetTransactionRequest;
@@ -51,8 +52,8 @@ public final class TransactionResolver {
     this.commitSink = commitSink;
   }
 
-  public TransactionStatus commitTransaction(CommitRequest request) {
-    Key primaryKey = access.parseHeldKey(request.getPrimaryKey());
+  public TransactionStatus commitTransaction(CommitRequest request, ProtocolVersion version) {
+    Key primaryKey = parsePrimaryKey(request.getPrimaryKey(), request.getStartTs(), version);
     long startTs = request.getStartTs();
     Lock primary = locks.findLock(primaryKey, startTs);
     if (primary == null) {
@@ -77,16 +78,17 @@ public final class TransactionResolver {
     return TransactionStatuses.createCommitted(commitTs);
   }
 
-  public TransactionStatus rollBackTransaction(RollbackRequest request) {
-    Key primaryKey = access.parseHeldKey(request.getPrimaryKey());
+  public TransactionStatus rollBackTransaction(RollbackRequest request, ProtocolVersion version) {
+    Key primaryKey = parsePrimaryKey(request.getPrimaryKey(), request.getStartTs(), version);
     return locks.findLock(primaryKey, request.getStartTs()) == null
         ? findOutcomeOrRollBack(primaryKey, request.getStartTs())
         : recordRollback(primaryKey, request.getStartTs());
   }
 
-  public TransactionStatus checkTransaction(CheckTransactionRequest request) {
+  public TransactionStatus checkTransaction(
+      CheckTransactionRequest request, ProtocolVersion version) {
     AccessChecker.checkTimestamp("current_ts", request.getCurrentTs());
-    Key primaryKey = access.parseHeldKey(request.getPrimaryKey());
+    Key primaryKey = parsePrimaryKey(request.getPrimaryKey(), request.getStartTs(), version);
     long startTs = request.getStartTs();
     Lock primary = locks.findLock(primaryKey, startTs);
     if (primary == null) {
@@ -109,11 +111,15 @@ public final class TransactionResolver {
     return TransactionStatuses.createPending(primary.minCommitTs());
   }
 
+  /** Returns the locks that {@link #resolveLocks} would change. */
+  public Collection<Lock> listTargetLocks(ResolveLocksRequest request) {
+    return request.getKeysCount() == 0
+        ? locks.listTransactionLocks(request.getStartTs())
+        : findNamedLocks(request.getKeysList(), request.getStartTs()).values();
+  }
+
   public void resolveLocks(ResolveLocksRequest request) {
-    Collection<Lock> targets =
-        request.getKeysCount() == 0
-            ? locks.listTransactionLocks(request.getStartTs())
-            : findNamedLocks(request.getKeysList(), request.getStartTs()).values();
+    Collection<Lock> targets = listTargetLocks(request);
     TransactionStatus status = request.getStatus();
     switch (status.getState()) {
       case COMMITTED -> {
@@ -135,8 +141,9 @@ public final class TransactionResolver {
     }
   }
 
-  public TransactionStatus extendExpiry(TransactionHeartbeatRequest request) {
-    Key primaryKey = access.parseHeldKey(request.getPrimaryKey());
+  public TransactionStatus extendExpiry(
+      TransactionHeartbeatRequest request, ProtocolVersion version) {
+    Key primaryKey = parsePrimaryKey(request.getPrimaryKey(), request.getStartTs(), version);
     Lock primary = locks.findLock(primaryKey, request.getStartTs());
     if (primary == null) {
       TransactionStatus outcome = outcomes.findOutcome(primaryKey, request.getStartTs());
@@ -148,6 +155,19 @@ public final class TransactionResolver {
 
   public void forgetTransaction(ForgetTransactionRequest request) {
     outcomes.unpinCommit(access.parseHeldKey(request.getPrimaryKey()), request.getStartTs());
+  }
+
+  /** Refuses a key that the transaction's locks in this group show not to be its primary. */
+  private Key parsePrimaryKey(ByteString bytes, long startTs, ProtocolVersion version) {
+    Key key = access.parseHeldKey(bytes);
+    Key actualKey =
+        version.isAtLeast(ProtocolVersion.V3) ? locks.findOtherPrimaryKey(key, startTs) : null;
+    if (actualKey != null) {
+      throw new InvalidInputException(
+          "key '%s' is not the primary key of the transaction with start_ts=%d; its primary key is '%s'"
+              .formatted(key, startTs, actualKey));
+    }
+    return key;
   }
 
   private TransactionStatus findOutcomeOrRollBack(Key primaryKey, long startTs) {

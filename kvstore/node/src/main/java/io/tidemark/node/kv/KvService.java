@@ -5,14 +5,17 @@ import io.grpc.stub.StreamObserver;
 import io.tidemark.api.proto.KvGrpc;
 import io.tidemark.api.proto.KvRequestBatch;
 import io.tidemark.api.proto.KvResponseBatch;
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.node.group.HostedGroups;
 
 /** Serves the streams of clients. Its handlers never block, so it runs on the event loop. */
 public final class KvService extends KvGrpc.KvImplBase implements AutoCloseable {
   private final OperationDispatcher dispatcher;
+  private final OperationValidator validator;
 
-  public KvService(HostedGroups groups) {
+  public KvService(HostedGroups groups, TidemarkClient client) {
     dispatcher = new OperationDispatcher(groups);
+    validator = new OperationValidator(groups, client, dispatcher);
   }
 
   @Override
@@ -23,7 +26,7 @@ public final class KvService extends KvGrpc.KvImplBase implements AutoCloseable 
       @Override
       public void onNext(KvRequestBatch batch) {
         session.recordRequests(batch.getOperationsCount());
-        dispatcher.dispatchOperations(batch.getOperationsList(), session);
+        validator.submitOperations(batch.getOperationsList(), session);
       }
 
       @Override

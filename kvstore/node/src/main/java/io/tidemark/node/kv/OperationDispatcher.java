@@ -14,6 +14,7 @@ import io.tidemark.store.GroupStateMachine;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.CommandResult;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -172,7 +173,12 @@ final class OperationDispatcher implements AutoCloseable {
       List<KvOperation> operations,
       List<CommandResult> writeResults,
       KvSession session) {
-    writeResults.forEach(result -> session.addResult(result.getKv()));
+    Iterator<CommandResult> results = writeResults.iterator();
+    for (KvOperation operation : operations) {
+      if (!GroupStateMachine.isRead(operation)) {
+        session.addResult(OperationValidator.addStatusChecksum(operation, results.next().getKv()));
+      }
+    }
     for (KvOperation operation : operations) {
       if (operation.hasGet()) {
         answerGet(group, operation, session);

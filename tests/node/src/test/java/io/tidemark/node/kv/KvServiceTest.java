@@ -8,7 +8,9 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.Limits;
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.proto.CheckTransactionRequest;
+import io.tidemark.api.proto.CommitRequest;
 import io.tidemark.api.proto.GetRequest;
 import io.tidemark.api.proto.KvError;
 import io.tidemark.api.proto.KvGrpc;
@@ -19,19 +21,26 @@ import io.tidemark.api.proto.Mutation;
 import io.tidemark.api.proto.PrewriteRequest;
 import io.tidemark.api.proto.ReleaseKeyRequest;
 import io.tidemark.api.proto.ReserveKeyRequest;
+import io.tidemark.api.proto.ResolveLocksRequest;
 import io.tidemark.api.proto.TransactionStatus;
 import io.tidemark.client.Transaction;
 import io.tidemark.node.InProcessCluster;
+import io.tidemark.protocol.StatusChecksums;
+import io.tidemark.runtime.concurrent.Deadlines;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 class KvServiceTest {
   private static final GroupId GROUP = new GroupId(1);
+  private static final TransactionStatus ROLLED_BACK =
+      TransactionStatus.newBuilder().setState(TransactionStatus.State.ROLLED_BACK).build();
 
   @RegisterExtension static final InProcessCluster cluster = new InProcessCluster(Map.of());
 
@@ -159,6 +168,155 @@ class KvServiceTest {
             () ->
                 pushTransaction(newLeader, key, startTs).getState()
                     == TransactionStatus.State.ROLLED_BACK);
+  }
+
+  @Test
+  void refusesAStatusThatContradictsThePrimary() {
+    long startTs = prewriteKeys("confirm", "secondary");
+    long requestedTs = cluster.getClient().fetchTimestamp();
+    var committed =
+        TransactionStatus.newBuilder()
+            .setState(TransactionStatus.State.COMMITTED)
+            .setCommitTs(requestedTs);
+    var pending =
+        TransactionStatus.newBuilder()
+            .setState(TransactionStatus.State.PENDING)
+            .setMinCommitTs(requestedTs);
+    assertInvalid("confirm", createResolve(startTs, committed.build()), "has state=PENDING");
+    assertInvalid("secondary", createResolve(startTs, committed.build()), "has state=PENDING");
+    assertInvalid("secondary", createResolve(startTs, pending.build()), "has state=PENDING");
+
+    TransactionStatus status =
+        executeAtKey(
+                "confirm", createCommit(startTs, "confirm", cluster.getClient().fetchTimestamp()))
+            .getStatus();
+    var staleStatus = status.toBuilder().setCommitTs(requestedTs).build();
+    assertInvalid(
+        "secondary", createResolve(startTs, staleStatus), "commit_ts=" + status.getCommitTs());
+    assertInvalid("secondary", createResolve(startTs, ROLLED_BACK), "has state=COMMITTED");
+
+    assertThat(StatusChecksums.hasValidChecksum(createResolve(startTs, status).getResolveLocks()))
+        .isTrue();
+    var rebuiltStatus = committed.setCommitTs(status.getCommitTs()).build();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(executeAtKey("secondary", createResolve(startTs, rebuiltStatus)).hasError())
+          .isFalse();
+      assertThat(isKeyLocked("secondary")).isFalse();
+    }
+    Key secondaryKey = Key.ofUtf8("secondary");
+    assertThat(cluster.getClient().openSnapshot(requestedTs).get(secondaryKey)).isEmpty();
+    assertThat(cluster.getClient().openSnapshot().get(secondaryKey)).isPresent();
+  }
+
+  @Test
+  void statedRollbackOfASecondaryRollsBackThePrimary() {
+    long startTs = prewriteKeys("abandon", "stated");
+
+    assertThat(executeAtKey("stated", createResolve(startTs, ROLLED_BACK)).hasError()).isFalse();
+
+    assertThat(isKeyLocked("stated")).isFalse();
+    var commit = createCommit(startTs, "abandon", cluster.getClient().fetchTimestamp());
+    assertThat(executeAtKey("abandon", commit).getStatus().getState())
+        .isEqualTo(TransactionStatus.State.ROLLED_BACK);
+  }
+
+  @Test
+  void refusesTimestampsInTheFuture() {
+    String key = "future";
+    long startTs = prewriteKeys(key);
+    long futureTs = Timestamps.plus(startTs, Duration.ofHours(1));
+    var check =
+        CheckTransactionRequest.newBuilder()
+            .setStartTs(startTs)
+            .setPrimaryKey(ByteString.copyFromUtf8(key))
+            .setCurrentTs(futureTs)
+            .setPush(true);
+    var pending =
+        TransactionStatus.newBuilder()
+            .setState(TransactionStatus.State.PENDING)
+            .setMinCommitTs(futureTs);
+
+    for (KvOperation.Builder operation :
+        List.of(
+            createCommit(startTs, key, futureTs),
+            createCommit(startTs, key, Long.MAX_VALUE),
+            createPrewrite(futureTs, key, key),
+            KvOperation.newBuilder().setCheckTransaction(check),
+            createResolve(startTs, StatusChecksums.addChecksum(startTs, pending.build())))) {
+      assertInvalid(key, operation, "is in the future");
+    }
+
+    var commit = createCommit(startTs, key, cluster.getClient().fetchTimestamp());
+    assertThat(executeAtKey(key, commit).getStatus().getCommitTs())
+        .isBetween(startTs, cluster.getClient().fetchTimestamp());
+  }
+
+  /** Locks {@code keys}, of which the first is the primary, and returns the start timestamp. */
+  private static long prewriteKeys(String... keys) {
+    long startTs = cluster.getClient().fetchTimestamp();
+    for (String key : keys) {
+      assertThat(executeAtKey(key, createPrewrite(startTs, keys[0], key)).hasError()).isFalse();
+    }
+    return startTs;
+  }
+
+  private static KvOperation.Builder createPrewrite(long startTs, String primaryKey, String key) {
+    return KvOperation.newBuilder()
+        .setPrewrite(
+            PrewriteRequest.newBuilder()
+                .setStartTs(startTs)
+                .setPrimaryKey(ByteString.copyFromUtf8(primaryKey))
+                .setExpiryTs(Timestamps.plus(startTs, InProcessCluster.TIMEOUT))
+                .setAllowsLaterCommit(true)
+                .addMutations(
+                    Mutation.newBuilder()
+                        .setKey(ByteString.copyFromUtf8(key))
+                        .setValue(ByteString.EMPTY)));
+  }
+
+  private static KvOperation.Builder createCommit(long startTs, String primaryKey, long commitTs) {
+    return KvOperation.newBuilder()
+        .setCommit(
+            CommitRequest.newBuilder()
+                .setStartTs(startTs)
+                .setPrimaryKey(ByteString.copyFromUtf8(primaryKey))
+                .setCommitTs(commitTs));
+  }
+
+  private static KvOperation.Builder createResolve(long startTs, TransactionStatus status) {
+    return KvOperation.newBuilder()
+        .setResolveLocks(ResolveLocksRequest.newBuilder().setStartTs(startTs).setStatus(status));
+  }
+
+  private static void assertInvalid(
+      String key, KvOperation.Builder operation, String expectedMessage) {
+    KvError error = executeAtKey(key, operation).getError();
+    assertThat(error.getCode()).isEqualTo(KvError.Code.INVALID_ARGUMENT);
+    assertThat(error.getMessage()).contains(expectedMessage);
+  }
+
+  private static boolean isKeyLocked(String key) {
+    return cluster.awaitLeaderReplica(findGroup(key)).getStore().isKeyLocked(Key.ofUtf8(key));
+  }
+
+  private static GroupId findGroup(String key) {
+    return cluster
+        .getClient()
+        .getRouteCache()
+        .findGroup(Key.ofUtf8(key), Deadlines.createDeadline(InProcessCluster.TIMEOUT));
+  }
+
+  /** Repeats {@code operation} after a leader change or a timeout, as a client does. */
+  private static KvResult executeAtKey(String key, KvOperation.Builder operation) {
+    GroupId group = findGroup(key);
+    operation.setGroup(group.value());
+    return waitUpToTimeout()
+        .until(
+            () -> executeOperations(cluster.awaitLeader(group), List.of(operation)).getFirst(),
+            result ->
+                !result.hasError()
+                    || !Set.of(KvError.Code.UNAVAILABLE, KvError.Code.NOT_LEADER)
+                        .contains(result.getError().getCode()));
   }
 
   private static TransactionStatus pushTransaction(String node, ByteString primaryKey, long startTs)

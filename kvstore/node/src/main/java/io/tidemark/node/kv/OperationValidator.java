@@ -1,0 +1,139 @@
+package io.tidemark.node.kv;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.proto.KvOperation;
+import io.tidemark.api.proto.KvResult;
+import io.tidemark.api.proto.TransactionStatus;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.node.group.HostedGroup;
+import io.tidemark.node.group.HostedGroups;
+import io.tidemark.protocol.StatusChecksums;
+import io.tidemark.runtime.concurrent.Deadlines;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Checks what a client states and the state machine cannot verify: that a timestamp is not in the
+ * future, and that a status is the primary's. Thread-safe.
+ *
+ * <p>The operations of a correct client normally pass without a call. Any other operation waits on
+ * its own thread for placement or for the primary's group, and is then dispatched or refused.
+ */
+final class OperationValidator {
+  /** Covers the rounding of timestamps to milliseconds, and the lead that placement permits. */
+  private static final Duration ESTIMATE_TOLERANCE = Duration.ofMillis(5);
+
+  private static final Duration VALIDATION_TIMEOUT = Duration.ofSeconds(2);
+
+  private final HostedGroups groups;
+  private final TidemarkClient client;
+  private final OperationDispatcher dispatcher;
+
+  OperationValidator(HostedGroups groups, TidemarkClient client, OperationDispatcher dispatcher) {
+    this.groups = groups;
+    this.client = client;
+    this.dispatcher = dispatcher;
+  }
+
+  /** Starts {@code operations} without blocking. Each one's result goes to {@code session}. */
+  void submitOperations(List<KvOperation> operations, KvSession session) {
+    long maxTs =
+        Timestamps.plus(client.getTimestampClient().estimateCurrentTs(), ESTIMATE_TOLERANCE);
+    List<KvOperation> validOperations = new ArrayList<>(operations.size());
+    for (KvOperation operation : operations) {
+      boolean isTimestampValid = findLargestTimestamp(operation) <= maxTs;
+      if (isTimestampValid && !needsConfirmation(operation)) {
+        validOperations.add(operation);
+      } else {
+        Thread.startVirtualThread(() -> validateAndDispatch(operation, isTimestampValid, session));
+      }
+    }
+    dispatcher.dispatchOperations(validOperations, session);
+  }
+
+  /** Adds the checksum to {@code result} if it is an answer of the transaction's primary. */
+  static KvResult addStatusChecksum(KvOperation operation, KvResult result) {
+    return !result.hasStatus() || operation.hasPrewrite()
+        ? result
+        : result.toBuilder()
+            .setStatus(StatusChecksums.addChecksum(getStartTs(operation), result.getStatus()))
+            .build();
+  }
+
+  private void validateAndDispatch(
+      KvOperation operation, boolean isTimestampValid, KvSession session) {
+    try {
+      HostedGroup group = groups.getLedGroup(new GroupId(operation.getGroup()));
+      if (!isTimestampValid) {
+        checkIssued(findLargestTimestamp(operation));
+      }
+      if (needsConfirmation(operation)) {
+        group.awaitReadBarrier();
+        KvResult preview = group.getStore().previewResolution(operation);
+        if (preview.getError().getLocksCount() == 0) {
+          // A proposal could meet a lock that arrives later, for which nothing has been confirmed.
+          session.addResult(preview);
+          session.flushResults();
+          return;
+        }
+        client
+            .getLockResolver()
+            .confirmStatus(
+                preview.getError().getLocks(0),
+                operation.getResolveLocks().getStatus(),
+                Deadlines.createDeadline(VALIDATION_TIMEOUT));
+      }
+      dispatcher.dispatchOperations(List.of(operation), session);
+    } catch (RuntimeException e) {
+      session.addResults(KvErrors.createResults(List.of(operation), e));
+      session.flushResults();
+    }
+  }
+
+  private void checkIssued(long timestamp) {
+    long currentTs =
+        client.getTimestampClient().fetchTimestamp(Deadlines.createDeadline(VALIDATION_TIMEOUT));
+    if (timestamp > currentTs) {
+      throw new InvalidInputException(
+          "timestamp %d is in the future; the cluster's timestamp is %d"
+              .formatted(timestamp, currentTs));
+    }
+  }
+
+  private static boolean needsConfirmation(KvOperation operation) {
+    return switch (operation.getResolveLocks().getStatus().getState()) {
+      case COMMITTED, ROLLED_BACK, PENDING ->
+          !StatusChecksums.hasValidChecksum(operation.getResolveLocks());
+      case ABSENT, UNRECOGNIZED -> false;
+    };
+  }
+
+  /** Returns the largest timestamp that {@code operation} can store, other than an expiry time. */
+  private static long findLargestTimestamp(KvOperation operation) {
+    TransactionStatus status = operation.getResolveLocks().getStatus();
+    return switch (operation.getRequestCase()) {
+      case PREWRITE, ROLLBACK -> getStartTs(operation);
+      case COMMIT -> Math.max(getStartTs(operation), operation.getCommit().getCommitTs());
+      case CHECK_TRANSACTION ->
+          Math.max(getStartTs(operation), operation.getCheckTransaction().getCurrentTs());
+      case RESOLVE_LOCKS -> Math.max(status.getCommitTs(), status.getMinCommitTs());
+      default -> 0;
+    };
+  }
+
+  private static long getStartTs(KvOperation operation) {
+    return switch (operation.getRequestCase()) {
+      case PREWRITE -> operation.getPrewrite().getStartTs();
+      case COMMIT -> operation.getCommit().getStartTs();
+      case ROLLBACK -> operation.getRollback().getStartTs();
+      case CHECK_TRANSACTION -> operation.getCheckTransaction().getStartTs();
+      case HEARTBEAT -> operation.getHeartbeat().getStartTs();
+      default ->
+          throw new IllegalArgumentException(
+              "request " + operation.getRequestCase() + " has no status");
+    };
+  }
+}
