@@ -149,7 +149,7 @@ public final class PlacementServer implements AutoCloseable {
               client.getAdmin(),
               context,
               routingTable,
-              boundCopy.readBound(),
+              boundCopy,
               duties,
               () -> restoreCheck.test(metadata)));
       PlacementMetrics.IS_LEADER.set(1);

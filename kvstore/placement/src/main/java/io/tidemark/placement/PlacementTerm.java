@@ -9,6 +9,7 @@ import io.tidemark.placement.fleet.FleetController;
 import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.placement.metadata.TimestampBound;
 import io.tidemark.placement.routing.RoutingTable;
+import io.tidemark.placement.timestamp.BoundCopy;
 import io.tidemark.placement.timestamp.TimestampOracle;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.concurrent.PeriodicTask;
@@ -45,10 +46,11 @@ final class PlacementTerm implements AutoCloseable {
       ClusterAdmin admin,
       ServerContext context,
       RoutingTable routingTable,
-      long predecessorBoundTs,
+      BoundCopy boundCopy,
       PlacementDuties duties,
       BooleanSupplier restoreCheck) {
     this.term = term;
+    long predecessorBoundTs = boundCopy.readBound();
     bound = StoreMetadata.of(metadata).getTimestampBound();
     OptionalLong releasedTs = bound.readReleasedTs(predecessorBoundTs);
     OptionalLong renewalNanos = term.findPredecessorNanos();
@@ -70,7 +72,11 @@ final class PlacementTerm implements AutoCloseable {
                 oracle.renewLease(
                     boundTs -> {
                       duties.checkClock();
-                      return bound.raiseBound(term, boundTs);
+                      boolean isRaised = bound.raiseBound(term, boundTs);
+                      if (isRaised) {
+                        boundCopy.secureBound(boundTs);
+                      }
+                      return isRaised;
                     }));
     upgradeCheck =
         PeriodicTask.start(

@@ -1,9 +1,13 @@
 package io.tidemark.placement.timestamp;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.metadata.zookeeper.LocalCopy;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
@@ -15,22 +19,56 @@ public final class BoundCopy implements AutoCloseable {
   /** Shorter than the lease, by which a bound leads the timestamps that are being issued. */
   private static final Duration READ_INTERVAL = Duration.ofMillis(900);
 
+  /** A smaller step, a read interval and a renewal interval together fit in the lease. */
+  private static final Duration MIN_CLOCK_STEP = Duration.ofMillis(500);
+
+  private final LocalCopy<Long> copy;
+  private final InstantSource clock;
   private final LongSupplier boundReader;
   private final AtomicLong highestTs;
   private final PeriodicTask task;
 
+  /** The wall time minus the monotonic time at the last {@link #secureBound}. Guarded by this. */
+  private OptionalLong clockOffsetMillis = OptionalLong.empty();
+
   public BoundCopy(Path dataDirectory, LongSupplier boundReader) {
+    this(dataDirectory, boundReader, InstantSource.system());
+  }
+
+  BoundCopy(Path dataDirectory, LongSupplier boundReader, InstantSource clock) {
+    this.clock = clock;
     this.boundReader = boundReader;
-    var copy = new LocalCopy<>(dataDirectory.resolve("timestamp-bound"), Long.class);
+    copy = new LocalCopy<>(dataDirectory.resolve("timestamp-bound"), Long.class);
     highestTs = new AtomicLong(copy.readValue().orElse(0L));
-    task =
-        PeriodicTask.start(
-            "timestamp-bound-copy", READ_INTERVAL, () -> copy.writeValue(readBound()));
+    task = PeriodicTask.start("timestamp-bound-copy", READ_INTERVAL, () -> saveBound(readBound()));
   }
 
   /** Reads the bound in the metadata, and returns it or the highest earlier one. */
   public long readBound() {
     return highestTs.accumulateAndGet(boundReader.getAsLong(), Math::max);
+  }
+
+  /**
+   * Must be called with each replicated bound before the leader uses it. The periodic copy covers
+   * the timestamps of a steady clock. A process's first bound, or one after a forward step, can
+   * exceed it, so it is saved now. After a step, the call also waits for the standbys' copies.
+   */
+  public synchronized void secureBound(long boundTs) {
+    long offsetMillis = clock.millis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    if (clockOffsetMillis.isEmpty()) {
+      saveBound(boundTs);
+    } else if (offsetMillis - clockOffsetMillis.getAsLong() > MIN_CLOCK_STEP.toMillis()) {
+      saveBound(boundTs);
+      Uninterruptibles.sleepUninterruptibly(READ_INTERVAL);
+    }
+    clockOffsetMillis = OptionalLong.of(offsetMillis);
+  }
+
+  /** Locks only the file, so that a stalled periodic write does not delay a steady renewal. */
+  private void saveBound(long boundTs) {
+    synchronized (copy) {
+      copy.writeValue(highestTs.accumulateAndGet(boundTs, Math::max));
+    }
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.tidemark.placement.timestamp;
 
 import com.google.common.base.Ticker;
+import io.grpc.Status;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
@@ -28,6 +29,17 @@ import java.util.function.LongPredicate;
 public final class TimestampOracle {
   public static final int MAX_BATCH_SIZE = 1 << 16;
 
+  /** A large batch may start this far after the clock. Such batches could outrun it. */
+  private static final Duration MAX_LARGE_BATCH_LEAD = Duration.ofMillis(1);
+
+  /** Is higher, so that a caller of large batches cannot starve the others. */
+  private static final Duration MAX_SMALL_BATCH_LEAD = Duration.ofMillis(20);
+
+  private static final int MAX_SMALL_BATCH_SIZE = 1024;
+
+  /** Timestamps have about 262 values in a microsecond, so this is half of the clock's rate. */
+  private static final int NANOS_PER_REFERENCE_TS = 8;
+
   private final InstantSource clock;
   private final Ticker ticker;
   private final Duration leaseDuration;
@@ -37,6 +49,11 @@ public final class TimestampOracle {
   private long lastTs;
   private long boundTs;
   private long leaseEndNanos;
+
+  /** The highest clock reading of the term, and the monotonic time of that reading. */
+  private long highestClockTs;
+
+  private long highestClockNanos;
 
   /** Creates an oracle that issues nothing until {@link #renewLease} has succeeded. */
   public TimestampOracle(
@@ -84,6 +101,7 @@ public final class TimestampOracle {
       throw new UnavailableException(
           "placement has not renewed its timestamp lease with the metadata servers");
     }
+    checkLead(firstTs, count, clockTs);
     lastTs = firstTs + count;
     return firstTs;
   }
@@ -111,6 +129,24 @@ public final class TimestampOracle {
   public synchronized OptionalLong stopAllocation() {
     isStopped = true;
     return hasPredecessorLeaseEnded() ? OptionalLong.of(lastTs) : OptionalLong.empty();
+  }
+
+  /** After the clock has stepped back, the limit still rises, but slowly enough to be overtaken. */
+  private void checkLead(long firstTs, int count, long clockTs) {
+    long nowNanos = ticker.read();
+    if (clockTs >= highestClockTs) {
+      highestClockTs = clockTs;
+      highestClockNanos = nowNanos;
+    }
+    long referenceTs = highestClockTs + (nowNanos - highestClockNanos) / NANOS_PER_REFERENCE_TS;
+    Duration maxLead = count > MAX_SMALL_BATCH_SIZE ? MAX_LARGE_BATCH_LEAD : MAX_SMALL_BATCH_LEAD;
+    if (firstTs > Timestamps.plus(referenceTs, maxLead)) {
+      throw Status.RESOURCE_EXHAUSTED
+          .withDescription(
+              "a batch with count=%d would start over %d ms after placement's clock"
+                  .formatted(count, maxLead.toMillis()))
+          .asRuntimeException();
+    }
   }
 
   private boolean hasPredecessorLeaseEnded() {

@@ -3,10 +3,13 @@ package io.tidemark.placement.timestamp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tidemark.metadata.zookeeper.LocalCopy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +39,21 @@ class BoundCopyTest {
 
     try (var copy = new BoundCopy(directory, () -> 100)) {
       assertThat(copy.readBound()).isEqualTo(100);
+    }
+  }
+
+  @Test
+  void firstBoundAndBoundAfterAClockStepAreSavedBeforeTheyAreUsed() {
+    var stepSeconds = new AtomicLong();
+    var savedCopy = new LocalCopy<>(file, Long.class);
+    try (var copy =
+        new BoundCopy(directory, () -> 100, () -> Instant.now().plusSeconds(stepSeconds.get()))) {
+      copy.secureBound(600);
+      assertThat(savedCopy.readValue()).contains(600L);
+
+      stepSeconds.set(60);
+      copy.secureBound(700);
+      assertThat(savedCopy.readValue()).contains(700L);
     }
   }
 }

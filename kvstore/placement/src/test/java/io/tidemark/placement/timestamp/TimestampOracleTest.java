@@ -34,6 +34,38 @@ class TimestampOracleTest {
   }
 
   @Test
+  void largeBatchesNeitherOutrunTheClockNorStarveSmallOnes() {
+    TimestampOracle oracle = startTerm();
+
+    assertThatThrownBy(
+            () -> {
+              for (int index = 0; index < 100; index++) {
+                var _ = oracle.allocateTimestamps(TimestampOracle.MAX_BATCH_SIZE);
+              }
+            })
+        .hasMessageContaining("RESOURCE_EXHAUSTED");
+
+    assertThat(oracle.allocateTimestamps(1)).isLessThan(fromMillis(wallMillis + 2));
+    wallMillis++;
+    assertThat(oracle.allocateTimestamps(TimestampOracle.MAX_BATCH_SIZE))
+        .isGreaterThan(fromMillis(wallMillis));
+  }
+
+  @Test
+  void largeBatchesContinueWhileTheClockIsBehindItsHighestReading() {
+    TimestampOracle oracle = startTerm();
+    long previousTs = oracle.allocateTimestamps(1);
+    wallMillis -= 60_000;
+
+    for (int index = 0; index < 1000; index++) {
+      monotonicMillis++;
+      long firstTs = oracle.allocateTimestamps(TimestampOracle.MAX_BATCH_SIZE);
+      assertThat(firstTs).isGreaterThan(previousTs);
+      previousTs = firstTs;
+    }
+  }
+
+  @Test
   void issuesNothingAboveTheStoredBound() {
     TimestampOracle oracle = startTerm();
     wallMillis += LEASE_MILLIS;

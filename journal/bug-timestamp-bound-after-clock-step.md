@@ -1,0 +1,30 @@
+# Timestamps went back after a clock step and a metadata loss
+
+Found by a model that tested the known limits. All clocks stepped 60 s forward, a commit was acknowledged, and all servers crashed
+within 0.9 s. With an old metadata disk and corrected clocks, a read missed that commit.
+
+## Cause
+
+Placement copied the bound to its own disk only every 0.9 s. That covers a steady clock, since the bound leads by 2 s, but not a
+step.
+
+## Fix
+
+The leader saves the first bound of its process, and each bound after a forward step of over 0.5 s, before it uses it. After a
+step it also waits one read interval, so that the standbys copy it.
+
+## Rejected and remaining
+
+Saving every bound would make all timestamps depend on one disk. Detecting a step from the distance between two bounds would delay
+every failover, so the wall clock is compared with the monotonic one.
+
+A standby that cannot reach the metadata servers during that interval still lacks the bound.
+
+## Cost
+
+Timestamps pause for 0.9 s after a forward step. A placement server that cannot write its data directory when it is first elected
+issues none.
+
+## Test
+
+`BoundCopyTest.firstBoundAndBoundAfterAClockStepAreSavedBeforeTheyAreUsed`.
