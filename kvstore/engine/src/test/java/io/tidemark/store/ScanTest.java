@@ -62,6 +62,14 @@ class ScanTest extends GroupTestBase {
   }
 
   @Test
+  void historyLookupsCountTowardMaxBytes() {
+    ScanResponse response = scanRange(group, KeyRange.ALL, 10, 100).getScan();
+
+    assertThat(formatPairs(response)).containsExactly("a=1@10", "b=2@10");
+    assertThat(response.getResumeKey()).isEqualTo(toBytes("d"));
+  }
+
+  @Test
   void scanOfManyEmptyRegionsIsPaged() throws IOException {
     TestGroup large = openGroup(2, KeyRange.ALL);
     large.applyCommands(

@@ -27,6 +27,9 @@ record RangeScan(List<KeyRange> ranges, @Nullable Key resumeKey) {
   /** Bounds the time for which planning a scan delays the apply thread. */
   private static final int MAX_RANGE_COUNT = 2048;
 
+  /** The cost of looking up an older version, as the size of a row that takes as long to read. */
+  private static final int HISTORY_LOOKUP_BYTES = 512;
+
   /** Plans to scan the first parts of {@code requested} that lie in eligible regions. */
   static RangeScan planScan(
       RegionTable regions, KeyRanges requested, Predicate<Region> isEligible) {
@@ -47,7 +50,8 @@ record RangeScan(List<KeyRange> ranges, @Nullable Key resumeKey) {
 
   /**
    * Passes the versions that are live at {@code readTs} to {@code consumer}, in key order. Rows
-   * that are not live also count toward {@code maxBytes}, which so bounds the work.
+   * that are not live, and lookups in the history, also count toward {@code maxBytes}, which so
+   * bounds the work.
    *
    * @return the part of this scan that has been completed
    */
@@ -62,7 +66,9 @@ record RangeScan(List<KeyRange> ranges, @Nullable Key resumeKey) {
         }
         Version latest = VersionStore.decodeLatest(rows.getValue());
         Version version = VersionStore.findVisible(reader, key, latest, readTs);
-        byteCount += key.size();
+        byteCount +=
+            key.size()
+                + (latest.commitTs() > readTs && latest.hasHistory() ? HISTORY_LOOKUP_BYTES : 0);
         if (version != null && version.value() != null) {
           byteCount += version.value().size();
           consumer.accept(new Change(key, version.commitTs(), version.value()));

@@ -3,6 +3,7 @@ package io.tidemark.store.transaction;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Collections2;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import io.tidemark.api.Key;
@@ -45,12 +46,13 @@ public final class LockTable {
   }
 
   public @Nullable Lock findLock(Key key) {
-    return locksByKey.get(key);
+    Lock lock = locksByKey.get(key);
+    return lock == null ? null : applyPush(lock);
   }
 
   /** Returns the lock on {@code key} if it belongs to the transaction. */
   @Nullable Lock findLock(Key key, long startTs) {
-    Lock lock = locksByKey.get(key);
+    Lock lock = findLock(key);
     return lock != null && lock.startTs() == startTs ? lock : null;
   }
 
@@ -69,8 +71,7 @@ public final class LockTable {
 
   /** Returns a live view of the locks in {@code range}, in key order. */
   public Collection<Lock> findLocks(KeyRange range) {
-    return Collections.unmodifiableCollection(
-        locksByKey.subMap(range.startKey(), range.endKey()).values());
+    return applyPushes(locksByKey.subMap(range.startKey(), range.endKey()).values());
   }
 
   /** Returns a transaction's locks on held keys, in key order so that all replicas agree. */
@@ -80,6 +81,7 @@ public final class LockTable {
         ? List.of()
         : transaction.getLocksByKey().values().stream()
             .filter(lock -> regions.holdsKey(lock.key()))
+            .map(transaction::applyPush)
             .toList();
   }
 
@@ -128,8 +130,7 @@ public final class LockTable {
 
   /** Returns the primary locks that do not allow a later commit, up to {@code maxStartTs}. */
   public Collection<Lock> findExactPrimaries(long maxStartTs) {
-    return Collections.unmodifiableCollection(
-        exactPrimariesByStartTs.headMap(maxStartTs, /* inclusive= */ true).values());
+    return applyPushes(exactPrimariesByStartTs.headMap(maxStartTs, /* inclusive= */ true).values());
   }
 
   /**
@@ -150,13 +151,52 @@ public final class LockTable {
     return List.copyOf(locksByStartTs.values());
   }
 
+  /**
+   * Raises the {@code min_commit_ts} of a transaction's locks on held keys. It visits one lock of
+   * each region, unless a move has left some of the locks outside the held regions.
+   */
+  void pushTransaction(long startTs, long minCommitTs) {
+    TransactionLocks transaction = transactionsByStartTs.get(startTs);
+    if (transaction == null) {
+      return;
+    }
+    if (holdsAllKeys(transaction)) {
+      transaction.raisePushedTs(minCommitTs);
+    } else {
+      listTransactionLocks(startTs).forEach(lock -> putLock(lock.raiseMinCommitTs(minCommitTs)));
+    }
+  }
+
+  private boolean holdsAllKeys(TransactionLocks transaction) {
+    NavigableSet<Key> keys = transaction.getLocksByKey().navigableKeySet();
+    Key key = keys.first();
+    while (key != null) {
+      Region region = regions.findRegion(key);
+      if (region == null) {
+        return false;
+      }
+      key = keys.ceiling(region.range().endKey());
+    }
+    return true;
+  }
+
+  private Lock applyPush(Lock lock) {
+    return getTransaction(lock.startTs()).applyPush(lock);
+  }
+
+  private Collection<Lock> applyPushes(Collection<Lock> storedLocks) {
+    return Collections.unmodifiableCollection(Collections2.transform(storedLocks, this::applyPush));
+  }
+
   /** Adds a lock, or replaces the same transaction's lock on the key. */
   public void putLock(Lock lock) {
+    TransactionLocks transaction =
+        transactionsByStartTs.computeIfAbsent(lock.startTs(), _ -> new TransactionLocks());
+    // An earlier push must not apply to this lock: a replica that loads a snapshot would differ.
+    transaction.takePushedLocks(lock).forEach(this::putLock);
     Lock previous = locksByKey.put(lock.key(), lock);
     heapBytes += lock.estimateHeapBytes();
-    transactionsByStartTs
-        .computeIfAbsent(lock.startTs(), _ -> new TransactionLocks())
-        .putLock(lock);
+    transaction.putLock(lock);
     if (lock.isPrimary() && !lock.allowsLaterCommit()) {
       exactPrimariesByStartTs.put(lock.startTs(), lock);
     }
@@ -227,6 +267,6 @@ public final class LockTable {
   }
 
   public void saveState(GroupSnapshot.Builder snapshot) {
-    locksByKey.values().forEach(lock -> snapshot.addLocks(lock.toMessage()));
+    locksByKey.values().forEach(lock -> snapshot.addLocks(applyPush(lock).toMessage()));
   }
 }

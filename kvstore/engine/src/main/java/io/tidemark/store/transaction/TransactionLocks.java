@@ -1,15 +1,22 @@
 package io.tidemark.store.transaction;
 
 import io.tidemark.api.Key;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The locks of one transaction in one group. No query takes time in proportion to their number. */
+/**
+ * The locks of one transaction in one group. Neither a query nor a push takes time in proportion to
+ * their number.
+ */
 final class TransactionLocks {
   private final NavigableMap<Key, Lock> locksByKey = new TreeMap<>();
   private final NavigableMap<Long, Integer> lockCountsByMinCommitTs = new TreeMap<>();
   private @Nullable Lock primaryLock;
+
+  /** A {@code min_commit_ts} that applies to every lock, but that the stored locks may lack. */
+  private long pushedTs;
 
   /**
    * Spares a watermark two tree lookups for each transaction. Null after any change. Concurrent
@@ -40,6 +47,27 @@ final class TransactionLocks {
     }
   }
 
+  /** Raises the {@code min_commit_ts} of every lock. */
+  void raisePushedTs(long timestamp) {
+    summary = null;
+    pushedTs = Math.max(pushedTs, timestamp);
+  }
+
+  /** Returns one of the stored locks with its current {@code min_commit_ts}. */
+  Lock applyPush(Lock lock) {
+    return lock.minCommitTs() < pushedTs ? lock.raiseMinCommitTs(pushedTs) : lock;
+  }
+
+  /** Returns the locks that the caller must store again before it adds {@code newLock}. */
+  List<Lock> takePushedLocks(Lock newLock) {
+    if (newLock.minCommitTs() >= pushedTs) {
+      return List.of();
+    }
+    List<Lock> pushedLocks = locksByKey.values().stream().map(this::applyPush).toList();
+    pushedTs = 0;
+    return pushedLocks;
+  }
+
   NavigableMap<Key, Lock> getLocksByKey() {
     return locksByKey;
   }
@@ -60,8 +88,10 @@ final class TransactionLocks {
   LockedTransaction getSummary() {
     LockedTransaction result = summary;
     if (result == null) {
-      Lock lock = getFirstLock();
-      result = new LockedTransaction(lock.startTs(), lockCountsByMinCommitTs.firstKey(), lock);
+      Lock lock = applyPush(getFirstLock());
+      result =
+          new LockedTransaction(
+              lock.startTs(), Math.max(lockCountsByMinCommitTs.firstKey(), pushedTs), lock);
       summary = result;
     }
     return result;

@@ -119,8 +119,12 @@ public final class TransactionResolver {
   }
 
   public void resolveLocks(ResolveLocksRequest request) {
-    Collection<Lock> targets = listTargetLocks(request);
     TransactionStatus status = request.getStatus();
+    if (status.getState() == TransactionStatus.State.PENDING && request.getKeysCount() == 0) {
+      locks.pushTransaction(request.getStartTs(), status.getMinCommitTs());
+      return;
+    }
+    Collection<Lock> targets = listTargetLocks(request);
     switch (status.getState()) {
       case COMMITTED -> {
         // A watermark may already have promised that nothing commits this low.
