@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ final class KvDispatcher implements AutoCloseable {
       GroupId group,
       NodeAddress node,
       NodeConnection connection,
+      LateReads.@Nullable ReadId readId,
       CompletableFuture<KvResult> result) {}
 
   /** After this time an unchanged route is tried again, because its region may have returned. */
@@ -54,6 +56,7 @@ final class KvDispatcher implements AutoCloseable {
   private final BatchInterval batchInterval;
   private final TransactionLimit transactionLimit;
   private final Map<NodeAddress, NodeConnection> connectionsByNode = new ConcurrentHashMap<>();
+  private final LateReads lateReads = new LateReads();
   private volatile boolean closed;
 
   KvDispatcher(
@@ -76,11 +79,16 @@ final class KvDispatcher implements AutoCloseable {
 
   /**
    * Executes an operation that no lock can block, and that names at most one key, on {@code
-   * firstGroup}. It needs a route only if that group does not hold the key.
+   * firstGroup}. It needs a route only if that group does not hold the key or does not answer.
+   *
+   * @param key the key that the operation names, or null if it applies only to {@code firstGroup}
    */
   @CanIgnoreReturnValue
   KvResult executeAtGroup(
-      GroupId firstGroup, Supplier<KvOperation.Builder> factory, Deadline deadline) {
+      GroupId firstGroup,
+      @Nullable Key key,
+      Supplier<KvOperation.Builder> factory,
+      Deadline deadline) {
     GroupId group = firstGroup;
     try (var retries = new RequestRetries(transactionLimit, config.attemptTimeout(), deadline)) {
       while (true) {
@@ -93,6 +101,10 @@ final class KvDispatcher implements AutoCloseable {
         }
         if (result.getError().getCode() == KvError.Code.WRONG_GROUP) {
           group = routes.findGroup(Key.of(result.getError().getKey()), deadline);
+        } else if (key != null && isLeaderFailure(result)) {
+          // The key may have left the group, which cannot say so.
+          routes.requestRoutes(List.of(key));
+          group = routes.findCachedGroup(key).orElse(group);
         }
         retries.awaitRetry(results);
       }
@@ -121,6 +133,9 @@ final class KvDispatcher implements AutoCloseable {
         for (int index = 0; index < results.size(); index++) {
           if (results.get(index).hasError()) {
             pendingKeys.addAll(partitions.get(index));
+            if (suggestsStaleRoutes(results.get(index), partitions.get(index), retries)) {
+              routes.requestRoutes(partitions.get(index));
+            }
           } else {
             replies.add(new Reply(partitions.get(index), results.get(index)));
           }
@@ -174,11 +189,33 @@ final class KvDispatcher implements AutoCloseable {
     connectionsByNode.values().forEach(NodeConnection::close);
   }
 
+  /**
+   * A rejection names only one of the keys that have left a group, and a group without a leader
+   * names none. An election is usually over before a request is overdue, and then costs no lookup.
+   */
+  private static boolean suggestsStaleRoutes(
+      KvResult failure, List<Key> keys, RequestRetries retries) {
+    return failure.getError().getCode() == KvError.Code.WRONG_GROUP
+        ? keys.size() > 1
+        : isLeaderFailure(failure) && retries.isOverdue();
+  }
+
+  private static boolean isLeaderFailure(KvResult failure) {
+    KvError.Code code = failure.getError().getCode();
+    return code == KvError.Code.UNAVAILABLE || code == KvError.Code.NOT_LEADER;
+  }
+
   private Call startCall(KvOperation.Builder operation, Deadline deadline) {
     var group = new GroupId(operation.getGroup());
     NodeAddress node = routes.findLeader(group, deadline);
     NodeConnection connection = getConnection(node);
-    return new Call(group, node, connection, connection.submitOperation(operation));
+    LateReads.ReadId readId = LateReads.createReadId(node, operation);
+    return new Call(
+        group,
+        node,
+        connection,
+        readId,
+        lateReads.takeResult(readId).orElseGet(() -> connection.submitOperation(operation)));
   }
 
   private NodeConnection getConnection(NodeAddress node) {
@@ -198,11 +235,25 @@ final class KvDispatcher implements AutoCloseable {
     try {
       calls.forEach(call -> results.add(awaitResult(call, firstCheck, deadline)));
     } finally {
-      for (Call call : calls) {
-        call.result().cancel(/* mayInterruptIfRunning= */ false);
+      for (int index = 0; index < calls.size(); index++) {
+        Call call = calls.get(index);
+        // A result that has arrived since its call timed out is also late.
+        boolean isLate =
+            index < results.size()
+                && results.get(index).hasError()
+                && (!call.result().isDone() || hasSucceeded(call));
+        if (isLate && call.readId() != null && !deadline.isExpired()) {
+          lateReads.putResult(call.readId(), call.result());
+        } else {
+          call.result().cancel(/* mayInterruptIfRunning= */ false);
+        }
       }
     }
     return results;
+  }
+
+  private static boolean hasSucceeded(Call call) {
+    return call.result().state() == Future.State.SUCCESS && !call.result().resultNow().hasError();
   }
 
   /**

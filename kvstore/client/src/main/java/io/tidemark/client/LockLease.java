@@ -10,11 +10,12 @@ import io.tidemark.runtime.concurrent.Deadlines;
 import java.time.Duration;
 
 /**
- * Keeps the locks of one transaction from expiring. Expiry times are the start timestamp plus
- * monotonic elapsed time, so they do not depend on the client's wall clock.
+ * Keeps the locks of one transaction from expiring. Expiry times are the client's newest timestamp
+ * plus monotonic elapsed time, so they do not depend on the client's wall clock.
  */
 final class LockLease {
   private static final int RENEWALS_PER_TTL = 4;
+  private static final int TIMESTAMP_TIMEOUTS_PER_TTL = 12;
 
   private final ClientContext context;
   private final long startTs;
@@ -32,7 +33,9 @@ final class LockLease {
   }
 
   long computeExpiryTs() {
-    return Timestamps.plus(startTs, age.elapsed().plus(context.config().lockTtl()));
+    long currentTs =
+        Math.max(Timestamps.plus(startTs, age.elapsed()), context.timestamps().estimateCurrentTs());
+    return Timestamps.plus(currentTs, context.config().lockTtl());
   }
 
   void startRenewal() {
@@ -52,12 +55,20 @@ final class LockLease {
   private void renewIfDue() {
     if (age.elapsed().compareTo(nextRenewalAge) >= 0) {
       scheduleRenewal();
-      Deadline deadline = Deadlines.createDeadline(context.config().lockTtl());
-      context
-          .background()
-          .startTask(
-              () -> context.dispatcher().executeAtKey(primaryKey, this::buildHeartbeat, deadline));
+      context.background().startTask(this::sendHeartbeat);
     }
+  }
+
+  private void sendHeartbeat() {
+    Duration lockTtl = context.config().lockTtl();
+    Deadline deadline = Deadlines.createDeadline(lockTtl);
+    // A new timestamp reveals a step of the cluster's clock. The heartbeat is also sent without
+    // one.
+    var _ =
+        Deadlines.awaitResult(
+            context.timestamps().fetchTimestampAsync().exceptionally(_ -> 0L),
+            Deadlines.createDeadline(lockTtl.dividedBy(TIMESTAMP_TIMEOUTS_PER_TTL)));
+    var _ = context.dispatcher().executeAtKey(primaryKey, this::buildHeartbeat, deadline);
   }
 
   private KvOperation.Builder buildHeartbeat() {

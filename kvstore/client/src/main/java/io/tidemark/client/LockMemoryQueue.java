@@ -82,6 +82,7 @@ final class LockMemoryQueue {
             dispatcher
                 .executeAtGroup(
                     group,
+                    /* key= */ null,
                     () ->
                         KvOperation.newBuilder()
                             .setReservationId(reservationId)
@@ -94,6 +95,7 @@ final class LockMemoryQueue {
   private void releaseGroup(GroupId group, long reservationId) {
     dispatcher.executeAtGroup(
         group,
+        /* key= */ null,
         () ->
             KvOperation.newBuilder()
                 .setReservationId(reservationId)

@@ -184,7 +184,9 @@ public final class LockResolver {
         routes.containsGroup(hintedGroup)
             ? hintedGroup
             : routes.findGroup(Key.of(lock.getPrimaryKey()), deadline);
-    return dispatcher.executeAtGroup(group, factory, deadline).getStatus();
+    return dispatcher
+        .executeAtGroup(group, Key.of(lock.getPrimaryKey()), factory, deadline)
+        .getStatus();
   }
 
   private void applyStatus(
@@ -192,6 +194,7 @@ public final class LockResolver {
     var resolution = ResolveLocksRequest.newBuilder().setStartTs(startTs).setStatus(status);
     dispatcher.executeAtGroup(
         request.group(),
+        /* key= */ null,
         () -> KvOperation.newBuilder().setIsUrgent(request.isUrgent()).setResolveLocks(resolution),
         deadline);
   }

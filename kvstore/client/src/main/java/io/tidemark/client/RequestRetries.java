@@ -34,12 +34,16 @@ final class RequestRetries implements AutoCloseable {
    * @throws UnavailableException at the deadline
    */
   void awaitRetry(List<KvResult> results) {
-    if (!hasFreedSlot
-        && (slotDeadline.isExpired() || results.stream().anyMatch(RequestRetries::isRefused))) {
+    if (!hasFreedSlot && (isOverdue() || results.stream().anyMatch(RequestRetries::isRefused))) {
       hasFreedSlot = true;
       limit.freeSlot();
     }
     backoff.awaitRetry(KvDispatcher.describeFirstError(results).orElseThrow());
+  }
+
+  /** Returns whether the request has taken longer than {@code slotTimeout}. */
+  boolean isOverdue() {
+    return slotDeadline.isExpired();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.AbstractIterator;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
@@ -7,6 +8,7 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.proto.ChangeMessage;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.ScanResponse;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -20,12 +22,17 @@ final class ScanIterator extends AbstractIterator<KeyValue> {
   private static final int MAX_BUFFERED_BYTES = 32 << 20;
 
   private final RangeReader reader;
+
+  /** After a slower round the responses shrink, so that the next one does not time out. */
+  private final Duration maxRoundDuration;
+
   private final NavigableMap<Key, ByteString> buffer = new TreeMap<>();
   private int bufferedBytes;
   private int responseBytes = MIN_RESPONSE_BYTES;
   private Key firstUnreadKey = Key.MINIMUM;
 
   ScanIterator(ClientContext context, KeyRanges ranges, long readTs) {
+    maxRoundDuration = context.config().attemptTimeout().dividedBy(2);
     reader =
         new RangeReader(
             context,
@@ -49,7 +56,9 @@ final class ScanIterator extends AbstractIterator<KeyValue> {
 
   private void fillBuffer() {
     int groupCount = Math.max(1, (MAX_BUFFERED_BYTES - bufferedBytes) / responseBytes);
+    var stopwatch = Stopwatch.createStarted();
     List<ScanResponse> responses = reader.readResponses(groupCount);
+    boolean isSlow = stopwatch.elapsed().compareTo(maxRoundDuration) > 0;
     for (ScanResponse response : responses) {
       for (ChangeMessage pair : response.getPairsList()) {
         buffer.put(Key.of(pair.getKey()), pair.getValue());
@@ -61,7 +70,7 @@ final class ScanIterator extends AbstractIterator<KeyValue> {
     boolean isTruncated = responses.stream().anyMatch(ScanResponse::hasResumeKey);
     responseBytes =
         Math.clamp(
-            isTruncated ? responseBytes * 2L : responseBytes / 2,
+            isTruncated && !isSlow ? responseBytes * 2L : responseBytes / 2,
             MIN_RESPONSE_BYTES,
             MAX_RESPONSE_BYTES);
   }

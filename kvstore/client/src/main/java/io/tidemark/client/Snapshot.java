@@ -1,7 +1,6 @@
 package io.tidemark.client;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.tidemark.api.Key;
@@ -18,7 +17,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 
 /**
  * The state of the store at one timestamp. Thread-safe.
@@ -69,7 +71,10 @@ public final class Snapshot {
 
   /** Returns the pairs in {@code ranges} in key order. The stream reads as it is consumed. */
   public Stream<KeyValue> scan(KeyRanges ranges) {
-    return Streams.stream(new ScanIterator(context, ranges, readTs));
+    return StreamSupport.stream(
+        Spliterators.spliteratorUnknownSize(
+            new ScanIterator(context, ranges, readTs), Spliterator.ORDERED | Spliterator.NONNULL),
+        /* parallel= */ false);
   }
 
   /** Returns the checksum of the pairs in {@code ranges}, which the nodes compute in parallel. */

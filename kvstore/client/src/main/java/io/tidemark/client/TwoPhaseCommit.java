@@ -3,6 +3,7 @@ package io.tidemark.client;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
@@ -91,8 +92,11 @@ final class TwoPhaseCommit {
               keys -> buildPrewrite(keys, primaryGroup),
               key -> getMutation(key).getSerializedSize());
       LockHandler lockHandler = context.lockResolver().createWriteHandler(startTs, priority);
+      // Heartbeats renew only the primary lock, so it must not wait for the others.
+      List<Key> orderedKeys =
+          ImmutableList.<Key>builder().add(primaryKey).addAll(getSecondaryKeys()).build();
       for (KvDispatcher.Reply reply :
-          context.dispatcher().executeRequest(request, mutations.keySet(), lockHandler, deadline)) {
+          context.dispatcher().executeRequest(request, orderedKeys, lockHandler, deadline)) {
         TransactionStatus status = reply.result().getStatus();
         if (status.getState() != TransactionStatus.State.PENDING) {
           throw createExpiryException();

@@ -28,6 +28,7 @@ import io.tidemark.runtime.rpc.ProcessIdentity;
 import io.tidemark.runtime.rpc.Role;
 import io.tidemark.runtime.rpc.RpcErrors;
 import io.tidemark.runtime.rpc.RpcServer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +76,10 @@ final class FakeCluster implements AutoCloseable {
 
   TidemarkClient connectClient(Map<String, String> overrides) {
     return TidemarkClient.connect(config.withOverrides(overrides));
+  }
+
+  void advanceClock(Duration step) {
+    nextTs.updateAndGet(timestamp -> Timestamps.plus(timestamp, step));
   }
 
   List<KvOperation> listOperations(Predicate<KvOperation> filter) {

@@ -22,6 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Spliterator;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -60,6 +62,51 @@ class SnapshotTest {
 
     assertThat(snapshot.scan(RANGES).map(KeyValue::key)).containsExactlyElementsOf(expectedKeys);
     assertThat(snapshot.computeChecksum(RANGES).keyCount()).isEqualTo(expectedKeys.size());
+  }
+
+  @Test
+  void parallelScanKeepsTheKeyOrder() {
+    assertThat(
+            client
+                .openSnapshot()
+                .scan(RANGES)
+                .parallel()
+                .spliterator()
+                .hasCharacteristics(Spliterator.ORDERED))
+        .isTrue();
+  }
+
+  @Test
+  void scanOnAClosedClientFailsAtOnce() {
+    Snapshot snapshot;
+    try (var reader = cluster.connectClient(Map.of())) {
+      snapshot = reader.openSnapshot();
+    }
+
+    assertThatThrownBy(() -> snapshot.scan(RANGES).findFirst()).hasMessage("the client is closed");
+  }
+
+  @Test
+  void usesAResponseThatArrivesAfterTheAttemptTimeout() {
+    cluster.routes = List.of(FakeCluster.createRoute("", "", 1));
+    var redirectCount = new Semaphore(0);
+    cluster.handler =
+        (node, _) -> {
+          if (node.equals("second")) {
+            redirectCount.release();
+            return FakeCluster.createError(
+                KvError.Code.NOT_LEADER, error -> error.setLeaderNode("first"));
+          }
+          // The leader answers only after the client has given it up and asked another replica.
+          redirectCount.acquireUninterruptibly();
+          return readPage(KeyRanges.of(KeyRange.ofUtf8("", "003")));
+        };
+
+    try (var reader = cluster.connectClient(Map.of("client.attempt_timeout", "200ms"))) {
+      assertThat(reader.openSnapshot().scan(KeyRanges.of(KeyRange.ofUtf8("", "003")))).hasSize(3);
+    } finally {
+      redirectCount.release(Short.MAX_VALUE);
+    }
   }
 
   @Test

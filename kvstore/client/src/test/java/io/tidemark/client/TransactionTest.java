@@ -20,6 +20,7 @@ import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Limits;
 import io.tidemark.api.Route;
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.proto.CommitRequest;
 import io.tidemark.api.proto.KvError;
 import io.tidemark.api.proto.KvOperation;
@@ -272,6 +273,36 @@ class TransactionTest {
           .atMost(Duration.ofMinutes(1))
           .until(() -> cluster.listOperations(isRenewal).size() > 1);
     }
+  }
+
+  @Test
+  void renewalsFollowAStepOfTheClustersTime() {
+    try (var client = cluster.connectClient(Map.of("client.lock_ttl", "300ms"));
+        Transaction transaction = client.beginTransaction()) {
+      writeKeys(transaction);
+      transaction.prepare();
+      cluster.advanceClock(Duration.ofHours(1));
+
+      long currentTs = Timestamps.plus(transaction.getStartTs(), Duration.ofHours(1));
+      Predicate<KvOperation> isRenewal =
+          operation -> operation.getHeartbeat().getExpiryTs() > currentTs;
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(() -> !cluster.listOperations(isRenewal).isEmpty());
+    }
+  }
+
+  @Test
+  void locksThePrimaryInTheFirstOperation() {
+    try (var client = cluster.connectClient(NO_RESENDS);
+        Transaction transaction = client.beginTransaction()) {
+      transaction.put(Key.ofUtf8("aa"), ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]));
+      transaction.put(COLOCATED, VALUE);
+      transaction.prepare();
+    }
+
+    var prewrite = cluster.listOperations(KvOperation::hasPrewrite).getFirst().getPrewrite();
+    assertThat(prewrite.getMutations(0).getKey()).isEqualTo(prewrite.getPrimaryKey());
   }
 
   @Test

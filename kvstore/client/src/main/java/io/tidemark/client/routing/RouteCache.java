@@ -72,6 +72,15 @@ public final class RouteCache implements AutoCloseable {
     return loadGroup(key, List.of(), deadline);
   }
 
+  /** Reloads the routes of {@code keys}, which must not be empty, in the background. */
+  public void requestRoutes(List<Key> keys) {
+    var _ = loader.requestRoute(keys.getFirst(), keys);
+  }
+
+  public Optional<GroupId> findCachedGroup(Key key) {
+    return routes.findGroup(key);
+  }
+
   /** Asks placement for the first {@code limit} routes that overlap {@code range}. */
   public List<Route> fetchRoutes(KeyRange range, int limit, Deadline deadline) {
     return loader.fetchRoutes(range, limit, deadline);

@@ -15,6 +15,7 @@ import io.tidemark.api.proto.GroupRoute;
 import io.tidemark.api.proto.ListGroupRoutesRequest;
 import io.tidemark.api.proto.ListRoutesRequest;
 import io.tidemark.api.proto.ListRoutesResponse;
+import io.tidemark.api.proto.PlacementGrpc;
 import io.tidemark.api.proto.RangeRoute;
 import io.tidemark.api.proto.RegionSample;
 import io.tidemark.api.proto.RouteCacheRequest;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 
 /**
  * Fills the route and leader tables from placement, on one thread. Thread-safe.
@@ -63,6 +65,7 @@ final class RouteLoader implements AutoCloseable {
   private final LeaderTable leaders;
   private final PeriodicTask task;
   private Round nextRound = new Round();
+  private volatile boolean closed;
 
   /** The last change that has been applied. Confined to the thread of {@link #task}. */
   private RouteVersion version = RouteVersion.getDefaultInstance();
@@ -92,7 +95,7 @@ final class RouteLoader implements AutoCloseable {
   List<Route> fetchRoutes(KeyRange range, int limit, Deadline deadline) {
     var request =
         ListRoutesRequest.newBuilder().setRange(range.toMessage()).setLimit(limit).build();
-    ListRoutesResponse response = placement.callLeader(deadline, stub -> stub.listRoutes(request));
+    ListRoutesResponse response = callPlacement(deadline, stub -> stub.listRoutes(request));
     response.getGroupsList().forEach(leaders::mergeRoute);
     return response.getRoutesList().stream().map(Route::fromMessage).toList();
   }
@@ -102,23 +105,41 @@ final class RouteLoader implements AutoCloseable {
   List<GroupRoute> fetchGroups(Deadline deadline) {
     var request = ListGroupRoutesRequest.getDefaultInstance();
     List<GroupRoute> groups =
-        placement.callLeader(deadline, stub -> stub.listGroupRoutes(request)).getGroupsList();
+        callPlacement(deadline, stub -> stub.listGroupRoutes(request)).getGroupsList();
     groups.forEach(leaders::mergeRoute);
     return groups;
   }
 
   RegionSample sampleRegions(Deadline deadline) {
-    return placement.callLeader(
+    return callPlacement(
         deadline, stub -> stub.sampleRegions(SampleRegionsRequest.getDefaultInstance()));
   }
 
   /** Fails all pending and later requests. */
   @Override
   public void close() {
+    closed = true;
     task.close();
     synchronized (this) {
-      nextRound.completion.completeExceptionally(new TidemarkException("the client is closed"));
+      nextRound.completion.completeExceptionally(createClosedException());
     }
+  }
+
+  /** Checks before each attempt, because a closed channel looks like an unavailable server. */
+  private <T> T callPlacement(
+      Deadline deadline, Function<PlacementGrpc.PlacementBlockingStub, T> rpc) {
+    return placement.callLeader(
+        deadline,
+        stub -> {
+          if (closed) {
+            throw createClosedException();
+          }
+          return rpc.apply(stub);
+        });
+  }
+
+  private static TidemarkException createClosedException() {
+    return new TidemarkException("the client is closed");
   }
 
   private Future<Boolean> requestRound() {
@@ -192,7 +213,7 @@ final class RouteLoader implements AutoCloseable {
 
   /**
    * If the changes have expired, as after a placement failover, all routes are kept. The few that
-   * are outdated are each replaced when a group rejects one of their keys.
+   * are outdated are each replaced when an operation on one of their keys fails.
    */
   private void applyUpdate(RouteCacheUpdate update) {
     update.getChanges().getGroupsList().forEach(leaders::mergeRoute);

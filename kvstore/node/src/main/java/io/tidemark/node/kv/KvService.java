@@ -14,7 +14,7 @@ public final class KvService extends KvGrpc.KvImplBase implements AutoCloseable 
   private final OperationValidator validator;
 
   public KvService(HostedGroups groups, TidemarkClient client) {
-    dispatcher = new OperationDispatcher(groups);
+    dispatcher = new OperationDispatcher(groups, client.getTimestampClient()::estimateCurrentTs);
     validator = new OperationValidator(groups, client, dispatcher);
   }
 

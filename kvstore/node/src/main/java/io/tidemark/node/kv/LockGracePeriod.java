@@ -2,39 +2,57 @@ package io.tidemark.node.kv;
 
 import io.grpc.Deadline;
 import io.tidemark.api.GroupId;
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.proto.CheckTransactionRequest;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.TransactionHeartbeatRequest;
-import io.tidemark.node.group.HostedGroup;
 import io.tidemark.runtime.concurrent.Deadlines;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Keeps primary locks from expiring at the start of a leader's term. No client can renew its locks
  * while the group has no leader, and the new leader's first flush would otherwise roll back live
- * transactions. See journal/lock-expiry.md. Thread-safe.
+ * transactions. A forward step of the cluster's time also starts the period, because no earlier
+ * heartbeat covers it. See journal/lock-expiry.md. Thread-safe.
  */
 final class LockGracePeriod {
   /** Long enough for a client to find the new leader and repeat its heartbeat. */
   private static final Duration DURATION = Duration.ofSeconds(2);
 
-  private record Period(long term, Deadline deadline) {}
+  /** A smaller step leaves the default lock TTL enough time for the next heartbeat. */
+  private static final Duration MIN_CLOCK_STEP = Duration.ofSeconds(1);
+
+  /** {@code clockOffsetMillis} is the cluster's time minus the monotonic time, at the start. */
+  private record Period(long term, long clockOffsetMillis, Deadline deadline) {}
 
   private final Map<GroupId, Period> periods = new ConcurrentHashMap<>();
+  private final LongSupplier currentTsEstimator;
+
+  LockGracePeriod(LongSupplier currentTsEstimator) {
+    this.currentTsEstimator = currentTsEstimator;
+  }
 
   /**
    * Returns the heartbeats to apply before {@code operations}, so that a check among them pushes an
    * expired transaction instead of rolling it back. The first call in a term starts the period.
    */
-  List<KvOperation> createHeartbeats(HostedGroup group, List<KvOperation> operations) {
-    long term = group.getReplica().findLeaderTerm().orElse(0);
-    Period period = periods.get(group.getId());
-    if (period == null || period.term() != term) {
-      period = new Period(term, Deadlines.createDeadline(DURATION));
-      periods.put(group.getId(), period);
+  List<KvOperation> createHeartbeats(GroupId group, long term, List<KvOperation> operations) {
+    long offsetMillis =
+        Timestamps.toMillis(currentTsEstimator.getAsLong())
+            - TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    Period period = periods.get(group);
+    if (period == null
+        || period.term() != term
+        || offsetMillis - period.clockOffsetMillis() > MIN_CLOCK_STEP.toMillis()) {
+      period = new Period(term, offsetMillis, Deadlines.createDeadline(DURATION));
+      periods.put(group, period);
+    } else if (period.clockOffsetMillis() - offsetMillis > MIN_CLOCK_STEP.toMillis()) {
+      periods.put(group, new Period(term, offsetMillis, period.deadline()));
     }
     return period.deadline().isExpired()
         ? List.of()

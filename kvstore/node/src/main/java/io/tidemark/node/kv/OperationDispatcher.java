@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -33,7 +34,7 @@ final class OperationDispatcher implements AutoCloseable {
   static final int MAX_OPERATION_BYTES = Replica.MAX_ENTRY_BYTES / 2;
 
   private final HostedGroups groups;
-  private final LockGracePeriod gracePeriod = new LockGracePeriod();
+  private final LockGracePeriod gracePeriod;
   private final KeyReservations reservations = new KeyReservations();
 
   /** Keeps scans from delaying commits. The flow control of the sessions bounds its queue. */
@@ -42,8 +43,9 @@ final class OperationDispatcher implements AutoCloseable {
           Math.max(2, Runtime.getRuntime().availableProcessors() / 2),
           Thread.ofPlatform().name("kv-scan-", 0).daemon().factory());
 
-  OperationDispatcher(HostedGroups groups) {
+  OperationDispatcher(HostedGroups groups, LongSupplier currentTsEstimator) {
     this.groups = groups;
+    gracePeriod = new LockGracePeriod(currentTsEstimator);
   }
 
   /** Starts {@code operations} without blocking. Each one's result goes to {@code session}. */
@@ -120,7 +122,9 @@ final class OperationDispatcher implements AutoCloseable {
 
   private void submitOperations(
       HostedGroup group, List<KvOperation> operations, KvSession session) {
-    List<KvOperation> heartbeats = gracePeriod.createHeartbeats(group, operations);
+    List<KvOperation> heartbeats =
+        gracePeriod.createHeartbeats(
+            group.getId(), group.getReplica().findLeaderTerm().orElse(0), operations);
     List<Command> commands =
         Stream.concat(heartbeats.stream(), operations.stream())
             .filter(operation -> !GroupStateMachine.isRead(operation))
