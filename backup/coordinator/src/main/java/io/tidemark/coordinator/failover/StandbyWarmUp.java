@@ -33,7 +33,11 @@ public final class StandbyWarmUp implements PeriodicTask.Action {
   private static final int MIN_NODE_COUNT = 32;
 
   private static final int GROUP_COUNT = 200;
-  private static final int REGION_COUNT = 400_000;
+
+  /** The rebuild takes up to 5% of the heap, because it can overlap with the start of a term. */
+  private static final int REGION_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 4096, GROUP_COUNT, 400_000);
+
   private static final int BATCH_SIZE = 40;
 
   private final CoordinatorContext context;

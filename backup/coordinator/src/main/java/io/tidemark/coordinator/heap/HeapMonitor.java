@@ -34,11 +34,38 @@ public final class HeapMonitor implements AutoCloseable {
   private final Map<IncarnationId, Long> countedBytes = new ConcurrentHashMap<>();
   private volatile Set<IncarnationId> suspendedTasks = Set.of();
   private volatile HeapBudget budget;
+  private final Object samplingLock = new Object();
+
+  /** When the latest sample was requested. Guarded by {@code samplingLock}. */
+  private long lastSampleNanos = System.nanoTime();
 
   public HeapMonitor(CoordinatorContext context) {
     this.context = context;
     budget = HeapBudget.create(context, KeyRangeSample.EMPTY);
     samplingTask = PeriodicTask.start("sample-regions", SAMPLE_INTERVAL, this::sampleRegions);
+  }
+
+  /**
+   * Returns once the sample is newer than this call. Concurrent callers share a sample, because it
+   * and its projection take as much heap as a task with 1,000 regions.
+   */
+  public void sampleRegions() {
+    long callNanos = System.nanoTime();
+    synchronized (samplingLock) {
+      long startNanos = System.nanoTime();
+      if (lastSampleNanos - callNanos > 0) {
+        return;
+      }
+      budget = HeapBudget.create(context, context.sourceStore().sampleRegions());
+      lastSampleNanos = startNanos;
+      firstSample.countDown();
+      HEAP_RATIO.set((double) countBytes() / Runtime.getRuntime().maxMemory());
+    }
+  }
+
+  /** Applies {@link HeapBudget#checkTasks} with the latest sample. */
+  public void checkTasks(RegistryState registry) {
+    budget.checkTasks(registry);
   }
 
   /** Records the bytes of a task's complete coverage. */
@@ -74,11 +101,5 @@ public final class HeapMonitor implements AutoCloseable {
   public void close() {
     samplingTask.close();
     firstSample.countDown();
-  }
-
-  private void sampleRegions() {
-    budget = HeapBudget.create(context, context.sourceStore().sampleRegions());
-    firstSample.countDown();
-    HEAP_RATIO.set((double) countBytes() / Runtime.getRuntime().maxMemory());
   }
 }

@@ -9,7 +9,6 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.ProtocolVersion;
-import io.tidemark.api.RegionSet;
 import io.tidemark.api.proto.SnapshotRangesRequest;
 import io.tidemark.api.proto.SnapshotRangesResponse;
 import io.tidemark.archive.encryption.KeysetException;
@@ -139,7 +138,7 @@ public final class BaseSnapshotDriver implements AutoCloseable {
       dispatchScans(files);
       // A round visits every region, so rounds are spaced further apart in a larger cluster.
       Thread.sleep(Comparators.min(stopwatch.elapsed().multipliedBy(9), MAX_ROUND_DELAY));
-      files.storeFullPart();
+      files.storeFullParts();
     }
   }
 
@@ -178,17 +177,14 @@ public final class BaseSnapshotDriver implements AutoCloseable {
     long regionCount = 0;
     long pendingRegionCount = 0;
     for (GroupReport report : coverage.queryAdvancer(Advancer::listLatestReports)) {
-      RegionSet regions = report.getWatermark().regions();
-      List<KeyRange> pendingRegions = regions.stream().filter(uncovered::overlaps).toList();
-      regionCount += regions.stream().filter(spec.ranges()::overlaps).count();
-      pendingRegionCount += pendingRegions.size();
-      if (pendingRegions.isEmpty()) {
+      var plan = GroupScanPlan.planScan(report.getWatermark().regions(), spec.ranges(), uncovered);
+      regionCount += plan.regionCount();
+      pendingRegionCount += plan.pendingRegionCount();
+      List<KeyRange> ranges = plan.nextRanges();
+      if (ranges.isEmpty()) {
         continue;
       }
       GroupId group = report.stream().getGroup();
-      // Adjacent regions stay separate, so that the agent can scan them in parallel.
-      List<KeyRange> ranges =
-          pendingRegions.stream().flatMap(region -> uncovered.clip(region).stream()).toList();
       Optional<String> error = Optional.ofNullable(scans.get(group)).flatMap(GroupScan::findError);
       pendingRanges.add(new SnapshotProgress.PendingRange(ranges.getFirst(), report.node(), error));
       GroupScan unfinished = unfinishedScans.get(group);

@@ -1,6 +1,6 @@
 package io.tidemark.coordinator.snapshot;
 
-import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
@@ -20,6 +20,7 @@ import io.tidemark.runtime.concurrent.RetryPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.UUID;
@@ -34,7 +35,7 @@ import java.util.stream.Stream;
  * from which a new owner resumes and the manifest is built. Only {@link #addFile} is thread-safe.
  */
 final class FileCatalog {
-  static final int PARALLEL_PART_READS = 16;
+  private static final int MAX_PARALLEL_PART_READS = 16;
 
   /** A manifest takes thousands of requests, and one failure must not discard the others. */
   private static final RetryPolicy RETRY_POLICY =
@@ -44,12 +45,19 @@ final class FileCatalog {
    * The sizes that bound the heap.
    *
    * @param pageBytes the size of a part, and of a page of the manifest
-   * @param sortedFileCount the number of entries that one pass over the parts sorts
+   * @param sortedBytes the size of the entries that one pass over the parts sorts
    */
-  record Limits(long pageBytes, int sortedFileCount) {
-    static final Limits DEFAULT = new Limits(ManifestWriter.DEFAULT_PAGE_BYTES, 100_000);
+  record Limits(long pageBytes, long sortedBytes) {
+    /** About 100,000 files with short keys. */
+    private static final long MAX_SORTED_BYTES = 24 << 20;
+
+    static final Limits DEFAULT =
+        new Limits(
+            ManifestWriter.DEFAULT_PAGE_BYTES,
+            Math.min(MAX_SORTED_BYTES, Runtime.getRuntime().maxMemory() / 128));
   }
 
+  /** {@code lastFile} has only its first covered range, which orders it. */
   private record Part(String name, FileReference lastFile) {}
 
   private final ObjectStore store;
@@ -78,15 +86,33 @@ final class FileCatalog {
 
   /** Adds a stored part, whose entries are {@code files}. */
   void addPart(String name, List<FileReference> files) {
-    parts.add(new Part(name, Collections.max(files, FileRanges.FILE_ORDER)));
+    FileReference lastFile = Collections.max(files, FileRanges.FILE_ORDER);
+    parts.add(
+        new Part(
+            name,
+            lastFile.toBuilder()
+                .clearCoveredRanges()
+                .addAllCoveredRanges(Iterables.limit(lastFile.getCoveredRangesList(), 1))
+                .build()));
   }
 
-  /** Stores the buffered entries as a part, if they fill one. */
-  void storeFullPart() {
-    if (bufferedBytes.get() < limits.pageBytes()) {
-      return;
+  int getParallelPartReads() {
+    return Math.clamp(limits.sortedBytes() / limits.pageBytes(), 1, MAX_PARALLEL_PART_READS);
+  }
+
+  /** Stores the buffered entries in parts, while they fill one. */
+  void storeFullParts() {
+    while (bufferedBytes.get() >= limits.pageBytes()) {
+      storePart();
     }
-    List<FileReference> files = List.copyOf(bufferedFiles);
+  }
+
+  private void storePart() {
+    List<FileReference> files = new ArrayList<>();
+    Iterator<FileReference> buffered = bufferedFiles.iterator();
+    for (long bytes = 0; bytes < limits.pageBytes(); bytes += files.getLast().getSerializedSize()) {
+      files.add(buffered.next());
+    }
     var ranges =
         KeyRanges.fromMessages(
             files.stream().flatMap(file -> file.getCoveredRangesList().stream()).toList());
@@ -139,11 +165,13 @@ final class FileCatalog {
     Stream<FileReference> storedFiles =
         parts.stream()
             .filter(part -> isRemaining.test(part.lastFile()))
-            .gather(Gatherers.mapConcurrent(PARALLEL_PART_READS, part -> readPart(part.name())))
+            .gather(Gatherers.mapConcurrent(getParallelPartReads(), part -> readPart(part.name())))
             .flatMap(List::stream);
-    return Stream.concat(storedFiles, bufferedFiles.stream())
+    var firstFiles = new FirstFiles(limits.sortedBytes());
+    Stream.concat(storedFiles, bufferedFiles.stream())
         .filter(isRemaining)
-        .collect(Comparators.least(limits.sortedFileCount(), FileRanges.FILE_ORDER));
+        .forEach(firstFiles::addFile);
+    return firstFiles.listFiles();
   }
 
   private void uploadFile(String name, SealedFile file) {

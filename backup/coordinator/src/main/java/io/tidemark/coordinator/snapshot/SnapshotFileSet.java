@@ -81,7 +81,7 @@ final class SnapshotFileSet {
     List.copyOf(unloadedParts).stream()
         .gather(
             Gatherers.mapConcurrent(
-                FileCatalog.PARALLEL_PART_READS,
+                catalog.getParallelPartReads(),
                 name -> Map.entry(name, readUnlessDamaged(() -> catalog.readPart(name)))))
         .forEach(
             part -> {
@@ -99,7 +99,7 @@ final class SnapshotFileSet {
             file -> {
               file.getValue().ifPresent(this::addEntry);
               sizesByUnloadedFile.remove(file.getKey());
-              catalog.storeFullPart();
+              catalog.storeFullParts();
             });
   }
 
@@ -180,8 +180,8 @@ final class SnapshotFileSet {
   }
 
   /** Records the added files in storage, if there are enough of them. */
-  void storeFullPart() {
-    catalog.storeFullPart();
+  void storeFullParts() {
+    catalog.storeFullParts();
   }
 
   synchronized boolean isComplete() {

@@ -36,7 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SnapshotFileSetTest {
-  private static final FileCatalog.Limits LIMITS = new FileCatalog.Limits(2000, 70);
+  private static final FileCatalog.Limits LIMITS = new FileCatalog.Limits(2000, 10_000);
   private static final int FILE_COUNT = 500;
 
   private final AtomicInteger footerReadCount = new AtomicInteger();
@@ -176,7 +176,7 @@ class SnapshotFileSetTest {
       byte[] content = sealIndexedFile(index);
       names.add(storeFile(content));
       files.addFile(names.getLast(), content.length);
-      files.storeFullPart();
+      files.storeFullParts();
     }
     return names;
   }
