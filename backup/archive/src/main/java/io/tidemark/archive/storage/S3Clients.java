@@ -33,12 +33,19 @@ public final class S3Clients {
     @Override
     public SdkHttpClient buildWithDefaults(AttributeMap defaults) {
       return new IdleTimeoutHttpClient(
-          Apache5HttpClient.builder()
-              .maxConnections(MAX_CONNECTIONS)
-              .socketTimeout(Duration.ZERO)
-              // Otherwise MinIO fails the request that follows a 412 on the same connection.
-              .expectContinueEnabled(true)
-              .buildWithDefaults(defaults),
+          new ReplacementHttpClient(
+              Apache5HttpClient.builder()
+                  .maxConnections(MAX_CONNECTIONS)
+                  .socketTimeout(Duration.ZERO)
+                  // Otherwise MinIO fails the request that follows a 412 on the same connection.
+                  .expectContinueEnabled(true)
+                  .buildWithDefaults(defaults),
+              Apache5HttpClient.builder()
+                  // Only the idle timeout bounds them, so that hung ones delay no new one.
+                  .maxConnections(Integer.MAX_VALUE)
+                  .socketTimeout(Duration.ZERO)
+                  .expectContinueEnabled(false)
+                  .buildWithDefaults(defaults)),
           S3Timeouts::computeIdleTimeout);
     }
   }

@@ -57,6 +57,7 @@ final class S3ObjectStore implements ObjectStore {
   private final String bucket;
   private final String prefix;
   private final CheckpointVersionLocks locks = new CheckpointVersionLocks();
+  private final PendingReplacements replacements = new PendingReplacements();
 
   S3ObjectStore(S3Client client, String bucket, String prefix) {
     this.client = client;
@@ -133,21 +134,30 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public WriteResult createObject(String name, byte[] content) {
-    return upload(name, content, PutObjectRequest.builder().ifNoneMatch("*"));
+    return upload(
+        name,
+        content,
+        PutObjectRequest.builder()
+            .ifNoneMatch("*")
+            .overrideConfiguration(S3Timeouts.limitWrite(content.length)));
   }
 
   @Override
   public WriteResult replaceObject(String name, byte[] content, String expectedEtag) {
     // Ceph RGW rejects every quoted ETag. Amazon S3 and MinIO accept both forms.
     String unquotedEtag = CharMatcher.is('"').trimFrom(expectedEtag);
-    return upload(name, content, PutObjectRequest.builder().ifMatch(unquotedEtag));
+    try {
+      return replacements.sendRequest(
+          "the write of s3://%s/%s%s".formatted(bucket, prefix, name),
+          S3Timeouts.computeReplacementTimeout(content.length),
+          () -> upload(name, content, PutObjectRequest.builder().ifMatch(unquotedEtag)));
+    } catch (UnavailableException e) {
+      return new WriteResult.Unknown(e);
+    }
   }
 
   private WriteResult upload(String name, byte[] content, PutObjectRequest.Builder request) {
-    request
-        .bucket(bucket)
-        .key(prefix + name)
-        .overrideConfiguration(S3Timeouts.limitWrite(content.length));
+    request.bucket(bucket).key(prefix + name);
     RequestBody body =
         RequestBody.fromContentProvider(
             () -> new ByteArrayInputStream(content), content.length, "application/octet-stream");
@@ -321,6 +331,6 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public void close() {
-    client.close();
+    replacements.closeAfterRequests(client::close);
   }
 }

@@ -13,6 +13,10 @@ final class S3Timeouts {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Longer than the 30 s that MinIO waits for a drive. See {@link PendingReplacements}. */
+  private static final Duration REPLACEMENT_IDLE_TIMEOUT = Duration.ofMinutes(2);
+
   private static final int MAX_SMALL_WRITE_BYTES = 1 << 20;
 
   /** Lower, because a scan of the log has a read in flight on every connection. */
@@ -27,12 +31,20 @@ final class S3Timeouts {
     return limitTime(WRITE_TIMEOUT, transferBytes, MAX_SMALL_WRITE_BYTES);
   }
 
+  /** Returns how long a caller waits for a PUT that replaces an object. */
+  static Duration computeReplacementTimeout(int transferBytes) {
+    return addTransferTime(WRITE_TIMEOUT, transferBytes);
+  }
+
   static AwsRequestOverrideConfiguration limitRead(int transferBytes) {
     return limitTime(READ_TIMEOUT, transferBytes, MAX_SMALL_READ_BYTES);
   }
 
   /** An upload can seem idle while socket buffers drain, or while a gateway forwards all of it. */
   static Duration computeIdleTimeout(SdkHttpRequest request) {
+    if (ReplacementHttpClient.isReplacement(request)) {
+      return REPLACEMENT_IDLE_TIMEOUT;
+    }
     long bodyBytes = request.firstMatchingHeader("Content-Length").map(Long::parseLong).orElse(0L);
     return request.method() == SdkHttpMethod.PUT
         ? addTransferTime(WRITE_TIMEOUT, bodyBytes)

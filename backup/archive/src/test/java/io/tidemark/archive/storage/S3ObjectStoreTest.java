@@ -1,5 +1,6 @@
 package io.tidemark.archive.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -101,6 +102,21 @@ class S3ObjectStoreTest extends ObjectStoreContract {
       assertThatThrownBy(() -> view.getObject(name))
           .isInstanceOf(InvalidInputException.class)
           .hasMessageContaining("needs a versioned bucket");
+    }
+  }
+
+  @Test
+  void rejectedReplacementDoesNotFailTheNextOne() {
+    try (ObjectStore store = openStore()) {
+      store.putImmutable("a", new byte[1]);
+      for (int index = 1; index <= 20; index++) {
+        String etag = store.getObject("a").orElseThrow().etag();
+
+        assertThat(store.replaceObject("a", new byte[index * 500], "0".repeat(32)))
+            .isInstanceOf(WriteResult.Rejected.class);
+        assertThat(store.replaceObject("a", new byte[index * 500], etag))
+            .isInstanceOf(WriteResult.Accepted.class);
+      }
     }
   }
 
