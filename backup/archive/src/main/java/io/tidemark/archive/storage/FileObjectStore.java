@@ -61,6 +61,7 @@ final class FileObjectStore implements ObjectStore {
 
   private final Path rootPath;
   private final Runnable beforeRename;
+  private final BlockingFileCalls calls;
 
   /** Completed by the first call that finds the directory. */
   private final CompletableFuture<RootDirectory> openedRoot = new CompletableFuture<>();
@@ -73,6 +74,7 @@ final class FileObjectStore implements ObjectStore {
   FileObjectStore(Path rootPath, Runnable beforeRename) {
     this.rootPath = rootPath;
     this.beforeRename = beforeRename;
+    calls = new BlockingFileCalls(rootPath);
   }
 
   @Override
@@ -300,6 +302,10 @@ final class FileObjectStore implements ObjectStore {
     if (!path.startsWith(rootPath)) {
       throw new InvalidInputException("object name '%s' is outside %s".formatted(name, rootPath));
     }
+    return calls.runCall(() -> applyOperation(verb, path, operation));
+  }
+
+  private <T> T applyOperation(String verb, Path path, Operation<T> operation) {
     try {
       RootDirectory root = openRoot();
       T result =
@@ -330,7 +336,9 @@ final class FileObjectStore implements ObjectStore {
 
   @Override
   public boolean isStale() {
-    return openedRoot.isDone() && !openedRoot.isCancelled() && !openedRoot.resultNow().isAtPath();
+    return openedRoot.isDone()
+        && !openedRoot.isCancelled()
+        && !calls.runCall(openedRoot.resultNow()::isAtPath);
   }
 
   private static Path getDirectory(Path file) {

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.UnavailableException;
@@ -12,10 +13,13 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
@@ -58,6 +62,37 @@ class FileObjectStoreTest extends ObjectStoreContract {
               PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve(name))))
           .as(name)
           .endsWith("---");
+    }
+  }
+
+  /** Opening a FIFO blocks in the kernel and ignores interrupts, as a call on a hung mount does. */
+  @Test
+  void hungCallsOccupyNoCarrierOfVirtualThreads(@TempDir Path otherDirectory)
+      throws IOException, InterruptedException {
+    Path fifo = directory.resolve("hung");
+    assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor()).isZero();
+    List<Thread> callers = new ArrayList<>();
+    try (ObjectStore hungStore = openStore();
+        ObjectStore otherStore = new FileObjectStore(otherDirectory)) {
+      for (int index = 0; index < 300; index++) {
+        callers.add(Thread.startVirtualThread(new FutureTask<>(() -> hungStore.getObject("hung"))));
+      }
+      try {
+        await()
+            .atMost(Duration.ofSeconds(30))
+            .until(
+                () ->
+                    callers.stream().allMatch(caller -> caller.getState() == Thread.State.WAITING));
+        var read = new FutureTask<>(() -> otherStore.containsObject("a"));
+        Thread.startVirtualThread(read);
+        assertThat(read).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(false);
+      } finally {
+        try (var _ = FileChannel.open(fifo, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+          for (Thread caller : callers) {
+            caller.join();
+          }
+        }
+      }
     }
   }
 
