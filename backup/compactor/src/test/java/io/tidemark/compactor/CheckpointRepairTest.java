@@ -1,0 +1,112 @@
+package io.tidemark.compactor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.archive.checkpoint.CheckpointState;
+import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.checkpoint.Owner;
+import io.tidemark.archive.checkpoint.Transition;
+import io.tidemark.archive.checkpoint.TransitionResult;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.BackupLocation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CheckpointRepairTest extends MaintenanceFixture {
+  @ParameterizedTest
+  @ValueSource(strings = {"segments", "compacted", "truncated", "no window", "continued"})
+  void rebuiltCheckpointRestoresEveryPublishedTime(String history) {
+    source.runWorkload(18, 2);
+    if (!history.equals("segments")) {
+      compactLog();
+    }
+    switch (history) {
+      case "truncated" ->
+          createMaintainer()
+              .collectGarbage(
+                  createMaintainer().truncateWindow(source.openBackup(), getTimestamp(7)));
+      case "continued" -> source = source.continueBackup(getTimestamp(9));
+      default -> {}
+    }
+    source.runWorkload(2, 2);
+    Backup expected = source.openBackup();
+    overwriteObject(source.layout.getCheckpointName(), null);
+    if (history.equals("no window")) {
+      overwriteObject(source.layout.getWindowName(), null);
+    }
+
+    repairCheckpoint();
+    WindowRepairer.planRepair(store, source.layout, source.encryption)
+        .ifPresent(WindowRepairer::applyRepair);
+
+    assertThat(source.openBackup().getCheckpointTs()).isEqualTo(expected.getCheckpointTs());
+    assertThat(source.openBackup().getEarliestTs()).isEqualTo(expected.getEarliestTs());
+    source.assertWindowIsExact();
+    assertThat(createRepairer().planRepair()).isEmpty();
+  }
+
+  @Test
+  void rebuiltCheckpointStopsAtTheSlowestGroup() {
+    source.runWorkload(3, 2);
+    source.advanceTime(Duration.ofSeconds(1));
+    source.lowGroup.commitWrite("a");
+    source.finishUpload(source.lowGroup.sealSegment());
+    long expectedTs = source.openBackup().getCheckpointTs();
+    overwriteObject(source.layout.getCheckpointName(), null);
+
+    repairCheckpoint();
+
+    assertThat(source.openBackup().getCheckpointTs()).isEqualTo(expectedTs);
+  }
+
+  @Test
+  void noOwnerCanClaimARebuiltCheckpoint() {
+    source.runWorkload(1, 2);
+    overwriteObject(source.layout.getCheckpointName(), null);
+    repairCheckpoint();
+    var checkpoints = new CheckpointStore(store, source.layout);
+    String clusterId = checkpoints.readCheckpoint().task().clusterId();
+
+    assertThat(
+            checkpoints.applyTransition(
+                new Transition.Claim(source.layout.incarnation(), new Owner("late", 9), clusterId)))
+        .isInstanceOf(TransitionResult.Rejected.class);
+    assertThat(checkpoints.readCheckpoint().getState()).isEqualTo(CheckpointState.REMOVED);
+  }
+
+  @Test
+  void repairDoesNotReplaceACheckpointThatHasAppeared() {
+    source.runWorkload(1, 2);
+    overwriteObject(source.layout.getCheckpointName(), null);
+    Backup planned = createRepairer().planRepair().orElseThrow();
+    source.runWorkload(1, 2);
+
+    assertThatThrownBy(() -> createRepairer().applyRepair(planned))
+        .hasMessageContaining("exists now");
+    assertThat(source.openBackup().checkpoint().getState()).isEqualTo(CheckpointState.RUNNING);
+  }
+
+  @Test
+  void incompleteBaseSnapshotProvesNoTime() {
+    source.runWorkload(1, 2);
+    store.deleteObjects(
+        List.of(
+            source.layout.getCheckpointName(),
+            source.layout.getManifestName(AgentWrittenBackup.START_TS)));
+
+    assertThatThrownBy(createRepairer()::planRepair).isInstanceOf(DamagedBackupException.class);
+  }
+
+  private void repairCheckpoint() {
+    createRepairer().applyRepair(createRepairer().planRepair().orElseThrow());
+  }
+
+  private CheckpointRepairer createRepairer() {
+    return new CheckpointRepairer(store, new BackupLocation("file:///unused", source.layout, null));
+  }
+}
