@@ -24,7 +24,10 @@ public sealed interface TaskEvent {
   /** Storage has not answered a {@link TaskEffect.FindObject}. */
   record ObjectCheckFailed(String objectName, String error) implements TaskEvent {}
 
-  /** Storage holds {@code checkpoint}, which reflects the pending write or is removed. */
+  /**
+   * Storage holds {@code checkpoint}, which reflects the pending write or a new claim, or is
+   * removed.
+   */
   record WriteCompleted(Checkpoint checkpoint) implements TaskEvent {}
 
   /** The pending write was rejected, or its outcome is unknown. */
@@ -42,6 +45,9 @@ public sealed interface TaskEvent {
   /** The result of {@link TaskEffect.RecoverLineages}, with the lineages of the segments read. */
   record LineagesRecovered(RejoinBarrier barrier, List<Map<GroupId, Lineage>> lineages)
       implements TaskEvent {}
+
+  /** A later search has read these lineages from the segments before a barrier. */
+  record LateLineagesFound(List<Map<GroupId, Lineage>> lineages) implements TaskEvent {}
 
   /** An attempt at {@link TaskEffect.RecoverLineages} has failed. */
   record RecoveryFailed(String error) implements TaskEvent {}

@@ -18,6 +18,8 @@ import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coordinator.decision.TaskEvent;
 import io.tidemark.metadata.election.Term;
 import io.tidemark.runtime.LatencyHistograms;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -43,12 +45,22 @@ final class CheckpointWriter {
           .labelNames("outcome")
           .register();
 
-  private final Term term;
+  private final BooleanSupplier leadershipCheck;
+  private final Supplier<TaskStorage> storage;
   private final Supplier<CheckpointStore> store;
   private final Stopwatch untilFirstPublish = Stopwatch.createStarted();
+  private volatile Optional<String> lastFoundObject = Optional.empty();
+  private volatile boolean isStorageReverted;
 
-  CheckpointWriter(Term term, Supplier<TaskStorage> storage) {
-    this.term = term;
+  /**
+   * A segment that the last applied write followed. Storage that has gone back as a whole lacks it.
+   */
+  private Optional<String> objectBeforeLastWrite = Optional.empty();
+
+  /** {@code leadershipCheck} is {@link Term#confirmLeadership}. */
+  CheckpointWriter(BooleanSupplier leadershipCheck, Supplier<TaskStorage> storage) {
+    this.leadershipCheck = leadershipCheck;
+    this.storage = storage;
     var hedger = new RequestHedger();
     this.store =
         Suppliers.memoize(
@@ -59,20 +71,32 @@ final class CheckpointWriter {
                     write -> hedger.sendRequest(write, () -> WRITES.labelValues("hedged").inc())));
   }
 
+  /** Thread-safe. {@code relativeName} omits the incarnation's prefix. */
+  void recordFoundObject(String relativeName) {
+    lastFoundObject = Optional.of(relativeName);
+  }
+
+  /** Returns whether the objects that this term has found may be gone. Thread-safe. */
+  boolean isStorageReverted() {
+    return isStorageReverted;
+  }
+
   /**
    * Writes nothing unless {@code isBarrierCurrent} holds after the leadership check. Throws if the
    * write fails for a reason that has no event of its own.
    */
   TaskEvent writeCheckpoint(Transition transition, BooleanSupplier isBarrierCurrent) {
-    confirmLeadership();
+    confirmLeadership(transition.owner());
     if (!isBarrierCurrent.getAsBoolean()) {
       return new TaskEvent.BarrierOutdated();
     }
+    Optional<String> foundObject = lastFoundObject;
     return switch (WRITE_SECONDS
         .labelValues("put")
         .time(() -> store.get().applyTransition(transition))) {
       case TransitionResult.Applied(Checkpoint applied) -> {
         WRITES.labelValues("applied").inc();
+        objectBeforeLastWrite = foundObject;
         logTransition(transition, applied);
         yield new TaskEvent.WriteCompleted(applied);
       }
@@ -82,8 +106,11 @@ final class CheckpointWriter {
       case TransitionResult.Rejected(RejectionReason reason, Checkpoint current) -> {
         WRITES.labelValues("rejected").inc();
         if (reason == RejectionReason.DEPOSED) {
-          confirmLeadership();
+          confirmLeadership(transition.owner());
           yield new TaskEvent.HigherEpochFound(current.owner().orElseThrow());
+        }
+        if (reason == RejectionReason.NOT_CLAIMED) {
+          yield claimAgain(transition, current);
         }
         throw new TidemarkException(
             "write of %s was rejected as %s: the checkpoint is %s, of cluster %s, and claimed by %s"
@@ -101,9 +128,31 @@ final class CheckpointWriter {
     };
   }
 
-  private void confirmLeadership() {
-    if (!WRITE_SECONDS.labelValues("confirm").time(term::confirmLeadership)) {
-      throw new UnavailableException("the term with epoch %d has ended".formatted(term.getEpoch()));
+  /**
+   * Handles a checkpoint object that has gone back to an earlier term. If its segments remain, the
+   * offsets that this term has found are still valid, and the next publish records them again.
+   */
+  private TaskEvent claimAgain(Transition rejected, Checkpoint current) {
+    String problem =
+        "the checkpoint of incarnation %s has gone back to revision %d, from before the claim of %s"
+            .formatted(current.getIncarnation(), current.revision(), rejected.owner());
+    if (objectBeforeLastWrite.filter(storage.get()::containsObject).isEmpty()) {
+      isStorageReverted = true;
+      throw new UnavailableException(problem + ", and its segments may be gone too");
+    }
+    logger.warn("Claiming again: {}", problem);
+    return writeCheckpoint(
+        new Transition.Claim(
+            rejected.incarnation(),
+            rejected.owner(),
+            current.task().clusterId(),
+            OptionalLong.of(storage.get().spec().startTs())),
+        () -> true);
+  }
+
+  private void confirmLeadership(Owner owner) {
+    if (!WRITE_SECONDS.labelValues("confirm").time(leadershipCheck::getAsBoolean)) {
+      throw new UnavailableException("the term of %s has ended".formatted(owner));
     }
   }
 

@@ -75,7 +75,7 @@ final class EffectExecutor implements AutoCloseable {
     this.eventConsumer = eventConsumer;
     // Opening can fail, which must stall this task only and be retried like a failed write.
     storage = Suppliers.memoize(() -> context.storages().getStorage(spec));
-    writer = new CheckpointWriter(term, storage);
+    writer = new CheckpointWriter(term::confirmLeadership, storage);
   }
 
   /** Starts {@code effect}, or drops it after {@link #close}. Never blocks. */
@@ -115,9 +115,13 @@ final class EffectExecutor implements AutoCloseable {
     return Optional.ofNullable(snapshotDriver).flatMap(BaseSnapshotDriver::findProgress);
   }
 
-  /** Returns whether the task's URL has come to lead to another location. May block. */
+  /**
+   * Returns whether the task's URL has come to lead to another location, or to an earlier state.
+   * May block.
+   */
   boolean hasStaleHandle() {
-    return !storage.get().store().equals(context.storages().getStorage(spec).store());
+    return writer.isStorageReverted()
+        || !storage.get().store().equals(context.storages().getStorage(spec).store());
   }
 
   @Override
@@ -160,8 +164,11 @@ final class EffectExecutor implements AutoCloseable {
 
   private TaskEvent findObject(String name) {
     try (var _ = CHECK_SECONDS.startTimer()) {
-      return new TaskEvent.ObjectChecked(
-          name, checkHedger.sendRequest(() -> storage.get().containsObject(name), () -> {}));
+      boolean isFound = checkHedger.sendRequest(() -> storage.get().containsObject(name), () -> {});
+      if (isFound) {
+        writer.recordFoundObject(name);
+      }
+      return new TaskEvent.ObjectChecked(name, isFound);
     }
   }
 
@@ -173,8 +180,14 @@ final class EffectExecutor implements AutoCloseable {
             recovery.followsRejoin() || RejoinBarrier.isRequired(version, recovery.floorTs())
                 ? OptionalLong.of(context.sourceStore().fetchTimestamp())
                 : OptionalLong.empty());
-    return new TaskEvent.LineagesRecovered(
-        barrier, new LineageRecovery(storage.get()).recoverLineages(recovery.floorTs(), barrier));
+    var search = new LineageRecovery(storage.get(), recovery.floorTs(), barrier);
+    var event = new TaskEvent.LineagesRecovered(barrier, search.recoverLineages());
+    if (barrier.barrierTs().isPresent()) {
+      executor.execute(
+          new LateSegmentWatch(
+              search, lineages -> eventConsumer.accept(new TaskEvent.LateLineagesFound(lineages))));
+    }
+    return event;
   }
 
   private TaskEvent updateRegistry(TaskEffect.RegistryUpdate update) {

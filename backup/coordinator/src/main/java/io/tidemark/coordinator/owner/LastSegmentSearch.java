@@ -39,18 +39,16 @@ final class LastSegmentSearch {
 
   private final ObjectStore store;
   private final BackupLayout layout;
-  private final boolean isExhaustive;
   private final Map<String, ObjectSummary> segmentsByRun = new ConcurrentHashMap<>();
 
   /**
-   * Unless {@code isExhaustive}, the search skips each period that has the same runs at both ends.
-   * Its cost then follows the number of restarts and not the length of the log, but it misses a run
-   * that began and ended within such a period.
+   * The search skips each period that has the same runs at both ends. Its cost then follows the
+   * number of restarts and not the length of the log, but it misses a run that began and ended
+   * within such a period.
    */
-  LastSegmentSearch(ObjectStore store, BackupLayout layout, boolean isExhaustive) {
+  LastSegmentSearch(ObjectStore store, BackupLayout layout) {
     this.store = store;
     this.layout = layout;
-    this.isExhaustive = isExhaustive;
   }
 
   /** Returns the last object of each run that has sealed one since {@code startTime}. */
@@ -74,7 +72,7 @@ final class LastSegmentSearch {
 
   private boolean needsListing(Gap gap) {
     return gap.first().end().compareTo(getPosition(gap.second())) < 0
-        && (isExhaustive || !gap.first().runs().equals(gap.second().runs()));
+        && !gap.first().runs().equals(gap.second().runs());
   }
 
   private List<Gap> bisectGap(Gap gap) {

@@ -11,7 +11,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.Random;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -39,7 +38,7 @@ class LastSegmentSearchTest {
   void stallWithoutRestartsCostsTwoListings(int stallSeconds) {
     addRun(0, stallSeconds);
     addRun(0, stallSeconds);
-    assertFindsLastSegments(stallSeconds, /* isExhaustive= */ false);
+    assertFindsLastSegments(stallSeconds);
     assertThat(listingCount).hasValue(2);
   }
 
@@ -48,20 +47,8 @@ class LastSegmentSearchTest {
     addRun(0, 50_000);
     addRun(0, 12_345);
     addRun(12_400, 50_000);
-    assertFindsLastSegments(80_000, /* isExhaustive= */ false);
+    assertFindsLastSegments(80_000);
     assertThat(listingCount).hasValueLessThan(25);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5})
-  void exhaustiveSearchFindsEveryRun(int seed) {
-    var random = new Random(seed);
-    addRun(0, 5000);
-    for (int index = 0; index < 30; index++) {
-      int firstSecond = random.nextInt(5000);
-      addRun(firstSecond, firstSecond + random.nextInt(1 << random.nextInt(11)));
-    }
-    assertFindsLastSegments(random.nextInt(4000, 8000), /* isExhaustive= */ true);
   }
 
   @Test
@@ -69,7 +56,7 @@ class LastSegmentSearchTest {
     for (int index = 0; index < 2500; index++) {
       addRun(100, 100);
     }
-    assertFindsLastSegments(1000, /* isExhaustive= */ false);
+    assertFindsLastSegments(1000);
   }
 
   private void addRun(int firstSecond, int lastSecond) {
@@ -83,9 +70,9 @@ class LastSegmentSearchTest {
     expectedNames.add(name);
   }
 
-  private void assertFindsLastSegments(int nowSecond, boolean isExhaustive) {
+  private void assertFindsLastSegments(int nowSecond) {
     assertThat(
-            new LastSegmentSearch(store, LAYOUT, isExhaustive)
+            new LastSegmentSearch(store, LAYOUT)
                 .findLastSegments(START_TIME, START_TIME.plusSeconds(nowSecond)))
         .extracting(ObjectSummary::name)
         .hasSameElementsAs(expectedNames);

@@ -3,6 +3,7 @@ package io.tidemark.coordinator.owner;
 import static io.tidemark.coordinator.Fixtures.SPEC;
 import static io.tidemark.coordinator.Fixtures.START_TS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Timestamps;
@@ -16,6 +17,7 @@ import io.tidemark.coordinator.decision.RejoinBarrier;
 import io.tidemark.coordinator.decision.TaskCoverage;
 import io.tidemark.coverage.ForkDetector;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +43,69 @@ class LineageRecoveryTest {
     assertDetectsFork(nowTs, OptionalLong.of(nowTs + 25));
   }
 
+  @Test
+  void detectsLossInAGroupThatLeftItsRun() {
+    var storage = new TaskStorage(SPEC, ObjectStores.open("file://" + directory));
+    storeSegment(storage, START_TS, /* runId= */ 1, /* index= */ 20);
+    storeFooter(storage, START_TS + 21, /* runId= */ 1, 21, SegmentFooter.getDefaultInstance());
+    var coverage = createRolledBackCoverage();
+
+    createRecovery(storage).recoverLineages().forEach(coverage::inheritLineages);
+
+    assertThat(coverage.findFork()).hasValue(new ForkDetector.Fork(GROUP, START_TS + 20));
+  }
+
+  @Test
+  void detectsLossInASegmentThatArrivesAfterTheFirstSearch() {
+    var storage = new TaskStorage(SPEC, ObjectStores.open("file://" + directory));
+    storeSegment(storage, START_TS, /* runId= */ 1, /* index= */ 10);
+    var coverage = createRolledBackCoverage();
+    LineageRecovery recovery = createRecovery(storage);
+    recovery.recoverLineages().forEach(coverage::inheritLineages);
+    assertThat(coverage.findFork()).isEmpty();
+    Thread watch =
+        Thread.startVirtualThread(
+            new LateSegmentWatch(recovery, found -> found.forEach(coverage::inheritLineages)));
+    try {
+      storeSegment(storage, START_TS, /* runId= */ 1, /* index= */ 20);
+
+      await().atMost(Duration.ofMinutes(1)).until(() -> coverage.findFork().isPresent());
+    } finally {
+      watch.interrupt();
+    }
+  }
+
+  @Test
+  void findsEveryRunAfterALeaderlessRejoin() {
+    var storage = new TaskStorage(SPEC, ObjectStores.open("file://" + directory));
+    int runCount = 30;
+    for (int run = 1; run <= runCount; run++) {
+      var lineage = new Lineage(1, START_TS, List.of(FIRST_EPOCH));
+      storeFooter(
+          storage,
+          Timestamps.plus(START_TS, Duration.ofMinutes(run)),
+          run,
+          1,
+          SegmentFooter.newBuilder().putLineages(run, lineage.toMessage()).build());
+    }
+
+    assertThat(createRecovery(storage).recoverLineages()).hasSize(runCount);
+  }
+
+  private static LineageRecovery createRecovery(TaskStorage storage) {
+    long barrierTs = Timestamps.plus(START_TS, Duration.ofHours(1));
+    return new LineageRecovery(
+        storage, START_TS, new RejoinBarrier(Optional.empty(), OptionalLong.of(barrierTs)));
+  }
+
+  /** Returns a coverage that has a report of {@link #GROUP} after it lost its entries from 15. */
+  private static TaskCoverage createRolledBackCoverage() {
+    var coverage = new TaskCoverage(SPEC);
+    var epochs = List.of(FIRST_EPOCH, new Lineage.LeaderEpoch(2, 15));
+    coverage.inheritLineages(Map.of(GROUP, new Lineage(30, START_TS + 30, epochs)));
+    return coverage;
+  }
+
   private void assertDetectsFork(long floorTs, OptionalLong barrierTs) {
     var storage = new TaskStorage(SPEC, ObjectStores.open("file://" + directory));
     storeSegment(storage, floorTs, /* runId= */ 1, /* index= */ 10);
@@ -48,8 +113,8 @@ class LineageRecoveryTest {
     storeSegment(storage, floorTs, /* runId= */ 2, /* index= */ 5);
     var coverage = new TaskCoverage(SPEC);
 
-    new LineageRecovery(storage)
-        .recoverLineages(floorTs, new RejoinBarrier(Optional.empty(), barrierTs))
+    new LineageRecovery(storage, floorTs, new RejoinBarrier(Optional.empty(), barrierTs))
+        .recoverLineages()
         .forEach(coverage::inheritLineages);
 
     assertThat(coverage.findFork()).isEmpty();
@@ -65,12 +130,17 @@ class LineageRecoveryTest {
     var lineage = new Lineage(index, floorTs + index, List.of(FIRST_EPOCH));
     SegmentFooter footer =
         SegmentFooter.newBuilder().putLineages(GROUP.value(), lineage.toMessage()).build();
+    storeFooter(storage, lineage.closedTs(), runId, index, footer);
+  }
+
+  private static void storeFooter(
+      TaskStorage storage, long closedTs, long runId, long sequence, SegmentFooter footer) {
     storage
         .store()
         .putImmutable(
             storage
                 .getLayout()
-                .getSegmentName(Timestamps.toInstant(lineage.closedTs()), "node-1", runId, index),
+                .getSegmentName(Timestamps.toInstant(closedTs), "node-1", runId, sequence),
             new BlockFileWriter(SPEC.incarnation(), Encryption.NONE).sealSegment(footer).content());
   }
 }

@@ -1,0 +1,83 @@
+package io.tidemark.coordinator.owner;
+
+import static io.tidemark.coordinator.Fixtures.INCARNATION;
+import static io.tidemark.coordinator.Fixtures.SPEC;
+import static io.tidemark.coordinator.Fixtures.START_TS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.archive.checkpoint.Owner;
+import io.tidemark.archive.checkpoint.Publication;
+import io.tidemark.archive.checkpoint.TaskDescriptor;
+import io.tidemark.archive.checkpoint.Transition;
+import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.coordinator.context.TaskStorage;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The checkpoint object goes back to the last version of the previous term. */
+class CheckpointWriterTest {
+  private static final String CLUSTER_ID = "cluster";
+  private static final String SEGMENT_NAME = "log/segment";
+  private static final Owner OWNER = new Owner("coordinator-2", 2);
+
+  private TaskStorage storage;
+  private CheckpointWriter writer;
+
+  @BeforeEach
+  void revertCheckpoint(@TempDir Path directory) {
+    storage = new TaskStorage(SPEC, ObjectStores.open("file://" + directory));
+    String name = storage.getLayout().getCheckpointName();
+    storage
+        .openCheckpointStore()
+        .createCheckpoint(
+            new TaskDescriptor(
+                SPEC.name(), INCARNATION, CLUSTER_ID, START_TS, Optional.empty(), false));
+    writer = new CheckpointWriter(() -> true, () -> storage);
+    applyTransition(new Transition.Claim(INCARNATION, new Owner("coordinator-1", 1), CLUSTER_ID));
+    byte[] oldContent = storage.store().getObject(name).orElseThrow().content();
+    applyTransition(new Transition.Claim(INCARNATION, OWNER, CLUSTER_ID));
+    storage
+        .store()
+        .putImmutable(storage.getLayout().getRootDirectory() + SEGMENT_NAME, new byte[1]);
+    writer.recordFoundObject(SEGMENT_NAME);
+    publishCheckpoint(START_TS + 1);
+    storage.store().deleteObjects(List.of(name));
+    storage.store().putImmutable(name, oldContent);
+  }
+
+  @Test
+  void claimsAgainAndPublishes() {
+    publishCheckpoint(START_TS + 2);
+    publishCheckpoint(START_TS + 2);
+
+    assertThat(storage.readCheckpoint().owner()).hasValue(OWNER);
+    assertThat(storage.readCheckpoint().findCheckpointTs()).hasValue(START_TS + 2);
+    assertThat(writer.isStorageReverted()).isFalse();
+  }
+
+  @Test
+  void publishesNothingIfTheSegmentsAreGoneToo() {
+    storage.store().deleteObjects(List.of(storage.getLayout().getRootDirectory() + SEGMENT_NAME));
+
+    assertThatThrownBy(() -> publishCheckpoint(START_TS + 2)).hasMessageContaining("gone back");
+
+    assertThat(storage.readCheckpoint().findCheckpointTs()).isEmpty();
+    assertThat(writer.isStorageReverted()).isTrue();
+  }
+
+  private void publishCheckpoint(long checkpointTs) {
+    applyTransition(
+        new Transition.Publish(
+            INCARNATION, OWNER, new Publication(checkpointTs, "manifest", Map.of())));
+  }
+
+  private void applyTransition(Transition transition) {
+    var _ = writer.writeCheckpoint(transition, () -> true);
+  }
+}
