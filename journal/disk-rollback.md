@@ -106,8 +106,7 @@ no rule over the stored data can refuse the first.
 Telling them apart needs new evidence before every commit is acknowledged: a third copy of each entry, which ends the
 tolerance of one slow replica, or the lineages of all participants in each commit and footer. Neither was built.
 
-Two narrow gaps are detectable in principle and remain. A PUT of the crashed leader can land after the owner has read the
-last segments. And the owner reads only the last segment of each run, which can lack a group that was transferred just before.
+Reading only the last segment of each run, and only once, left [two more gaps](bug-owner-publishes-over-fork.md).
 
 ## Tests
 Run against the first release, `LostDisksIT` shows a publish after a whole-cluster rollback, and an acknowledged resume that

@@ -1,0 +1,38 @@
+# An aborted PUT deleted `checkpoint.json`
+
+A model that followed up leads from code reading ran four MinIO servers and delayed one drive's rename by 7 s. The owner's
+5 s timeout closed the connection, and the object was gone for good. The task never advanced, and no time could be restored,
+although every segment was intact.
+
+## Cause
+A distributed MinIO undoes a write whose connection closes before every drive has answered. Without versioning, that removes
+the previous content too. The client closed the connection at its timeout, on an interrupt and when a store was closed.
+`window`, `keys` and the compactor's records are replaced by the same call. And no reader worked without the checkpoint.
+
+## Fix
+- `PendingReplacements` runs each `If-Match` PUT on its own thread. The caller still gets an unknown outcome after 5 s, but the
+  connection stays open until storage answers or is silent for 2 minutes. A late write was already harmless.
+- `backup repair` rebuilds a missing checkpoint at the latest time that the manifests and footers prove. It needs no new object,
+  so it works on backups of earlier releases.
+
+The rebuilt object is always `removed`. The lost one held the epoch and the state, so any other choice could let a deposed
+owner publish or undo a removal. A live task therefore fails, and must be started again.
+
+A proof is not independent of the checkpoint: it takes each stream's first offset from there, and relies on the owner never
+having published a time that mixes both sides of a fork. `LogSurvey` derives both limits from all footers first.
+
+## Rejected
+
+| Option | Why not |
+|---|---|
+| The owner creates the object again | A deposed owner's delayed create would land as well, and a new owner does not know the last published time. |
+| Versioning in `cluster up` | MinIO keeps all versions of an object in one file, which grows by 1.4 KB with each publish and is rewritten each time. |
+| A newer MinIO | conda-forge has none after RELEASE.2025-01-20. |
+
+## What remains
+The kernel closes the connection of a killed owner, which no client code can prevent. If a drive is writing at that moment, the
+object is still lost, and the task stalls until the repair. The repair cannot recover the cluster ID or the retention.
+
+## Cost and tests
+Each replacement takes one more virtual thread, and closing a store waits up to 2 s for a pending one. `S3ReplacementTest`
+watches the socket, and `CheckpointRepairTest` compares the repaired backup with its history.
