@@ -12,6 +12,9 @@ import java.io.PrintWriter;
 import java.util.Arrays;
 import java.util.List;
 import picocli.CommandLine;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.RunLast;
 
 /** The entry point of the {@code tidemark} program. */
 public final class Main {
@@ -54,10 +57,25 @@ public final class Main {
     Converters.registerConverters(commandLine);
     return commandLine
         .setExpandAtFiles(false) // A key or value that starts with '@' is not a file name.
+        .setPosixClusteredShortOptionsAllowed(false) // Nor is one that starts with '-h' an option.
+        .setExecutionStrategy(Main::executeCommand)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100)
         .setUsageHelpLongOptionsMaxWidth(30)
         .setParameterExceptionHandler(errorHandler)
         .setExecutionExceptionHandler(errorHandler);
+  }
+
+  /** Printing the help instead of writing a value of {@code -h} would confirm a lost write. */
+  private static int executeCommand(ParseResult parsed) {
+    ParseResult command = parsed.asCommandLineList().getLast().getParseResult();
+    if (command.isUsageHelpRequested()
+        && !command.matchedPositionals().isEmpty()
+        && parsed.subcommand().commandSpec().name().equals("kv")) {
+      throw new ParameterException(
+          command.commandSpec().commandLine(),
+          "--help takes no key or value; put -- before a key or value that starts with '-'");
+    }
+    return new RunLast().execute(parsed);
   }
 }

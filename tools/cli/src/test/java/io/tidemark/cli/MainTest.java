@@ -52,6 +52,10 @@ class MainTest {
   @CsvSource({
     "cluster, Missing required subcommand",
     "kv get \ufffd, --encoding hex",
+    "kv get -hQ3x, Missing required parameter",
+    "kv put session -hQ3x, Missing required parameter",
+    "kv put session -h, put -- before",
+    "kv put --help value, put -- before",
     "cluster stauts, cluster status",
     "cluster up --directory unused --nodes 0, node count must be between 1 and",
     "cluster up --directory unused --timeout 5, duration must be"
