@@ -11,6 +11,7 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
+import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.ServerSettings;
 import io.tidemark.runtime.config.ClusterConfig;
@@ -19,6 +20,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.commons.io.file.PathUtils;
 import org.apache.curator.test.TestingServer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -142,6 +145,25 @@ class IdentityTest {
 
   private static String writeDocument(MetadataClient client) {
     return client.openDocument("name", String.class, "").updateValue(_ -> "written");
+  }
+
+  @Test
+  void cacheFollowsMetadataThatHasReturnedOnAnOldDisk() throws Exception {
+    Document<String> document =
+        connect("payments", Duration.ofSeconds(3)).openDocument("value", String.class, "");
+    document.updateValue(_ -> "old");
+    PathUtils.copyDirectory(directory.resolve("original"), directory.resolve("old-disk"));
+    // More writes than the sessions and checks that follow, so that later zxids stay lower.
+    IntStream.range(0, 200).forEach(index -> document.updateValue(_ -> "lost " + index));
+    int port = zooKeeper.getPort();
+    zooKeeper.stop();
+
+    zooKeeper = startZooKeeper("old-disk", port);
+
+    await().atMost(TIMEOUT).ignoreExceptions().until(() -> document.readValue().equals("old"));
+    assertThat(document.getCachedValue()).isEqualTo("old");
+    document.updateValue(_ -> "new");
+    assertThat(document.getCachedValue()).isEqualTo("new");
   }
 
   private static boolean isAnswered(ServerContext caller, ServerContext recipient) {

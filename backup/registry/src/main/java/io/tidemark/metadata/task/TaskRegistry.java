@@ -58,7 +58,10 @@ public final class TaskRegistry {
     return document.readValue();
   }
 
-  /** Returns a consistent, possibly stale state without I/O. Its version never decreases. */
+  /**
+   * Returns a consistent, possibly stale state without I/O. Only a loss of metadata lowers its
+   * version.
+   */
   public RegistryState getCachedState() {
     return document.getCachedValue();
   }

@@ -50,7 +50,8 @@ public final class Document<T> {
 
   /**
    * Returns the newest value that this handle has seen, without I/O. It may be stale, or the
-   * initial value, but it never goes back to an older one. The first call starts a watch.
+   * initial value, but it goes back to an older one only if a read proves that the metadata has
+   * lost the newer. The first call starts a watch.
    */
   public T getCachedValue() {
     startWatch();
@@ -104,10 +105,7 @@ public final class Document<T> {
     T oldValue = current.map(Revision::value).orElse(initialValue);
     T newValue = update.apply(oldValue);
     if (current.isPresent() && newValue.equals(oldValue)) {
-      int version = current.get().stat().getVersion();
-      curator
-          .transaction()
-          .forOperations(curator.transactionOp().check().withVersion(version).forPath(path));
+      confirmRevision(curator, current.get());
       return oldValue;
     }
     byte[] bytes = DocumentCodec.encodeDocument(path, newValue);
@@ -122,16 +120,44 @@ public final class Document<T> {
   }
 
   private Optional<Revision<T>> readRevision(CuratorFramework curator) throws Exception {
+    Revision<T> cached = newestRevision;
     session.awaitSync();
     try {
       var stat = new Stat();
       Revision<T> revision =
           decodeRevision(curator.getData().storingStatIn(stat).forPath(path), stat);
+      if (cached != null && stat.getMzxid() < cached.stat().getMzxid()) {
+        discardLostRevision(curator, cached, revision);
+      }
       cacheRevision(revision);
       return Optional.of(revision);
     } catch (KeeperException.NoNodeException _) {
       return Optional.empty();
     }
+  }
+
+  /** Throws {@link KeeperException.BadVersionException} unless a quorum has {@code revision}. */
+  private void confirmRevision(CuratorFramework curator, Revision<T> revision) throws Exception {
+    int version = revision.stat().getVersion();
+    curator
+        .transaction()
+        .forOperations(curator.transactionOp().check().withVersion(version).forPath(path));
+  }
+
+  /** A read is older than the cache if ZooKeeper has an old disk, or a deposed leader answered. */
+  private void discardLostRevision(CuratorFramework curator, Revision<T> cached, Revision<T> read)
+      throws Exception {
+    try {
+      confirmRevision(curator, read);
+    } catch (KeeperException.BadVersionException _) {
+      return;
+    }
+    synchronized (this) {
+      if (cached.equals(newestRevision)) {
+        newestRevision = read;
+      }
+    }
+    listeners.forEach(Runnable::run);
   }
 
   private Revision<T> decodeRevision(byte[] bytes, Stat stat) {
