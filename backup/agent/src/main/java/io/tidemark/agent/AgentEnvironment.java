@@ -18,6 +18,7 @@ import java.util.function.Supplier;
  * @param storeFactory opens a task's storage URL
  * @param maxObjectBytes the approximate size at which a segment or snapshot file is sealed; one
  *     task uses a small multiple of it in heap
+ * @param totalObjectBytes the limit for the sum of those sizes over all tasks
  * @param activeVersion returns the cluster's protocol version without I/O
  * @param taskFailer records in the registry that an incarnation has failed, and why
  */
@@ -28,6 +29,7 @@ public record AgentEnvironment(
     SnapshotSource snapshotSource,
     Function<String, ObjectStore> storeFactory,
     int maxObjectBytes,
+    long totalObjectBytes,
     Supplier<ProtocolVersion> activeVersion,
     BiConsumer<IncarnationId, String> taskFailer,
     RelayPeers relayPeers) {}

@@ -58,6 +58,7 @@ public final class BackupAgent implements AutoCloseable {
   private final Map<IncarnationId, TaskAgent> agents = new ConcurrentHashMap<>();
 
   private boolean closed;
+  private volatile int liveTaskCount;
 
   /** {@code cachedRegistry} must not block, and the versions that it returns must not decrease. */
   BackupAgent(AgentEnvironment environment, Supplier<RegistryState> cachedRegistry) {
@@ -105,10 +106,6 @@ public final class BackupAgent implements AutoCloseable {
       ChangeFeed feed,
       SnapshotSource snapshotSource,
       Supplier<List<Member>> nodes) {
-    int maxObjectBytes =
-        (int)
-            Math.min(
-                MAX_OBJECT_BYTES, Runtime.getRuntime().maxMemory() / HEAP_TO_OBJECT_SIZE_RATIO);
     var environment =
         new AgentEnvironment(
             context.getName(),
@@ -116,7 +113,8 @@ public final class BackupAgent implements AutoCloseable {
             feed,
             snapshotSource,
             ObjectStores::open,
-            maxObjectBytes,
+            MAX_OBJECT_BYTES,
+            Runtime.getRuntime().maxMemory() / HEAP_TO_OBJECT_SIZE_RATIO,
             registry::getActiveVersion,
             registry::failTask,
             new RelayPeers(
@@ -150,6 +148,7 @@ public final class BackupAgent implements AutoCloseable {
       return;
     }
     RegistryState state = cachedRegistry.get();
+    liveTaskCount = state.listLiveTasks().size();
     for (TaskRecord task : state.listLiveTasks()) {
       TaskAgent agent = agents.get(task.getIncarnation());
       if (agent != null && !agent.canRunTask(task)) {
@@ -174,7 +173,11 @@ public final class BackupAgent implements AutoCloseable {
 
   private TaskAgent startTask(TaskRecord task) {
     logger.info("Starting task {}, incarnation {}", task.getName(), task.getIncarnation());
-    return new TaskAgent(environment, task, snapshotByteLimiter);
+    return new TaskAgent(
+        environment,
+        task,
+        snapshotByteLimiter,
+        new TaskBufferShare(environment, () -> liveTaskCount));
   }
 
   private Map<String, Duration> getUploadAges() {

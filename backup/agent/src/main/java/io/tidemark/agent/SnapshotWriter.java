@@ -43,6 +43,7 @@ final class SnapshotWriter {
   private final Uploader uploader;
   private final ViolationLatch violationLatch;
   private final RateLimiter byteLimiter;
+  private final TaskBufferShare bufferShare;
   private final Semaphore scanPermits = new Semaphore(MAX_PARALLEL_SCANS);
 
   SnapshotWriter(
@@ -50,12 +51,14 @@ final class SnapshotWriter {
       TaskSpec spec,
       Uploader uploader,
       ViolationLatch violationLatch,
-      RateLimiter byteLimiter) {
+      RateLimiter byteLimiter,
+      TaskBufferShare bufferShare) {
     this.environment = environment;
     this.spec = spec;
     this.uploader = uploader;
     this.violationLatch = violationLatch;
     this.byteLimiter = byteLimiter;
+    this.bufferShare = bufferShare;
   }
 
   /**
@@ -125,7 +128,7 @@ final class SnapshotWriter {
       BlockFileWriter writer = uploader.createWriter();
       List<KeyRange> coveredRanges = new ArrayList<>();
       while (!page.coveredRanges().isEmpty()
-          && writer.estimateSizeBytes() < environment.maxObjectBytes()) {
+          && writer.estimateSizeBytes() < bufferShare.getObjectBytes()) {
         coveredRanges.addAll(page.coveredRanges().ranges());
         Key nextKey = coveredRanges.getLast().endKey();
         Future<SnapshotPage> nextPage = executor.submit(() -> scanPage(group, ranges, nextKey));
@@ -156,7 +159,7 @@ final class SnapshotWriter {
                 group,
                 remaining,
                 spec.startTs(),
-                Math.min(PAGE_BYTES, environment.maxObjectBytes()));
+                Math.min(PAGE_BYTES, bufferShare.getObjectBytes()));
     FeedChecker.checkSnapshotPage(group, page, remaining, spec.startTs());
     int logicalBytes = page.changes().stream().mapToInt(Change::getLogicalBytes).sum();
     AgentCounters.SNAPSHOT_BYTES.inc(logicalBytes);

@@ -42,17 +42,24 @@ final class TaskAgent implements AutoCloseable {
   private final ExecutorService callExecutor = Executors.newVirtualThreadPerTaskExecutor();
   private final AtomicReference<TaskRecord> task;
 
-  TaskAgent(AgentEnvironment environment, TaskRecord initialTask, RateLimiter snapshotByteLimiter) {
+  TaskAgent(
+      AgentEnvironment environment,
+      TaskRecord initialTask,
+      RateLimiter snapshotByteLimiter,
+      TaskBufferShare bufferShare) {
     task = new AtomicReference<>(initialTask);
     TaskSpec spec = initialTask.spec();
     BackupConfig config = environment.config();
     uploader = new Uploader(spec, config, environment.storeFactory());
-    combiner = new SegmentCombiner(environment.node(), spec.flushInterval(), uploader);
+    combiner =
+        new SegmentCombiner(
+            environment.node(), spec.flushInterval(), uploader, bufferShare::getRelayBytes);
     publisher = new ReportPublisher(config);
     var violationLatch =
         new ViolationLatch(reason -> environment.taskFailer().accept(spec.incarnation(), reason));
     snapshotWriter =
-        new SnapshotWriter(environment, spec, uploader, violationLatch, snapshotByteLimiter);
+        new SnapshotWriter(
+            environment, spec, uploader, violationLatch, snapshotByteLimiter, bufferShare);
     var settings =
         new FlushRun.Settings(
             spec.incarnation(),
@@ -68,6 +75,7 @@ final class TaskAgent implements AutoCloseable {
             config,
             task::get,
             settings,
+            bufferShare::getObjectBytes,
             uploader,
             new SegmentRouter(
                 environment.node(),

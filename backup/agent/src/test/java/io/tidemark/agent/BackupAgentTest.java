@@ -89,6 +89,7 @@ class BackupAgentTest {
   private static final GroupId GROUP = new GroupId(1);
   private static final GroupId OTHER_GROUP = new GroupId(2);
   private static final int MAX_OBJECT_BYTES = 1000;
+  private static final int TOTAL_OBJECT_BYTES = 2 * MAX_OBJECT_BYTES;
 
   private final InMemoryFeed feed = new InMemoryFeed();
   private final List<String> failureReasons = new CopyOnWriteArrayList<>();
@@ -120,6 +121,7 @@ class BackupAgentTest {
                 snapshotSource.scanSnapshot(group, ranges, snapshotTs, maxBytes),
             _ -> createInterceptedStore(),
             MAX_OBJECT_BYTES,
+            TOTAL_OBJECT_BYTES,
             () -> activeVersion,
             (_, reason) -> failureReasons.add(reason),
             new RelayPeers(List::of, _ -> channel));
@@ -279,6 +281,44 @@ class BackupAgentTest {
   }
 
   @Test
+  void backlogSegmentsOfAllTasksShareOneLimit() {
+    feed.ledGroups.clear();
+    IntStream.range(0, 20).forEach(index -> feed.commitWrite(GROUP, "key" + index));
+    List<TaskSpec> specs = startTasks(8);
+    feed.startLeading(GROUP);
+
+    for (TaskSpec spec : specs) {
+      awaitOffset(subscribeTo(spec), GROUP, 20);
+      // A record counts as over 100 bytes, and a segment ends with the one that reaches its size.
+      assertThat(store.listObjects(createLayout(spec).getLogDirectory()))
+          .allSatisfy(
+              segment ->
+                  assertThat(readObject(segment.name()))
+                      .hasSizeLessThanOrEqualTo(TOTAL_OBJECT_BYTES / specs.size() / 100 + 1));
+    }
+  }
+
+  @Test
+  void snapshotFilesOfAllTasksShareOneLimit() {
+    List<TaskSpec> specs = startTasks(8);
+    List<Change> rows =
+        IntStream.range(10, 20)
+            .mapToObj(
+                index -> new Change(Key.ofUtf8(index + "a"), 1, ByteString.copyFrom(new byte[300])))
+            .toList();
+    snapshotSource = createSnapshotSource(rows);
+    var request =
+        SnapshotRangesRequest.newBuilder()
+            .setIncarnation(specs.getFirst().incarnation().value())
+            .setGroup(GROUP.value())
+            .addAllRanges(KeyRanges.ALL.toMessages())
+            .build();
+
+    // One row exceeds the share of a task.
+    assertThat(ImmutableList.copyOf(stub.snapshotRanges(request))).hasSameSizeAs(rows);
+  }
+
+  @Test
   void newLeaderResumesFromTheCommittedCursorWithoutWaitingForATick() {
     TaskSpec spec = startTask("ledger", LONG_INTERVAL);
     Iterator<AgentUpdate> updates = subscribeTo(spec);
@@ -357,15 +397,7 @@ class BackupAgentTest {
             .mapToObj(
                 index -> new Change(Key.ofUtf8(index + "a"), 1, ByteString.copyFrom(new byte[200])))
             .toList();
-    snapshotSource =
-        (_, ranges, _, _) ->
-            rows.stream()
-                .filter(row -> ranges.contains(row.key()))
-                .findFirst()
-                .map(
-                    row ->
-                        new SnapshotPage(KeyRanges.of(KeyRange.ofPrefix(row.key())), List.of(row)))
-                .orElse(new SnapshotPage(KeyRanges.of(), List.of()));
+    snapshotSource = createSnapshotSource(rows);
     TaskSpec spec = startTask("ledger", LONG_INTERVAL);
     var request =
         SnapshotRangesRequest.newBuilder()
@@ -478,6 +510,22 @@ class BackupAgentTest {
         .createRecord(Encryption.load(keysetFile).findKeyset().orElseThrow());
     awaitOffset(updates, GROUP, 0);
     assertThatThrownBy(() -> readLog(spec)).hasMessageContaining("is encrypted");
+  }
+
+  /** Returns one row in each page. */
+  private static SnapshotSource createSnapshotSource(List<Change> rows) {
+    return (_, ranges, _, _) ->
+        rows.stream()
+            .filter(row -> ranges.contains(row.key()))
+            .findFirst()
+            .map(row -> new SnapshotPage(KeyRanges.of(KeyRange.ofPrefix(row.key())), List.of(row)))
+            .orElse(new SnapshotPage(KeyRanges.of(), List.of()));
+  }
+
+  private List<TaskSpec> startTasks(int taskCount) {
+    return IntStream.range(0, taskCount)
+        .mapToObj(index -> startTask("task-" + index, LONG_INTERVAL))
+        .toList();
   }
 
   private TaskSpec createEncryptedSpec(Path keysetFile) {

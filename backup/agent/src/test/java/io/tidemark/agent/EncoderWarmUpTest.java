@@ -61,6 +61,7 @@ class EncoderWarmUpTest {
             },
             ObjectStores::open,
             1000,
+            1000,
             () -> ProtocolVersion.V2,
             (_, _) -> {},
             new RelayPeers(

@@ -38,6 +38,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,7 @@ public final class FlushLoop implements AutoCloseable {
   private final ChangeFeed feed;
   private final Supplier<TaskRecord> currentTask;
   private final FlushRun.Settings settings;
+  private final IntSupplier segmentBytes;
   private final FlushSchedule schedule;
   private final IdleSchedule idleSchedule;
   private final Uploader uploader;
@@ -86,6 +88,7 @@ public final class FlushLoop implements AutoCloseable {
 
   /**
    * Starts to flush. {@code uploadConsumer} receives each new state in order, and must not block.
+   * {@code segmentBytes} returns the size at which the next segment is sealed.
    */
   public FlushLoop(
       ChangeFeed feed,
@@ -93,6 +96,7 @@ public final class FlushLoop implements AutoCloseable {
       BackupConfig config,
       Supplier<TaskRecord> currentTask,
       FlushRun.Settings settings,
+      IntSupplier segmentBytes,
       Uploader uploader,
       SegmentRouter router,
       ViolationLatch violationLatch,
@@ -101,6 +105,7 @@ public final class FlushLoop implements AutoCloseable {
     this.activeVersion = activeVersion;
     this.currentTask = currentTask;
     this.settings = settings;
+    this.segmentBytes = segmentBytes;
     this.uploader = uploader;
     this.router = router;
     allowsStaggering = config.staggeredFlushes();
@@ -257,7 +262,7 @@ public final class FlushLoop implements AutoCloseable {
   private LongSupplier sealSegment(PendingUploads uploads) {
     Segment segment;
     try (var _ = FlushStage.SEAL.startTimer()) {
-      segment = uploads.sealSegment(feed::readChanges);
+      segment = uploads.sealSegment(feed::readChanges, segmentBytes.getAsInt());
     }
     byte[] content;
     try (var _ = FlushStage.ENCODE.startTimer()) {

@@ -177,12 +177,17 @@ public final class FlushRun {
    * @throws FeedViolationException if a record would make a restore wrong; no new run may follow
    */
   public Segment sealSegment(ChangeReader reader) {
+    return sealSegment(reader, settings.maxSegmentBytes());
+  }
+
+  /** As {@link #sealSegment(ChangeReader)}, with {@code maxBytes} as the size of this segment. */
+  Segment sealSegment(ChangeReader reader, int maxBytes) {
     checkState(isFlushing(), "no flush is in progress");
     List<Change> changes = new ArrayList<>();
     List<Decision> decisions = new ArrayList<>();
     var footer = SegmentFooter.newBuilder();
     Map<GroupId, Long> cursors = new TreeMap<>();
-    int remainingBytes = settings.maxSegmentBytes();
+    int remainingBytes = maxBytes;
     for (Watermark watermark : flushWatermarks) {
       long firstOffset = getSealedOffsets(watermark).last();
       while (remainingBytes > 0 && !isSealed(watermark)) {

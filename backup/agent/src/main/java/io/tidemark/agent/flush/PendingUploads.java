@@ -28,8 +28,8 @@ final class PendingUploads implements AutoCloseable {
   }
 
   /** Seals the run's next segment, which must not coincide with an acknowledgement. */
-  synchronized Segment sealSegment(FlushRun.ChangeReader reader) {
-    return run.sealSegment(reader);
+  synchronized Segment sealSegment(FlushRun.ChangeReader reader, int maxBytes) {
+    return run.sealSegment(reader, maxBytes);
   }
 
   /** Starts {@code upload}, which returns its segment's sequence once that is in storage. */

@@ -22,8 +22,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -36,10 +37,6 @@ public final class SegmentCombiner implements AutoCloseable {
   private static final Duration MAX_LINGER = Duration.ofMillis(200);
 
   private static final int MAX_OBJECT_BYTES = 16 << 20;
-
-  /** Bounds the memory while storage hangs. Each byte is held about twice. */
-  private static final int MAX_PENDING_BYTES =
-      (int) Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   private static final Duration LOCATION_CHECK_INTERVAL = Duration.ofSeconds(2);
 
@@ -63,7 +60,8 @@ public final class SegmentCombiner implements AutoCloseable {
   private final Uploader uploader;
   private final Duration linger;
   private final TickArrivals arrivals;
-  private final Semaphore pendingBytes = new Semaphore(MAX_PENDING_BYTES);
+  private final IntSupplier maxPendingBytes;
+  private final AtomicLong pendingBytes = new AtomicLong();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final RateLimiter locationCheckLimiter =
       RateLimiter.create(1.0 / LOCATION_CHECK_INTERVAL.toSeconds());
@@ -71,7 +69,12 @@ public final class SegmentCombiner implements AutoCloseable {
   private @Nullable Batch openBatch;
   private Instant lastSealTime = Instant.EPOCH;
 
-  public SegmentCombiner(String node, Duration flushInterval, Uploader uploader) {
+  /**
+   * {@code maxPendingBytes} bounds the memory while storage hangs. Each byte is held about twice.
+   */
+  public SegmentCombiner(
+      String node, Duration flushInterval, Uploader uploader, IntSupplier maxPendingBytes) {
+    this.maxPendingBytes = maxPendingBytes;
     this.node = node;
     this.uploader = uploader;
     linger = Comparators.min(MAX_LINGER, flushInterval);
@@ -91,15 +94,16 @@ public final class SegmentCombiner implements AutoCloseable {
           "the segment of node '%s' was damaged in transit".formatted(segment.getNode()));
     }
     int sizeBytes = segment.getContent().size();
-    if (!pendingBytes.tryAcquire(sizeBytes)) {
-      throw new UnavailableException(
-          "uploader '%s' cannot hold another %d bytes; its limit is %d"
-              .formatted(node, sizeBytes, MAX_PENDING_BYTES));
-    }
+    int limitBytes = maxPendingBytes.getAsInt();
     try {
+      if (pendingBytes.addAndGet(sizeBytes) > limitBytes) {
+        throw new UnavailableException(
+            "uploader '%s' cannot hold another %d bytes; its limit is %d"
+                .formatted(node, sizeBytes, limitBytes));
+      }
       return Futures.awaitResult(addSegment(segment).objectName);
     } finally {
-      pendingBytes.release(sizeBytes);
+      pendingBytes.addAndGet(-sizeBytes);
     }
   }
 

@@ -73,7 +73,7 @@ class SegmentRouterTest {
       this.name = name;
       var config = new BackupConfig(true, true, false, true, true, 1);
       var uploader = new Uploader(spec, config, _ -> createInterceptedStore());
-      combiner = new SegmentCombiner(name, spec.flushInterval(), uploader);
+      combiner = new SegmentCombiner(name, spec.flushInterval(), uploader, () -> 64 << 20);
       var peers =
           new RelayPeers(
               SegmentRouterTest.this::listMembers, member -> nodes.get(member.name()).channel);
