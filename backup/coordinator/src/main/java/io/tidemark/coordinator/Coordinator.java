@@ -76,7 +76,7 @@ public final class Coordinator implements AutoCloseable {
     RpcServer rpcServer = server.getRpcServer();
     rpcServer.addService(ownerService, Role.READER);
     rpcServer.addService(watchdog, Role.NODE);
-    rpcServer.addService(new TaskAdminService(context), Role.ADMIN);
+    rpcServer.addService(new TaskAdminService(context, heapMonitor), Role.ADMIN);
     rpcServer.addService(
         new TaskQueryService(context, statusReader),
         Role.READER,

@@ -23,6 +23,7 @@ import io.tidemark.archive.checkpoint.Lifecycle;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.LifecycleCheck;
 import io.tidemark.coordinator.decision.TaskLifecycles;
+import io.tidemark.coordinator.heap.HeapMonitor;
 import io.tidemark.coordinator.status.TaskLookup;
 import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskIntent;
@@ -36,9 +37,11 @@ import org.jspecify.annotations.Nullable;
 /** Starts, updates, pauses, resumes and removes tasks. */
 public final class TaskAdminService extends TaskAdminGrpc.TaskAdminImplBase {
   private final CoordinatorContext context;
+  private final TaskStarter starter;
 
-  public TaskAdminService(CoordinatorContext context) {
+  public TaskAdminService(CoordinatorContext context, HeapMonitor heapMonitor) {
     this.context = context;
+    starter = new TaskStarter(context, heapMonitor);
   }
 
   @Override
@@ -47,7 +50,7 @@ public final class TaskAdminService extends TaskAdminGrpc.TaskAdminImplBase {
         observer,
         () -> {
           var audit = new CommandAudit("task start", request.getName(), request.getIncarnation());
-          TaskRecord task = audit.runRequest(() -> new TaskStarter(context).startTask(request));
+          TaskRecord task = audit.runRequest(() -> starter.startTask(request));
           audit.recordAcknowledgement(
               context.storages().getStorage(task.spec()),
               "started at " + Timestamps.format(task.spec().startTs()));
@@ -65,7 +68,7 @@ public final class TaskAdminService extends TaskAdminGrpc.TaskAdminImplBase {
     RpcErrors.respond(
         observer,
         () -> {
-          new TaskStarter(context).checkAdmission(request);
+          starter.checkAdmission(request);
           return Empty.getDefaultInstance();
         });
   }

@@ -21,7 +21,7 @@ import io.tidemark.archive.keys.PlaintextGuard;
 import io.tidemark.archive.storage.ConditionalWriteProbe;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.TaskStorage;
-import io.tidemark.coordinator.heap.HeapBudget;
+import io.tidemark.coordinator.heap.HeapMonitor;
 import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskSpec;
@@ -29,7 +29,7 @@ import java.time.Duration;
 import java.util.Optional;
 
 /** Validates a new task, creates its checkpoint object, and only then registers it. */
-record TaskStarter(CoordinatorContext context) {
+record TaskStarter(CoordinatorContext context, HeapMonitor heapMonitor) {
   /** Below every real epoch, so that this claim cannot depose an owner. */
   private static final long UNELECTED_EPOCH = 0;
 
@@ -42,9 +42,9 @@ record TaskStarter(CoordinatorContext context) {
       return registered.get();
     }
     TaskSpec spec = createSpec(request, chooseStartTs(request));
-    HeapBudget heapBudget = HeapBudget.create(context, context.sourceStore().sampleRegions());
+    heapMonitor.sampleRegions();
     // A dry run, so that a refused request leaves nothing in storage.
-    heapBudget.checkTasks(registry.registerTask(spec));
+    heapMonitor.checkTasks(registry.registerTask(spec));
     long observedVersion =
         request.hasObservedRegistryVersion()
             ? request.getObservedRegistryVersion()
@@ -81,7 +81,7 @@ record TaskStarter(CoordinatorContext context) {
           .registerTask(
               createSpec(request, checkpoint.task().startTs()),
               observedVersion,
-              heapBudget::checkTasks)
+              heapMonitor::checkTasks)
           .findTask(spec.incarnation())
           .orElseThrow();
     } catch (InvalidInputException e) {
@@ -95,8 +95,8 @@ record TaskStarter(CoordinatorContext context) {
    */
   void checkAdmission(StartTaskRequest request) {
     RegistryState registry = context.getRegistry().readState();
-    HeapBudget.create(context, context.sourceStore().sampleRegions())
-        .checkTasks(registry.registerTask(createSpec(request, chooseStartTs(request))));
+    heapMonitor.sampleRegions();
+    heapMonitor.checkTasks(registry.registerTask(createSpec(request, chooseStartTs(request))));
   }
 
   private long chooseStartTs(StartTaskRequest request) {
