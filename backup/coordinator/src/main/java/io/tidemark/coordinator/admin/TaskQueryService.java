@@ -112,8 +112,10 @@ public final class TaskQueryService extends TaskQueryGrpc.TaskQueryImplBase {
                   Timestamps.format(untilTs),
                   requireNonNullElse(task.failureReason(), "it is being removed")));
     }
-    // A flush helps neither the base snapshot nor a target in the future, and would only add PUTs.
+    // The base snapshot finds a moved region only in a new report. After it, a flush for a target
+    // in the future would only add PUTs.
     if (checkpoint.publication().isEmpty()) {
+      requestFlush(task.getIncarnation());
       return CheckpointPoller.pollCheckpoint(storage, stored -> stored.publication().isPresent());
     }
     if (untilTs <= context.sourceStore().fetchTimestamp()) {
