@@ -7,6 +7,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Iterators;
@@ -24,6 +26,7 @@ import java.nio.channels.FileLock;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.ClosedDirectoryStreamException;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -62,6 +65,9 @@ final class FileObjectStore implements ObjectStore {
   private final Path rootPath;
   private final Runnable beforeRename;
   private final BlockingFileCalls calls;
+  private final DirectorySyncer directorySyncer;
+  private final Cache<String, String> syncedEtagsByName =
+      CacheBuilder.newBuilder().maximumSize(1024).build();
 
   /** Completed by the first call that finds the directory. */
   private final CompletableFuture<RootDirectory> openedRoot = new CompletableFuture<>();
@@ -72,6 +78,12 @@ final class FileObjectStore implements ObjectStore {
 
   @VisibleForTesting
   FileObjectStore(Path rootPath, Runnable beforeRename) {
+    this(rootPath, beforeRename, RootDirectory::syncAncestors);
+  }
+
+  @VisibleForTesting
+  FileObjectStore(Path rootPath, Runnable beforeRename, DirectorySyncer directorySyncer) {
+    this.directorySyncer = directorySyncer;
     this.rootPath = rootPath;
     this.beforeRename = beforeRename;
     calls = new BlockingFileCalls(rootPath);
@@ -79,8 +91,33 @@ final class FileObjectStore implements ObjectStore {
 
   @Override
   public Optional<StoredObject> getObject(String name) {
-    return getRange(name, 0, Integer.MAX_VALUE)
-        .map(content -> new StoredObject(content, computeEtag(content)));
+    Optional<StoredObject> object =
+        getRange(name, 0, Integer.MAX_VALUE)
+            .map(content -> new StoredObject(content, computeEtag(content)));
+    if (object.isPresent() && name.endsWith(ObjectStores.CHECKPOINT_NAME)) {
+      syncCheckpoint(name, object.get().etag());
+    }
+    return object;
+  }
+
+  /**
+   * A rename is visible before its writer has synced it, and commands are acknowledged from a read
+   * of the checkpoint. A process that cannot write there acknowledges nothing, and read-only media
+   * can refuse the sync.
+   */
+  private void syncCheckpoint(String name, String etag) {
+    if (!etag.equals(syncedEtagsByName.getIfPresent(name))) {
+      runOperation(
+          "sync",
+          name,
+          (root, file) -> {
+            if (Files.isWritable(rootPath.resolve(getDirectory(file)))) {
+              directorySyncer.syncAncestors(root, file);
+            }
+            return file;
+          });
+      syncedEtagsByName.put(name, etag);
+    }
   }
 
   @Override
@@ -196,7 +233,7 @@ final class FileObjectStore implements ObjectStore {
             root.checkAtPath();
             boolean isInstalled = installer.apply(root, file);
             // Also after a rejection: the caller may rely on a concurrent, unsynced write.
-            root.syncAncestors(file);
+            directorySyncer.syncAncestors(root, file);
             return isInstalled
                 ? new WriteResult.Accepted(computeEtag(content))
                 : new WriteResult.Rejected();
@@ -289,6 +326,10 @@ final class FileObjectStore implements ObjectStore {
     } catch (DirectoryNotEmptyException _) {
       // Its ancestors are not empty either.
     }
+  }
+
+  interface DirectorySyncer {
+    void syncAncestors(RootDirectory root, Path file) throws IOException;
   }
 
   private interface Operation<T> {

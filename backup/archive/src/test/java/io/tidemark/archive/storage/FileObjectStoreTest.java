@@ -97,6 +97,26 @@ class FileObjectStoreTest extends ObjectStoreContract {
   }
 
   @Test
+  void readReturnsNoCheckpointVersionBeforeItIsDurable() {
+    String name = "task/" + ObjectStores.CHECKPOINT_NAME;
+    List<Byte> syncedVersions = new ArrayList<>();
+    try (ObjectStore unsyncedWriter = new FileObjectStore(directory, () -> {}, (_, _) -> {});
+        ObjectStore reader =
+            new FileObjectStore(
+                directory,
+                () -> {},
+                (_, file) -> syncedVersions.add(Files.readAllBytes(directory.resolve(file))[0]))) {
+      unsyncedWriter.putImmutable(name, new byte[] {1});
+      String etag = reader.getObject(name).orElseThrow().etag();
+      var _ = unsyncedWriter.replaceObject(name, new byte[] {2}, etag);
+
+      assertThat(reader.getObject(name).orElseThrow().content()).containsExactly(2);
+      assertThat(reader.getObject(name)).isPresent();
+      assertThat(syncedVersions).containsExactly((byte) 1, (byte) 2);
+    }
+  }
+
+  @Test
   void refusesNameOutsideTheRoot() throws IOException {
     ObjectStore store = new FileObjectStore(Files.createDirectory(directory.resolve("root")));
     assertThatThrownBy(() -> store.createObject("../outside", new byte[1]))

@@ -120,6 +120,26 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     }
   }
 
+  /**
+   * Expected to fail: this MinIO ignores {@code If-Match} on a missing key, so a deposed owner's
+   * delayed write creates a deleted checkpoint again.
+   */
+  @Test
+  void knownIssueDelayedReplacementCreatesADeletedObject() {
+    Assumptions.assumeTrue(server != null, "an external server may enforce the condition");
+    try (ObjectStore store = openStore()) {
+      store.putImmutable("a", new byte[1]);
+      String etag = store.getObject("a").orElseThrow().etag();
+      store.deleteObjects(List.of("a"));
+
+      WriteResult result = store.replaceObject("a", new byte[2], etag);
+
+      assertThatThrownBy(() -> assertThat(result).isInstanceOf(WriteResult.Rejected.class))
+          .isInstanceOf(AssertionError.class)
+          .hasMessageContaining("Accepted");
+    }
+  }
+
   @Test
   void refusalIsNeverReportedAsMissingObject() {
     var wrongSecret =
