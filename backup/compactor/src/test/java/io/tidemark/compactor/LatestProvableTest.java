@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,7 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Damages a backup of five snapshots of 2 MB, a compacted log after them, and then segments. */
 class LatestProvableTest extends MaintenanceFixture {
   private final List<Long> readTimes = new ArrayList<>();
-  private final ObservedObjectStore observed = new ObservedObjectStore(store);
+  private ObservedObjectStore observed = new ObservedObjectStore(store);
+  private Runnable beforeFirstRead = () -> {};
   private Backup backup;
   private long intactTs;
   private String segmentName;
@@ -114,6 +116,128 @@ class LatestProvableTest extends MaintenanceFixture {
         .hasMessageContaining(getFirstFile(backup.window().getSnapshots(4)));
   }
 
+  /** A compacted log replaces the segments of the damaged one only after the grace period. */
+  @ParameterizedTest
+  @ValueSource(strings = {"block", "file", "manifest"})
+  void continuesFromTheLastIntactLogIfOnlyEarlierSegmentsAreDeleted(String damagedPart) {
+    deleteCompactedSegments();
+    CompactedLogEntry log =
+        createMaintainer()
+            .compactLog(backup)
+            .window()
+            .getCompactedLogs(backup.window().getCompactedLogsCount());
+    source.runWorkload(2, 5);
+    var _ = createMaintainer().compactLog(source.openBackup());
+    switch (damagedPart) {
+      case "block" -> damageFirstBlock(getFirstFile(log));
+      case "file" -> overwriteObject(getFirstFile(log), null);
+      default -> overwriteObject(log.getManifestName(), null);
+    }
+
+    assertThat(readLatestProvable()).containsOnly(source.openBackup().getCheckpointTs());
+  }
+
+  @Test
+  void usesAnEarlierReplayStateIfTheLastOneIsDamaged() {
+    deleteCompactedSegments();
+    Backup compacted = createMaintainer().addSnapshot(createMaintainer().compactLog(backup));
+    source.runWorkload(2, 5);
+    overwriteObject(compacted.window().getCompactedLogsList().getLast().getManifestName(), null);
+
+    assertThat(readLatestProvable()).containsExactly(source.openBackup().getCheckpointTs());
+  }
+
+  @Test
+  void usesARetiredSnapshotAndItsLogs() {
+    truncateAndDamageTheOnlySnapshot();
+
+    assertThat(readLatestProvable()).hasSize(2).containsOnly(backup.getCheckpointTs());
+  }
+
+  @Test
+  void neverSelectsATruncatedTime() {
+    truncateAndDamageTheOnlySnapshot();
+    overwriteObject(getFirstFile(backup.window().getCompactedLogs(3)), null);
+
+    assertThatThrownBy(this::readLatestProvable)
+        .isInstanceOf(DamagedBackupException.class)
+        .hasMessageContaining(getFirstFile(backup.window().getSnapshots(4)));
+  }
+
+  @Test
+  void usesTheLogsThatAnOutdatedWindowOmits() {
+    byte[] outdatedWindow = readObject(source.layout.getWindowName());
+    compactLog();
+    overwriteObject(source.layout.getWindowName(), outdatedWindow);
+
+    assertThat(readLatestProvable()).containsExactly(backup.getCheckpointTs());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void searchesAgainIfMaintenanceDeletesObjectsDuringTheSearch(boolean isTruncated) {
+    var hasRun = new AtomicBoolean();
+    observed =
+        new ObservedObjectStore(
+            store,
+            name -> {
+              if (name.contains("/manifest") && !hasRun.getAndSet(true)) {
+                compactLog();
+                if (isTruncated) {
+                  truncateWindow(backup.getCheckpointTs());
+                }
+              }
+            });
+
+    assertThat(readLatestProvable()).containsExactly(backup.getCheckpointTs());
+  }
+
+  @Test
+  void searchesAgainIfMaintenanceDeletesObjectsDuringAReadAroundDamage() {
+    overwriteObject(getFirstFile(backup.window().getSnapshots(4)), null);
+    beforeFirstRead =
+        () -> createMaintainer().deleteExpiredObjects(compactAndStartGracePeriods(), _ -> true);
+
+    assertThat(readLatestProvable()).hasSize(2).containsOnly(backup.getCheckpointTs());
+  }
+
+  @Test
+  void changesEndBeforeADamagedLogThatPrecedesASnapshot() {
+    deleteCompactedSegments();
+    CompactedLogEntry log = backup.window().getCompactedLogs(1);
+    damageFirstBlock(getFirstFile(log));
+
+    long untilTs =
+        RecoveryPoint.readTarget(
+            store,
+            new BackupLocation("file:///unused", source.layout, null),
+            new RecoveryTarget.LatestProvable(),
+            KeyRanges.ALL,
+            point -> {
+              new BackupReader(point.backup(), new SortResources(directory, 16 << 20, 1))
+                  .exportChanges(
+                      backup.getEarliestTs(), point.timestamp(), point.ranges(), _ -> {});
+              return point.timestamp();
+            });
+
+    assertThat(untilTs).isEqualTo(log.getAfterTs());
+  }
+
+  @Test
+  void readStartsAgainAfterEachOfManyTruncations() {
+    long fileCount =
+        backup.readWithCurrentWindow(
+            current -> {
+              List<SnapshotEntry> snapshots = current.window().getSnapshotsList();
+              if (snapshots.size() > 1) {
+                truncateWindow(snapshots.get(1).getSnapshotTs());
+              }
+              return current.readSnapshotManifest(snapshots.getFirst()).countFiles(KeyRanges.ALL);
+            });
+
+    assertThat(fileCount).isPositive();
+  }
+
   /** Returns the time of each read, after it has compared the last one with the history. */
   private List<Long> readLatestProvable() {
     RecoveryPoint.readTarget(
@@ -122,6 +246,9 @@ class LatestProvableTest extends MaintenanceFixture {
         new RecoveryTarget.LatestProvable(),
         KeyRanges.ALL,
         point -> {
+          if (readTimes.isEmpty()) {
+            beforeFirstRead.run();
+          }
           readTimes.add(point.timestamp());
           exportState(point);
           return point;
@@ -157,5 +284,21 @@ class LatestProvableTest extends MaintenanceFixture {
 
   private String getFirstFile(CompactedLogEntry log) {
     return backup.readCompactedManifest(log).getFiles(0).getName();
+  }
+
+  private Backup compactAndStartGracePeriods() {
+    return createMaintainer().startGracePeriods(createMaintainer().compactLog(backup));
+  }
+
+  private void truncateWindow(long beforeTs) {
+    createMaintainer()
+        .collectGarbage(createMaintainer().truncateWindow(source.openBackup(), beforeTs));
+  }
+
+  private void truncateAndDamageTheOnlySnapshot() {
+    deleteCompactedSegments();
+    SnapshotEntry newest = backup.window().getSnapshots(4);
+    var _ = createMaintainer().truncateWindow(source.openBackup(), newest.getSnapshotTs());
+    damageFirstBlock(getFirstFile(newest));
   }
 }

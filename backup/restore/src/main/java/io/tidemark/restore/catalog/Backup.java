@@ -27,8 +27,10 @@ import io.tidemark.archive.proto.Window;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.window.StoredWindow;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -46,7 +48,6 @@ public record Backup(
     Window window,
     boolean isWindowPinned,
     ManifestCache manifests) {
-  private static final int MAX_WINDOW_READS = 3;
 
   public Backup(
       ObjectStore store,
@@ -334,12 +335,13 @@ public record Backup(
 
   /**
    * Applies {@code read} to this backup. If it finds damage and maintenance has changed the window
-   * meanwhile, which may have deleted the objects, applies it again with the new window.
+   * meanwhile, which may have deleted the objects, applies it again with the new window. A deleted
+   * object is in no later window, so a failure that repeats is damage.
    */
   @CanIgnoreReturnValue
   public <T> T readWithCurrentWindow(Function<Backup, T> read) {
-    Backup backup = this;
-    for (int readCount = 1; ; readCount++) {
+    Set<String> failureMessages = new HashSet<>();
+    for (Backup backup = this; ; backup = open(store, layout, encryption)) {
       try {
         return read.apply(backup);
       } catch (DamagedBackupException e) {
@@ -351,12 +353,10 @@ public record Backup(
                 .map(StoredWindow::window)
                 .orElse(backup.window());
         // An ancestor's window may have changed instead, and a second read opens it again.
-        boolean mayHaveChanged =
-            !current.equals(backup.window()) || (readCount == 1 && backup.dependsOnParent());
-        if (!mayHaveChanged || readCount == MAX_WINDOW_READS) {
+        boolean mayHaveChanged = !current.equals(backup.window()) || backup.dependsOnParent();
+        if (!mayHaveChanged || !failureMessages.add(String.valueOf(e.getMessage()))) {
           throw e;
         }
-        backup = open(store, layout, encryption);
       }
     }
   }

@@ -14,10 +14,27 @@ public final class UnprovenTimeException extends DamagedBackupException {
    * @param cause names the missing or damaged object
    */
   public UnprovenTimeException(long requestedTs, long provenTs, KeyRange range, String cause) {
+    this(requestedTs, provenTs, range, cause, "");
+  }
+
+  private UnprovenTimeException(
+      long requestedTs, long provenTs, KeyRange range, String cause, String suffix) {
     super(
-        "cannot prove range '%s' at %s: %s; the latest provable time is %s"
-            .formatted(range, Timestamps.format(requestedTs), cause, Timestamps.format(provenTs)));
+        "cannot prove range '%s' at %s: %s; the latest provable time is %s%s"
+            .formatted(
+                range, Timestamps.format(requestedTs), cause, Timestamps.format(provenTs), suffix));
     this.provenTs = provenTs;
+  }
+
+  /** Creates the error for a damaged compacted log, which its segments may still replace. */
+  public static UnprovenTimeException forCompactedLog(
+      long requestedTs, long provenTs, KeyRange range, String cause) {
+    return new UnprovenTimeException(
+        requestedTs,
+        provenTs,
+        range,
+        cause,
+        ", or later if the segments of that log still exist, which '--to latest-provable' tries");
   }
 
   public long getProvenTs() {

@@ -157,7 +157,7 @@ public final class BackupScan {
           ? ReplayState.getDefaultInstance()
           : backup.readReplayState(logs.getLast());
     } catch (DamagedObjectException e) {
-      throw new UnprovenTimeException(
+      throw UnprovenTimeException.forCompactedLog(
           filter.untilTs(), filter.afterTs(), KeyRange.ALL, requireNonNull(e.getMessage()));
     }
   }

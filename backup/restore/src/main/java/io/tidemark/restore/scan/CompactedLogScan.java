@@ -94,7 +94,7 @@ final class CompactedLogScan {
         filter,
         (file, result) -> {
           if (result.hasDamage()) {
-            throw new UnprovenTimeException(
+            throw UnprovenTimeException.forCompactedLog(
                 filter.untilTs(),
                 requireNonNull(logByFile.get(file)).provenTs(),
                 RecordFilter.getKeyRange(file.getRecords()),
@@ -136,7 +136,7 @@ final class CompactedLogScan {
 
   private void checkIntact(Listing listing) {
     if (listing.damage() != null) {
-      throw new UnprovenTimeException(
+      throw UnprovenTimeException.forCompactedLog(
           filter.untilTs(), listing.log().provenTs(), KeyRange.ALL, listing.damage());
     }
   }
