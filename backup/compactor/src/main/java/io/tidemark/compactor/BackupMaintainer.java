@@ -4,12 +4,14 @@ import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Timestamps;
+import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.Retirement;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
 import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.restore.catalog.StoredDirectory;
 import io.tidemark.restore.catalog.Usage;
 import io.tidemark.restore.sort.SortResources;
@@ -118,11 +120,15 @@ public final class BackupMaintainer {
     TruncationPlan plan = planTruncation(backup, beforeTs);
     WindowTransitions.checkUnpinned(Pins.listNeededPins(backup.store(), backup.layout()), beforeTs);
     checkRetention(backup, beforeTs, "the storage's clock", () -> StorageClock.readTime(backup));
-    Backup prepared =
-        plan.buildsSnapshot()
-            ? addSnapshot(compactor.compactLog(backup, beforeTs), beforeTs)
-            : backup;
-    return raiseEarliestTs(prepared, plan.earliestTs());
+    if (plan.buildsSnapshot()) {
+      var _ = addSnapshot(compactor.compactLog(backup, beforeTs), beforeTs);
+    }
+    Backup result = raiseEarliestTs(backup, plan.earliestTs());
+    // A snapshot can take hours, and 'task update' may have changed the retention meanwhile.
+    return result.getEarliestTs() < plan.earliestTs()
+            && !hasSameRetention(backup, result.checkpoint())
+        ? truncateWindow(result, beforeTs)
+        : result;
   }
 
   /** Retires abandoned uploads, and deletes surplus objects and those past their grace period. */
@@ -144,9 +150,23 @@ public final class BackupMaintainer {
     return compactor.compactNextSpan(backup);
   }
 
+  /** Changes nothing if the stored retention is no longer that of {@code backup}. */
   static Backup raiseEarliestTs(Backup backup, long earliestTs) {
     return BackupWrites.updateWindow(
-        backup, window -> WindowTransitions.raiseEarliestTs(window, earliestTs));
+        backup,
+        window -> {
+          Window next = WindowTransitions.raiseEarliestTs(window, earliestTs);
+          // No write is conditional on both objects, so this read directly precedes the write.
+          return next.equals(window)
+                  || hasSameRetention(
+                      backup, new BackupCatalog(backup.store()).readCheckpoint(backup.layout()))
+              ? next
+              : window;
+        });
+  }
+
+  private static boolean hasSameRetention(Backup backup, Checkpoint checkpoint) {
+    return backup.checkpoint().task().retention().equals(checkpoint.task().retention());
   }
 
   /**

@@ -8,7 +8,6 @@ import io.tidemark.archive.proto.Pin;
 import io.tidemark.archive.proto.Retirement;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.restore.catalog.Backup;
-import io.tidemark.restore.catalog.Descendants;
 import io.tidemark.restore.verify.ContinuousVerification;
 import io.tidemark.restore.window.BackupWrites;
 import io.tidemark.restore.window.Pins;
@@ -154,7 +153,7 @@ public record MaintenanceSchedule(
     long expiredTs = Math.min(limitTs, agedTs);
     if (expiredTs > backup.getEarliestTs()) {
       // A window that was lost or put back lacks the pins of later children.
-      for (Pin pin : Descendants.listNeededPins(backup.store(), backup.layout())) {
+      for (Pin pin : Pins.listNeededPins(backup.store(), backup.layout())) {
         expiredTs = Math.min(expiredTs, pin.getRestoredTs());
       }
     }

@@ -152,6 +152,7 @@ final class ObjectGarbageCollector {
 
   /** The records of a late segment, or of one that spans a log's end, are also in earlier logs. */
   private ObjectSummary checkRecordCopies(CoveredObject covered) {
+    replacements.checkNoGap(covered.commitTimes().getMin() - 1, covered.commitTimes().getMax());
     replacements.checkLogs(covered.commitTimes().getMin() - 1, covered.commitTimes().getMax());
     return covered.object();
   }

@@ -8,7 +8,9 @@ import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.Inventory;
 import io.tidemark.restore.catalog.StoredDirectory;
+import io.tidemark.restore.catalog.WindowRepair;
 import java.util.HashSet;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -43,6 +45,7 @@ final class ReplacementCheck {
       checkState(retired.afterTs());
     }
     if (retired.kind() == StoredDirectory.Kind.COMPACTED_LOG) {
+      checkNoGap(retired.afterTs(), retired.untilTs());
       checkLogs(retired.afterTs(), retired.untilTs());
     }
   }
@@ -51,7 +54,17 @@ final class ReplacementCheck {
   void checkState(long timestamp) {
     SnapshotEntry base = backup.findSnapshot(timestamp);
     checkSnapshot(base);
+    checkNoGap(base.getSnapshotTs(), timestamp);
     checkLogs(base.getSnapshotTs(), timestamp);
+  }
+
+  /** A repaired window lacks the logs whose manifests were unreadable. */
+  void checkNoGap(long afterTs, long untilTs) {
+    List<String> gaps = WindowRepair.listGaps(backup.window(), afterTs, untilTs);
+    if (!gaps.isEmpty()) {
+      throw new DamagedObjectException(
+          backup.layout().getWindowName(), "is incomplete: " + gaps.getFirst());
+    }
   }
 
   /** Checks the logs that can hold a version with {@code afterTs < commitTs <= untilTs}. */

@@ -1,13 +1,17 @@
 package io.tidemark.compactor;
 
+import io.tidemark.api.DamagedBackupException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.StoredObject;
 import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.Descendants;
 import io.tidemark.restore.catalog.WindowRepair;
 import io.tidemark.restore.window.BackupWrites;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /** Replaces a window object that is missing, damaged or outdated with a {@link WindowRepair}. */
@@ -17,8 +21,15 @@ public final class WindowRepairer {
    *
    * @param defect what is wrong with the stored window
    * @param etag of the stored window, or empty if there is none
+   * @param omissions the unreadable snapshots and logs that storing the window would give up
    */
-  public record Plan(String defect, WindowRepair repair, Optional<String> etag) {}
+  public record Plan(
+      String defect, WindowRepair repair, Optional<String> etag, List<String> omissions) {
+    /** Returns a plan that gives up the {@link #omissions}. */
+    public Plan discardOmissions() {
+      return new Plan(defect, repair, etag, List.of());
+    }
+  }
 
   private WindowRepairer() {}
 
@@ -26,11 +37,28 @@ public final class WindowRepairer {
   public static Optional<Plan> planRepair(
       ObjectStore store, BackupLayout layout, Encryption encryption) {
     // Read first, so that the write fails if the window changes during the listing.
-    Optional<String> etag = store.getObject(layout.getWindowName()).map(StoredObject::etag);
-    return findDefect(store, layout, encryption, etag.isPresent())
-        .map(
-            defect ->
-                new Plan(defect, WindowRepair.rebuildWindow(store, layout, encryption), etag));
+    Optional<String> etag = readEtag(store, layout);
+    Optional<String> defect = findDefect(store, layout, encryption, etag.isPresent());
+    if (defect.isPresent() && !readEtag(store, layout).equals(etag)) {
+      // The listing may have seen a log that follows the newer window.
+      return planRepair(store, layout, encryption);
+    }
+    return defect.map(
+        found -> createPlan(found, WindowRepair.rebuildWindow(store, layout, encryption), etag));
+  }
+
+  private static Optional<String> readEtag(ObjectStore store, BackupLayout layout) {
+    return store.getObject(layout.getWindowName()).map(StoredObject::etag);
+  }
+
+  private static Plan createPlan(String defect, WindowRepair repair, Optional<String> etag) {
+    Backup backup = repair.backup();
+    OmittedObjects omitted = OmittedObjects.inspectWindow(backup);
+    List<String> problems = new ArrayList<>(repair.problems());
+    omitted.unprovenEnd().ifPresent(problems::add);
+    problems.addAll(
+        Descendants.describeUnknownChildren(backup.store(), backup.layout(), List.of()));
+    return new Plan(defect, new WindowRepair(backup, problems), etag, omitted.directories());
   }
 
   private static Optional<String> findDefect(
@@ -49,8 +77,18 @@ public final class WindowRepairer {
         : Optional.of("incomplete");
   }
 
-  /** Stores the window of {@code plan} with one conditional write. */
+  /** Throws {@link DamagedBackupException} if {@code plan} has omissions. */
+  public static void checkOmissions(Plan plan) {
+    if (!plan.omissions().isEmpty()) {
+      throw new DamagedBackupException(
+          "the rebuilt window omits data that maintenance would then delete, so it is not stored:\n  %s\nPut those objects back and repeat the command, or add --discard-unreadable to give up their times. '--to latest-provable' reads the backup meanwhile"
+              .formatted(String.join("\n  ", plan.omissions())));
+    }
+  }
+
+  /** Stores the window of {@code plan} with one conditional write, unless it has omissions. */
   public static void applyRepair(Plan plan) {
+    checkOmissions(plan);
     Backup backup = plan.repair().backup();
     BackupWrites.writeWindow(backup, backup.window(), plan.etag());
   }

@@ -176,7 +176,7 @@ final class AgentWrittenBackup {
 
   Encryption encryption;
 
-  private final TaskDescriptor task;
+  private TaskDescriptor task;
   private final Random random = new Random(1);
   private final Map<GroupId, OffsetRange> publishedStreams = new HashMap<>();
   private long nowTs;
@@ -284,6 +284,12 @@ final class AgentWrittenBackup {
                 .map(old -> store.replaceObject(name, content, old.etag()))
                 .orElseGet(() -> store.createObject(name, content)))
         .isInstanceOf(WriteResult.Accepted.class);
+  }
+
+  /** Stores another retention, as {@code task update} does. */
+  void updateRetention(Duration retention) {
+    task = task.withRetention(Optional.of(retention));
+    publishCheckpoint();
   }
 
   void finishUpload(Upload upload) {

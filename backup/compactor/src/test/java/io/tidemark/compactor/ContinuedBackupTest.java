@@ -287,6 +287,46 @@ class ContinuedBackupTest extends MaintenanceFixture {
         .hasMessageContaining("checkpoint.json is missing");
   }
 
+  @Test
+  void childWithADamagedCheckpointKeepsItsParentAfterARepairOfTheWindow() {
+    source = new AgentWrittenBackup(store, Encryption.NONE, Optional.of(RETENTION));
+    source.runWorkload(12, 2);
+    compactLog();
+    AgentWrittenBackup child = source.continueBackup(getTimestamp(2));
+    child.runWorkload(2, 2);
+    store.clock = source::getNow;
+    String checkpointName = child.layout.getCheckpointName();
+    byte[] checkpoint = readObject(checkpointName);
+    overwriteObject(checkpointName, new byte[10]);
+    overwriteObject(source.layout.getWindowName(), null);
+
+    WindowRepairer.Plan plan =
+        WindowRepairer.planRepair(store, source.layout, Encryption.NONE).orElseThrow();
+    WindowRepairer.applyRepair(plan);
+    assertThatThrownBy(() -> runMaintenance(10)).hasMessageContaining(checkpointName);
+    assertThat(plan.repair().problems()).singleElement().asString().contains(checkpointName);
+    assertThatThrownBy(
+            () -> createMaintainer().truncateWindow(source.openBackup(), getTimestamp(3)))
+        .hasMessageContaining(checkpointName);
+    closeIncarnation(source);
+    assertThatThrownBy(new IncarnationEnd(store, source.layout)::deleteIncarnation)
+        .hasMessageContaining(checkpointName);
+
+    overwriteObject(checkpointName, checkpoint);
+    child.assertWindowIsExact();
+  }
+
+  @Test
+  void damagedCheckpointOfAnIncarnationWithItsOwnBaseKeepsNothing() {
+    source.runWorkload(2, 2);
+    var unrelated = new AgentWrittenBackup(store, Encryption.NONE, Optional.empty());
+    overwriteObject(unrelated.layout.getCheckpointName(), new byte[10]);
+    closeIncarnation(source);
+
+    assertThat(new IncarnationEnd(store, source.layout).deleteIncarnation().objectCount())
+        .isPositive();
+  }
+
   /** Replaces {@code source} with a published child of its checkpoint. */
   private void startChild() {
     source = source.continueBackup(source.openBackup().getCheckpointTs());

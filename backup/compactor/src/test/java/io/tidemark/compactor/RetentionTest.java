@@ -191,6 +191,36 @@ class RetentionTest extends MaintenanceFixture {
     source.assertWindowIsExact();
   }
 
+  @Test
+  void truncationObeysARetentionThatIsExtendedWhileItBuildsItsSnapshot() {
+    source.runWorkload(30, 1);
+    compactLog();
+    var observed =
+        new ObservedObjectStore(
+            store,
+            name -> {
+              if (name.equals(source.layout.getManifestName(START_TS))) {
+                source.updateRetention(Duration.ofHours(1));
+              }
+            });
+    Backup backup = Backup.open(observed, source.layout, Encryption.NONE);
+
+    assertThatThrownBy(() -> createMaintainer().truncateWindow(backup, getTimestamp(7)))
+        .hasMessageContaining("has a retention of 1h");
+    assertThat(source.openBackup().getEarliestTs()).isEqualTo(START_TS);
+  }
+
+  @Test
+  void retentionThatIsExtendedDuringAStepGivesUpNoTime() {
+    Backup initial = runIntervals(4, Duration.ZERO);
+    source.runWorkload(10, 1);
+    Backup compacted = createMaintainer().compactLog(source.openBackup());
+    source.updateRetention(Duration.ofHours(1));
+
+    assertThat(createSchedule(Duration.ZERO).applyRetention(compacted).getEarliestTs())
+        .isEqualTo(initial.getEarliestTs());
+  }
+
   @CanIgnoreReturnValue
   private Backup runIntervals(int intervalCount, Duration gracePeriod) {
     MaintenanceSchedule schedule = createSchedule(gracePeriod);

@@ -4,12 +4,16 @@ import static io.tidemark.compactor.AgentWrittenBackup.START_TS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.restore.catalog.BackupLocation;
+import io.tidemark.restore.catalog.StoredDirectory;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
 import java.util.List;
@@ -129,6 +133,105 @@ class WindowRepairTest extends MaintenanceFixture {
 
     assertThatThrownBy(() -> WindowRepairer.applyRepair(plan))
         .hasMessageContaining("changed concurrently");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"snapshot, missing", "snapshot, damaged", "log, missing", "log, damaged"})
+  void unreadableFirstSnapshotOrLastLogPreventsTheRepairUntilItIsPutBack(
+      String kind, String defect) {
+    Window window = writeTwoSnapshots();
+    String manifestName =
+        kind.equals("snapshot")
+            ? window.getSnapshots(0).getManifestName()
+            : window.getCompactedLogsList().getLast().getManifestName();
+    byte[] manifest = readObject(manifestName);
+    overwriteObject(manifestName, defect.equals("missing") ? null : new byte[253]);
+    overwriteObject(windowName, null);
+
+    assertThatThrownBy(() -> WindowRepairer.applyRepair(planRepair().orElseThrow()))
+        .isInstanceOf(DamagedBackupException.class)
+        .hasMessageContaining(manifestName);
+    assertThat(store.containsObject(windowName)).isFalse();
+
+    overwriteObject(manifestName, manifest);
+    WindowRepairer.applyRepair(planRepair().orElseThrow());
+    assertThat(source.openBackup().window()).isEqualTo(window);
+  }
+
+  @Test
+  void logsWithoutAnyEarlierSnapshotPreventTheRepair() {
+    writeTwoSnapshots();
+    store.deleteObjects(source.listNames(source.layout.getSnapshotDirectory(START_TS)));
+    overwriteObject(windowName, null);
+
+    assertThatThrownBy(() -> WindowRepairer.applyRepair(planRepair().orElseThrow()))
+        .hasMessageContaining("the snapshot that precedes");
+  }
+
+  @Test
+  void unreadableFirstSnapshotCanBeDiscarded() {
+    Window window = writeTwoSnapshots();
+    store.deleteObjects(List.of(windowName, window.getSnapshots(0).getManifestName()));
+
+    WindowRepairer.applyRepair(planRepair().orElseThrow().discardOmissions());
+    compactLog();
+
+    assertThat(source.listNames(source.layout.getSnapshotDirectory(START_TS))).isEmpty();
+    source.assertWindowIsExact();
+  }
+
+  @Test
+  void unfinishedLogWhoseSegmentsExistDoesNotPreventTheRepair() {
+    writeTwoSnapshots();
+    source.runWorkload(2, 2);
+    Window window = createMaintainer().compactLog(source.openBackup()).window();
+    store.deleteObjects(List.of(windowName, window.getCompactedLogs(3).getManifestName()));
+
+    WindowRepairer.Plan plan = planRepair().orElseThrow();
+    assertThat(plan.repair().problems()).isEmpty();
+    WindowRepairer.applyRepair(plan);
+    source.assertWindowIsExact();
+  }
+
+  @Test
+  void unreadableSnapshotAfterAGapIsNotDeleted() {
+    writeTwoSnapshots();
+    Window window = createMaintainer().addSnapshot(source.openBackup()).window();
+    SnapshotEntry unreadable = window.getSnapshots(1);
+    store.deleteObjects(
+        List.of(
+            windowName,
+            unreadable.getManifestName(),
+            window.getCompactedLogs(0).getManifestName()));
+    WindowRepairer.applyRepair(planRepair().orElseThrow());
+
+    assertThatThrownBy(this::compactLog).hasMessageContaining("no compacted log covers");
+    assertThat(source.listNames(source.layout.getSnapshotDirectory(unreadable.getSnapshotTs())))
+        .isNotEmpty();
+  }
+
+  @Test
+  void unreadableLogThatContainsTheFirstSnapshotIsNotDeleted() {
+    source.runWorkload(18, 2);
+    compactLog();
+    createMaintainer()
+        .collectGarbage(createMaintainer().truncateWindow(source.openBackup(), getTimestamp(7)));
+    String manifestName = source.openBackup().window().getCompactedLogs(0).getManifestName();
+    store.deleteObjects(List.of(windowName, manifestName));
+    WindowRepairer.applyRepair(planRepair().orElseThrow());
+
+    assertThatThrownBy(this::compactLog).hasMessageContaining("no compacted log covers");
+    assertThat(source.listNames(StoredDirectory.getDirectoryName(manifestName))).isNotEmpty();
+  }
+
+  /** Writes the base snapshot, two logs, a snapshot and another log, without their segments. */
+  @CanIgnoreReturnValue
+  private Window writeTwoSnapshots() {
+    source.runWorkload(10, 2);
+    var _ = createMaintainer().addSnapshot(createMaintainer().compactLog(source.openBackup()));
+    source.runWorkload(5, 2);
+    compactLog();
+    return source.openBackup().window();
   }
 
   private Optional<WindowRepairer.Plan> planRepair() {

@@ -6,9 +6,11 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.ParentLink;
+import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.Pin;
 import io.tidemark.archive.proto.Window;
 import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectSummary;
 import io.tidemark.archive.window.StoredWindow;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +31,59 @@ public final class Descendants {
           .ifPresent(link -> pins.add(createPin(child.incarnation(), link.restoredTs())));
     }
     return pins;
+  }
+
+  /**
+   * Describes each incarnation that may be a child that needs {@code parent}, but has neither a
+   * readable checkpoint nor one of {@code knownPins}. Such a child may need any time.
+   */
+  public static List<String> describeUnknownChildren(
+      ObjectStore store, BackupLayout parent, List<Pin> knownPins) {
+    var catalog = new BackupCatalog(store);
+    List<String> descriptions = new ArrayList<>();
+    for (BackupLayout other : catalog.listIncarnations(parent.task())) {
+      if (other.equals(parent)
+          || knownPins.stream()
+              .anyMatch(pin -> pin.getChild().equals(other.incarnation().value()))) {
+        continue;
+      }
+      try {
+        var _ = catalog.readCheckpoint(other);
+      } catch (DamagedBackupException e) {
+        if (mayInheritBase(store, other)) {
+          descriptions.add(
+              "incarnation %s may continue incarnation %s, and %s; put that object back, or delete all of %s if it is not needed"
+                  .formatted(
+                      other.incarnation(),
+                      parent.incarnation(),
+                      e.getMessage(),
+                      other.getRootDirectory()));
+        }
+      }
+    }
+    return descriptions;
+  }
+
+  /** An inherited base is an incarnation's oldest snapshot, and has no data files. */
+  private static boolean mayInheritBase(ObjectStore store, BackupLayout layout) {
+    Optional<String> oldestName =
+        store.listObjects(layout.getSnapshotRootDirectory()).findFirst().map(ObjectSummary::name);
+    try {
+      Optional<Window> window = StoredWindow.readWindow(store, layout).map(StoredWindow::window);
+      if (window.filter(Window::getIsDeleted).isPresent()) {
+        return false;
+      }
+      // A later snapshot is no evidence if the window's first one is lost.
+      oldestName =
+          oldestName.filter(
+              name ->
+                  window.isEmpty()
+                      || name.compareTo(window.get().getSnapshots(0).getManifestName()) <= 0);
+    } catch (DamagedObjectException _) {
+      // The listing alone decides.
+    }
+    // In a snapshot's directory, the data files sort first.
+    return oldestName.filter(name -> name.endsWith(".snapshot")).isEmpty();
   }
 
   public static Pin createPin(IncarnationId child, long restoredTs) {
@@ -69,7 +124,7 @@ public final class Descendants {
     try {
       return catalog.readCheckpoint(layout).task().parent();
     } catch (DamagedBackupException _) {
-      return Optional.empty();
+      return Optional.empty(); // See describeUnknownChildren.
     }
   }
 }

@@ -4,6 +4,8 @@ import com.google.common.primitives.Longs;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectSummary;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -71,5 +73,32 @@ public record StoredDirectory(String name, Kind kind, long afterTs, long untilTs
         .listObjects(getDirectoryName(prefix), prefix.substring(0, prefix.length() - 1))
         .dropWhile(object -> object.name().compareTo(prefix) < 0)
         .takeWhile(object -> object.name().startsWith(prefix));
+  }
+
+  /**
+   * Returns those of {@code directories} that have an object, in name order. In a versioned bucket,
+   * MinIO also lists a directory whose objects are all deleted. One listing skips a run of them.
+   */
+  public static List<StoredDirectory> selectNonEmpty(
+      ObjectStore store, List<StoredDirectory> directories) {
+    List<StoredDirectory> selected = new ArrayList<>();
+    String nextName = "";
+    for (StoredDirectory directory :
+        directories.stream().sorted(Comparator.comparing(StoredDirectory::name)).toList()) {
+      String name = directory.name();
+      if (nextName.compareTo(name) < 0) {
+        String parent = getDirectoryName(name.substring(0, name.length() - 1));
+        nextName =
+            store
+                .listObjects(parent, name)
+                .findFirst()
+                .map(ObjectSummary::name)
+                .orElse(parent + Character.MAX_VALUE);
+      }
+      if (nextName.startsWith(name)) {
+        selected.add(directory);
+      }
+    }
+    return selected;
   }
 }

@@ -94,10 +94,15 @@ public record WindowRepair(Backup backup, List<String> problems) {
 
   /** Describes each period after the first snapshot that the logs of {@code window} skip. */
   public static List<String> listGaps(Window window) {
+    return listGaps(window, Long.MIN_VALUE, Long.MAX_VALUE);
+  }
+
+  /** Describes those gaps that hold a time with {@code afterTs < time <= untilTs}. */
+  public static List<String> listGaps(Window window, long afterTs, long untilTs) {
     List<String> gaps = new ArrayList<>();
     long coveredTs = window.getSnapshots(0).getSnapshotTs();
     for (CompactedLogEntry log : window.getCompactedLogsList()) {
-      if (log.getAfterTs() > coveredTs) {
+      if (Math.min(log.getAfterTs(), untilTs) > Math.max(coveredTs, afterTs)) {
         gaps.add(
             "no compacted log covers %s to %s"
                 .formatted(Timestamps.format(coveredTs), Timestamps.format(log.getAfterTs())));

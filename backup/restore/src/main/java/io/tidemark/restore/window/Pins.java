@@ -61,13 +61,23 @@ public final class Pins {
     }
   }
 
-  /** Lists the needed pins, also those that a lost or outdated window of {@code parent} omits. */
+  /**
+   * Lists the needed pins, also those that a lost or outdated window of {@code parent} omits.
+   *
+   * @throws DamagedBackupException if a child may need a time that no object records
+   */
   public static List<Pin> listNeededPins(ObjectStore store, BackupLayout parent) {
-    return Stream.concat(
-            listStoredPins(store, parent).stream().filter(pin -> isNeeded(store, parent, pin)),
-            Descendants.listNeededPins(store, parent).stream())
-        .distinct()
-        .toList();
+    List<Pin> pins =
+        Stream.concat(
+                listStoredPins(store, parent).stream().filter(pin -> isNeeded(store, parent, pin)),
+                Descendants.listNeededPins(store, parent).stream())
+            .distinct()
+            .toList();
+    List<String> unknown = Descendants.describeUnknownChildren(store, parent, pins);
+    if (!unknown.isEmpty()) {
+      throw new DamagedBackupException("no time can be given up: " + unknown.getFirst());
+    }
+    return pins;
   }
 
   private static List<Pin> listStoredPins(ObjectStore store, BackupLayout parent) {

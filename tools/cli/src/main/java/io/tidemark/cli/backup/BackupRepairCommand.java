@@ -14,6 +14,7 @@ import io.tidemark.runtime.text.JsonTimestamp;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,6 +46,12 @@ final class BackupRepairCommand extends BaseCommand {
   @Option(names = "--yes", description = "Write the rebuilt window.")
   private boolean isConfirmed;
 
+  @Option(
+      names = "--discard-unreadable",
+      description =
+          "Give up the times of a first snapshot or last compacted log whose manifest is missing or damaged. Maintenance then deletes its files.")
+  private boolean discardsUnreadable;
+
   @Override
   protected void execute() {
     try (ObjectStore store = backupOptions.openStore()) {
@@ -64,12 +71,23 @@ final class BackupRepairCommand extends BaseCommand {
 
   private void repairWindow(WindowRepairer.Plan plan) {
     Backup backup = plan.repair().backup();
+    WindowRepairer.Plan accepted = discardsUnreadable ? plan.discardOmissions() : plan;
     if (isConfirmed) {
-      WindowRepairer.applyRepair(plan);
+      WindowRepairer.applyRepair(accepted);
       new AuditLog(backup.store(), backup.layout())
-          .recordLocalCommand("backup repair", "rebuilt the %s window".formatted(plan.defect()));
+          .recordLocalCommand(
+              "backup repair",
+              "rebuilt the %s window".formatted(plan.defect())
+                  + (plan.omissions().isEmpty()
+                      ? ""
+                      : ", although " + String.join(", and ", plan.omissions())));
     }
-    Result result = createResult(backup, plan.defect(), plan.repair().problems());
+    Result result =
+        createResult(
+            backup,
+            plan.defect(),
+            Stream.concat(accepted.omissions().stream(), plan.repair().problems().stream())
+                .toList());
     printResult(
         result,
         """
@@ -87,6 +105,7 @@ final class BackupRepairCommand extends BaseCommand {
                 isConfirmed
                     ? "It is stored. Check it with 'tidemark backup verify'."
                     : "Dry run; add --yes to store it."));
+    WindowRepairer.checkOmissions(accepted);
     if (!result.problems().isEmpty()) {
       throw new DamagedBackupException(
           "some times of the rebuilt window are not restorable:\n  "
