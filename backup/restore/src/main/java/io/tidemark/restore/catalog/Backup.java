@@ -29,6 +29,7 @@ import io.tidemark.archive.window.StoredWindow;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -341,6 +342,7 @@ public record Backup(
   @CanIgnoreReturnValue
   public <T> T readWithCurrentWindow(Function<Backup, T> read) {
     Set<String> failureMessages = new HashSet<>();
+    Map<BackupLayout, Optional<String>> windowEtags = Map.of();
     for (Backup backup = this; ; backup = open(store, layout, encryption)) {
       try {
         return read.apply(backup);
@@ -353,7 +355,12 @@ public record Backup(
                 .map(StoredWindow::window)
                 .orElse(backup.window());
         // An ancestor's window may have changed instead, and a second read opens it again.
-        boolean mayHaveChanged = !current.equals(backup.window()) || backup.dependsOnParent();
+        Map<BackupLayout, Optional<String>> previousEtags = windowEtags;
+        if (backup.dependsOnParent()) {
+          windowEtags = new BackupCatalog(store).readWindowEtags(layout.task());
+        }
+        boolean mayHaveChanged =
+            !current.equals(backup.window()) || !windowEtags.equals(previousEtags);
         if (!mayHaveChanged || !failureMessages.add(String.valueOf(e.getMessage()))) {
           throw e;
         }

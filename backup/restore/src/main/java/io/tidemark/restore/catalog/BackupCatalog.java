@@ -1,5 +1,6 @@
 package io.tidemark.restore.catalog;
 
+import com.google.common.collect.Maps;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Names;
@@ -13,6 +14,7 @@ import io.tidemark.archive.format.Rereads;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.StoredObject;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -48,6 +50,13 @@ public final class BackupCatalog {
                     || Stream.of(layout.getLogDirectory(), layout.getSnapshotRootDirectory())
                         .anyMatch(directory -> store.listObjects(directory).findAny().isPresent()))
         .toList();
+  }
+
+  /** Returns a value that changes with the window of any incarnation of {@code task}. */
+  public Map<BackupLayout, Optional<String>> readWindowEtags(TaskName task) {
+    return Maps.toMap(
+        listIncarnations(task),
+        layout -> store.getObject(layout.getWindowName()).map(StoredObject::etag));
   }
 
   private Stream<String> listNames(String directory) {

@@ -1,6 +1,5 @@
 package io.tidemark.restore.read;
 
-import com.google.common.collect.Maps;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
@@ -8,7 +7,6 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.StoredObject;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.restore.catalog.WindowRepair;
@@ -61,7 +59,7 @@ final class ProvableTimeSearch {
     this.encryption = encryption;
     this.requestedLimitTs = limitTs;
     this.requestedRanges = requestedRanges;
-    this.windowEtags = readWindowEtags();
+    this.windowEtags = new BackupCatalog(store).readWindowEtags(layout.task());
     this.backup = openBackup();
     this.limitTs = Math.min(limitTs, backup.getCheckpointTs());
   }
@@ -119,7 +117,8 @@ final class ProvableTimeSearch {
 
   /** Returns whether a window has changed, which may be that of an ancestor. */
   private boolean reopenIfChanged() {
-    Map<BackupLayout, Optional<String>> current = readWindowEtags();
+    Map<BackupLayout, Optional<String>> current =
+        new BackupCatalog(store).readWindowEtags(layout.task());
     if (current.equals(windowEtags)) {
       return false;
     }
@@ -129,12 +128,6 @@ final class ProvableTimeSearch {
       limitTs = Math.min(requestedLimitTs, backup.getCheckpointTs());
     }
     return true;
-  }
-
-  private Map<BackupLayout, Optional<String>> readWindowEtags() {
-    return Maps.toMap(
-        new BackupCatalog(store).listIncarnations(layout.task()),
-        incarnation -> store.getObject(incarnation.getWindowName()).map(StoredObject::etag));
   }
 
   private Backup openBackup() {
