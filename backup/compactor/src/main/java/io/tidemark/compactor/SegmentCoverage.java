@@ -63,15 +63,15 @@ final class SegmentCoverage {
             .getOrDefault(report.getRunId(), ImmutableRangeSet.of())
             .contains(report.getSequence());
     return (isReplayed || name.compareTo(oldestParentPosition) < 0)
+        && SegmentFooters.findNewestReportedTs(report) <= untilTs
         && report.getStreamsList().stream()
             .allMatch(
                 stream ->
-                    stream.getClosedTs() <= untilTs
-                        && containsOffsets(
-                            reportedOffsets,
-                            stream.getGroup(),
-                            stream.getFirstOffset(),
-                            stream.getOffset()));
+                    containsOffsets(
+                        reportedOffsets,
+                        stream.getGroup(),
+                        stream.getFirstOffset(),
+                        stream.getOffset()));
   }
 
   private static boolean containsOffsets(

@@ -78,6 +78,7 @@ final class AgentWrittenBackup {
     private final Map<Change, Decision> decisionsByChange = new HashMap<>();
     private final List<OpenLock> openLocks = new ArrayList<>();
     RegionSet regions;
+    List<FinalWatermark> releasedRegions = List.of();
 
     private Group(int number, RegionSet regions) {
       this.regions = regions;
@@ -157,7 +158,7 @@ final class AgentWrittenBackup {
                       regions,
                       List.of(),
                       List.of(),
-                      List.of()),
+                      releasedRegions),
                   openLocks)));
       Segment segment = run.sealSegment((_, offsets, _) -> readChanges(offsets));
       return new Upload(

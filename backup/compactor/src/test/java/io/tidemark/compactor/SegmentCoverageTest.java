@@ -56,6 +56,16 @@ class SegmentCoverageTest {
   }
 
   @Test
+  void keepsSegmentWhoseFinalWatermarkProvesALaterTime() {
+    footer
+        .getReportBuilder()
+        .getStreamsBuilder(0)
+        .addAddedReleasedRegionsBuilder()
+        .setResolvedTs(START_TS + 1);
+    assertThat(coverage.coversSegment(NAME, footer.build())).isFalse();
+  }
+
+  @Test
   void keepsSegmentThatReportsALaterOffset() {
     footer.getReportBuilder().getStreamsBuilder(0).setOffset(11);
     assertThat(coverage.coversSegment(NAME, footer.build())).isFalse();

@@ -26,4 +26,19 @@ public final class SegmentFooters {
                     new GroupId(stream.getGroup()), Lineage.fromMessage(stream.getLineage())));
     return lineages;
   }
+
+  /**
+   * Returns the latest time that the report of a segment adds anything about. The final watermark
+   * of a released region can be later than the closed timestamp, which open locks hold back.
+   */
+  public static long findNewestReportedTs(FlushReportMessage report) {
+    return report.getStreamsList().stream()
+        .flatMapToLong(
+            stream ->
+                LongStream.concat(
+                    LongStream.of(stream.getClosedTs(), stream.getRetentionTs()),
+                    stream.getAddedReleasedRegionsList().stream()
+                        .mapToLong(FinalWatermarkMessage::getResolvedTs)))
+        .reduce(Long.MIN_VALUE, Math::max);
+  }
 }

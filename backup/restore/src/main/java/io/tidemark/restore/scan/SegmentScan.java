@@ -177,9 +177,10 @@ final class SegmentScan {
   /** Returns the latest time that the segment affects. Later reports depend on unexpired locks. */
   private static long findNewestTs(ScannedFile segment) {
     SegmentFooter footer = segment.getFooter().getSegment();
-    return footer.getReport().getStreamsList().stream()
-        .mapToLong(stream -> Math.max(stream.getClosedTs(), stream.getRetentionTs()))
-        .reduce(Math.max(segment.getMaxCommitTs(), footer.getLocks().getExpiryTs()), Math::max);
+    return Longs.max(
+        SegmentFooters.findNewestReportedTs(footer.getReport()),
+        segment.getMaxCommitTs(),
+        footer.getLocks().getExpiryTs());
   }
 
   /** Returns the scope that limits the read. A time before the filter's end may need any lock. */
