@@ -482,7 +482,8 @@ class BackupAgentTest {
 
     Keysets.rotateKeyset(keysetFile);
     awaitUploadError(updates, "is not among the keys");
-    assertThat(records.countObjectsByKey()).containsOnlyKeys(original.getPrimaryKeyId());
+    assertThat(records.countObjectsByKey().objectCounts())
+        .containsOnlyKeys(original.getPrimaryKeyId());
 
     records.addKey(Encryption.load(keysetFile).findKeyset().orElseThrow());
     feed.commitWrite(GROUP, "key");

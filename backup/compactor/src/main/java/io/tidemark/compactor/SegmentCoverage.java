@@ -7,6 +7,7 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.proto.FlushReportMessage;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.format.SegmentFooters;
 import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.restore.proof.DecodedRun;

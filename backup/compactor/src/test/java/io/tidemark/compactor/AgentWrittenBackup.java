@@ -19,6 +19,7 @@ import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.ChangeBatch;
 import io.tidemark.api.feed.Decision;
+import io.tidemark.api.feed.FinalWatermark;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.feed.OpenLock;
 import io.tidemark.api.feed.Watermark;
@@ -34,6 +35,8 @@ import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.format.LogObjects;
 import io.tidemark.archive.format.SealedFile;
+import io.tidemark.archive.proto.FileFooter;
+import io.tidemark.archive.proto.SnapshotManifest;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectSummary;
 import io.tidemark.archive.storage.WriteResult;
@@ -227,9 +230,14 @@ final class AgentWrittenBackup {
                 new ParentLink(layout.incarnation(), restoredTs, /* hasAllRanges= */ true)));
     new CheckpointStore(store, child.layout).createCheckpoint(child.task);
     Pins.addPin(openBackup(), child.layout.incarnation(), restoredTs);
+    var manifest =
+        SnapshotManifest.newBuilder()
+            .setSnapshotTs(child.nowTs)
+            .addAllTaskRanges(KeyRanges.ALL.toMessages())
+            .setParent(child.task.parent().orElseThrow().toMessage());
     store.putImmutable(
         child.layout.getManifestName(child.nowTs),
-        child.createWriter().sealManifest(child.nowTs, KeyRanges.ALL, List.of()).content());
+        child.createWriter().sealFile(FileFooter.newBuilder().setManifest(manifest)).content());
     history.stream().filter(change -> change.commitTs() <= restoredTs).forEach(child.history::add);
     return child;
   }

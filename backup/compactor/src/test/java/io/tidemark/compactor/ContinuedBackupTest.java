@@ -9,6 +9,10 @@ import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.CheckpointCodec;
+import io.tidemark.archive.checkpoint.ParentLink;
+import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.Keysets;
 import io.tidemark.archive.storage.ObjectStore;
@@ -325,6 +329,71 @@ class ContinuedBackupTest extends MaintenanceFixture {
 
     assertThat(new IncarnationEnd(store, source.layout).deleteIncarnation().objectCount())
         .isPositive();
+  }
+
+  @Test
+  void editedRestoredTimeOfAnEncryptedChildIsRefused() {
+    startEncryptedTask();
+    source.runWorkload(4, 2);
+    IncarnationId parent = source.layout.incarnation();
+    startChild();
+    source.assertWindowIsExact();
+
+    forgeParent(source.openBackup().checkpoint().task().startTs(), parent);
+
+    assertReadsAreRefused();
+  }
+
+  @Test
+  void editCannotTurnAnEncryptedSnapshotIntoAnInheritedBase() {
+    startEncryptedTask();
+    source.runWorkload(4, 2);
+    IncarnationId parent = source.layout.incarnation();
+    startChild();
+    long snapshotTs = source.openBackup().getCheckpointTs();
+    var _ = createMaintainer().truncateWindow(source.openBackup(), snapshotTs);
+    source.runWorkload(1, 2);
+
+    forgeParent(snapshotTs, parent);
+
+    assertReadsAreRefused();
+  }
+
+  private void startEncryptedTask() {
+    Path keysetFile = directory.resolve("keyset.json");
+    Keysets.createKeyset(keysetFile);
+    store.deleteObjects(source.listNames(""));
+    source = new AgentWrittenBackup(store, Encryption.load(keysetFile), Optional.empty());
+  }
+
+  /**
+   * Rewrites the checkpoint without a key, so that the base is an early state of {@code parent}.
+   */
+  private void forgeParent(long startTs, IncarnationId parent) {
+    Backup backup = source.openBackup();
+    TaskDescriptor task = backup.checkpoint().task();
+    var forged =
+        new TaskDescriptor(
+            task.name(),
+            task.incarnation(),
+            task.clusterId(),
+            startTs,
+            task.retention(),
+            task.encrypted(),
+            Optional.of(new ParentLink(parent, getTimestamp(1), /* hasAllRanges= */ true)));
+    overwriteObject(
+        source.layout.getCheckpointName(),
+        CheckpointCodec.encodeCheckpoint(
+            Checkpoint.createSynthetic(forged, backup.getPublication())));
+  }
+
+  private void assertReadsAreRefused() {
+    Backup backup = source.openBackup();
+    var reader = new BackupReader(backup, new SortResources(directory, 1 << 20, 1));
+    assertThatThrownBy(() -> reader.proveState(backup.getCheckpointTs(), KeyRanges.ALL))
+        .hasMessageContaining("contradicts the encrypted manifest");
+    assertThatThrownBy(() -> createMaintainer().addSnapshot(createMaintainer().compactLog(backup)))
+        .hasMessageContaining("contradicts the encrypted manifest");
   }
 
   /** Replaces {@code source} with a published child of its checkpoint. */

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.RegionSet;
 import io.tidemark.api.TaskName;
+import io.tidemark.api.feed.FinalWatermark;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.encryption.Encryption;
@@ -129,6 +132,25 @@ class DeletionGuardsTest extends MaintenanceFixture {
 
     assertCollectionDeletesNothing(
         truncated, corruptFirstBlock(source.layout.getSnapshotDataDirectory(getTimestamp(7))));
+  }
+
+  @Test
+  void logThatEndsBeforeAFinalWatermarkKeepsItsSegment() {
+    source.runWorkload(2, 2);
+    source.highGroup.regions = RegionSet.EMPTY;
+    source.highGroup.releasedRegions =
+        List.of(new FinalWatermark(KeyRange.ofUtf8("m", ""), getTimestamp(5), List.of()));
+    source.advanceTime(Duration.ofSeconds(1));
+    source.finishUpload(source.highGroup.sealSegment());
+    source.advanceTime(Duration.ofSeconds(2));
+    source.finishUpload(source.lowGroup.sealSegment());
+    source.publishCheckpoint(source.lowGroup, source.highGroup);
+    source.assertWindowIsExact();
+
+    createMaintainer()
+        .collectGarbage(createMaintainer().compactLog(source.openBackup(), getTimestamp(4)));
+
+    source.assertWindowIsExact();
   }
 
   @Test

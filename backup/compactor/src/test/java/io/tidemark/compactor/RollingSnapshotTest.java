@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.encryption.Encryption;
@@ -15,6 +16,7 @@ import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.Records;
 import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.proto.FileFooter;
+import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.SnapshotManifest;
 import io.tidemark.archive.proto.Window;
@@ -156,6 +158,43 @@ class RollingSnapshotTest {
           .isInstanceOf(DamagedBackupException.class)
           .hasMessageContainingAll(entry.getManifestName(), expectedError);
     }
+  }
+
+  @Test
+  void fileIdInTheWindowDoesNotLetAnEncryptedPartOfRelease040PassAsTheManifest() {
+    Path keysetFile = directory.resolve("keyset");
+    Keysets.createKeyset(keysetFile);
+    var encrypted =
+        new AgentWrittenBackup(
+            new InMemoryObjectStore(), Encryption.load(keysetFile), Optional.empty());
+    encrypted.runWorkload(1, 2);
+    Backup backup = encrypted.openBackup();
+    long snapshotTs = backup.getCheckpointTs();
+    KeyRanges partRanges = KeyRanges.of(KeyRange.ofUtf8("", "m"));
+    FileReference file =
+        BackupWrites.uploadFile(
+            backup,
+            backup.layout().generateSnapshotFileName(snapshotTs),
+            BackupWrites.createWriter(backup).sealSnapshotFile(snapshotTs, partRanges));
+    FileReference part =
+        BackupWrites.uploadFile(
+            backup,
+            backup.layout().generateManifestName(snapshotTs),
+            BackupWrites.createWriter(backup)
+                .sealManifest(
+                    snapshotTs,
+                    partRanges,
+                    List.of(file.toBuilder().clearCoveredRanges().build())));
+    Window.Builder window = backup.window().toBuilder();
+    window
+        .addSnapshotsBuilder()
+        .setSnapshotTs(snapshotTs)
+        .setManifestName(part.getName())
+        .setManifestFileId(part.getFileId());
+    var reader = new BackupReader(backup.withWindow(window.build()), SortResources.forProcess());
+
+    assertThatThrownBy(() -> reader.proveState(snapshotTs, partRanges))
+        .hasMessageContaining("is only a part");
   }
 
   @Test

@@ -2,9 +2,12 @@ package io.tidemark.archive.format;
 
 import io.tidemark.api.GroupId;
 import io.tidemark.api.feed.Lineage;
+import io.tidemark.api.proto.FinalWatermarkMessage;
+import io.tidemark.api.proto.FlushReportMessage;
 import io.tidemark.archive.proto.SegmentFooter;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /** Queries of a {@link SegmentFooter}. */
 public final class SegmentFooters {

@@ -2,12 +2,11 @@ package io.tidemark.archive.keys;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
-import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.KeyId;
 import io.tidemark.archive.encryption.Keyset;
@@ -15,7 +14,6 @@ import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.format.DamagedObjectException;
-import io.tidemark.archive.format.ObjectKeys;
 import io.tidemark.archive.format.Rereads;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.KeyRecord;
@@ -25,15 +23,12 @@ import io.tidemark.archive.storage.StoredObject;
 import io.tidemark.archive.storage.WriteResult;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -41,7 +36,6 @@ import java.util.stream.Stream;
  * 0.4.0 started has none until an owner restores it. Thread-safe; the caller owns {@code store}.
  */
 public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
-  private static final int PARALLEL_READS = 64;
   private static final RetryPolicy RETRY_POLICY =
       RetryPolicy.ofFixedDelay(Duration.ofMillis(100)).withMaxAttempts(4);
 
@@ -53,6 +47,39 @@ public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
   public void createRecord(Keyset keyset) {
     checkKeyPrefix(keyset);
     updateRecord(record -> record.getKeysCount() == 0 ? appendPrimaryKey(record, keyset) : record);
+  }
+
+  /** As {@link #createRecord(Keyset)}, and authenticates {@code parent} for the child's owner. */
+  public void createRecord(Keyset keyset, ParentLink parent) {
+    createRecord(keyset);
+    updateRecord(
+        record ->
+            containsParentLink(record, keyset, parent)
+                ? record
+                : record.toBuilder()
+                    .setParentLink(
+                        ByteString.copyFrom(
+                            keyset.encrypt(
+                                parent.toMessage().toByteArray(), getLinkAssociatedData())))
+                    .build());
+  }
+
+  /**
+   * Returns whether a holder of {@code keyset} has created this incarnation with {@code parent}.
+   */
+  public boolean isParentLinkAuthentic(Keyset keyset, ParentLink parent) {
+    return readRecord().filter(record -> containsParentLink(record, keyset, parent)).isPresent();
+  }
+
+  private boolean containsParentLink(KeyRecord record, Keyset keyset, ParentLink parent) {
+    return keyset
+        .tryDecrypt(record.getParentLink().toByteArray(), getLinkAssociatedData())
+        .filter(link -> Arrays.equals(link, parent.toMessage().toByteArray()))
+        .isPresent();
+  }
+
+  private byte[] getLinkAssociatedData() {
+    return (layout.incarnation() + "/parent").getBytes(UTF_8);
   }
 
   /**
@@ -95,13 +122,13 @@ public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
    */
   public void addKey(Keyset keyset) {
     checkKeyPrefix(keyset);
-    Set<KeyId> usedKeyIds = countObjectsByKey().keySet();
+    Set<String> missingForObjects = new EncryptedObjects(store, layout).listMissingKeys(keyset);
     updateRecord(
         record -> {
-          Set<KeyId> missing = new TreeSet<>(Sets.difference(usedKeyIds, keyset.listKeyIds()));
+          Set<String> missing = new TreeSet<>(missingForObjects);
           streamPermittedKeys(record)
               .filter(key -> !containsKey(keyset, key))
-              .forEach(key -> missing.add(getKeyId(key)));
+              .forEach(key -> missing.add(getKeyId(key).toString()));
           if (!missing.isEmpty()) {
             throw new KeysetException(
                 "%s lacks keys %s, which the backup needs; rotate the task's own keyset"
@@ -137,41 +164,9 @@ public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
    * Counts the stored objects that each key has encrypted. They include those of the ancestors,
    * which a restore reads with the same keyset. It needs no keyset.
    */
-  public SortedMap<KeyId, Long> countObjectsByKey() {
-    SortedMap<KeyId, Long> counts = new TreeMap<>();
-    for (String directory : listDataDirectories()) {
-      store
-          .listObjects(directory)
-          .filter(object -> isBlockFileName(object.name()))
-          .gather(
-              Gatherers.mapConcurrent(
-                  PARALLEL_READS, object -> ObjectKeys.readKeyIds(store, object)))
-          .flatMap(Set::stream)
-          .forEach(keyId -> counts.merge(keyId, 1L, Long::sum));
-    }
-    return counts;
-  }
-
-  private Set<String> listDataDirectories() {
-    Set<String> directories = new LinkedHashSet<>();
-    Optional<BackupLayout> next = Optional.of(layout);
-    // A copy may lack an ancestor that its descendant no longer reads.
-    while (next.isPresent() && directories.add(next.get().getLogDirectory())) {
-      BackupLayout current = next.get();
-      directories.add(current.getCompactedRootDirectory());
-      directories.add(current.getSnapshotRootDirectory());
-      next =
-          Optional.of(current)
-              .filter(_ -> store.containsObject(current.getCheckpointName()))
-              .flatMap(_ -> new CheckpointStore(store, current).readCheckpoint().task().parent())
-              .map(link -> new BackupLayout(layout.task(), link.incarnation()));
-    }
-    return directories;
-  }
-
-  private static boolean isBlockFileName(String name) {
-    return name.matches(
-        ".*(\\.(segment|snapshot|compacted)|/manifest(-[-\\p{XDigit}]+)?|/(parts|pages)/[-\\p{XDigit}]+|/replay-state)");
+  public KeyCounts countObjectsByKey() {
+    return new EncryptedObjects(store, layout)
+        .countObjects(readRecord().orElse(KeyRecord.getDefaultInstance()));
   }
 
   public static KeyId getKeyId(RecordedKey key) {
@@ -207,7 +202,8 @@ public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
 
   private KeyRecord appendPrimaryKey(KeyRecord record, Keyset keyset) {
     KeyId keyId = keyset.getPrimaryKeyId();
-    return KeyRecord.newBuilder()
+    return record.toBuilder()
+        .clearKeys()
         .addAllKeys(
             record.getKeysList().stream().filter(key -> !getKeyId(key).equals(keyId)).toList())
         .addKeys(

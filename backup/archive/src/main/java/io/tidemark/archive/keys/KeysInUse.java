@@ -86,7 +86,7 @@ record KeysInUse(ObjectStore store, BackupLayout layout) {
       return Set.of();
     }
     Set<KeyId> keyIds =
-        Sets.intersection(ObjectKeys.readKeyIds(store, object), keyset.listKeyIds());
+        Sets.intersection(ObjectKeys.readPrefixes(store, object).keyIds(), keyset.listKeyIds());
     // Release 0.4.0 accepts a key of Tink's type RAW, which no ciphertext names.
     return keyIds.isEmpty() && !keyset.hasPrimaryKeyPrefix()
         ? Set.of(keyset.getPrimaryKeyId())

@@ -1,6 +1,6 @@
 package io.tidemark.archive.keys;
 
-import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.base.Ticker;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
@@ -10,7 +10,9 @@ import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.proto.KeyRecord;
 import io.tidemark.archive.storage.ObjectStore;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,23 +20,36 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lets a process encrypt objects only with a key that their incarnation permits. It reads the key
- * record on first use, before each refusal, and every 30 seconds in the background. Without a
- * record, it permits the keys of the newest objects. Thread-safe.
+ * record on first use, before each refusal, after an idle period, and every 30 seconds in the
+ * background. Without a record, it permits the keys of the newest objects. Thread-safe.
  */
 public final class WriteKeySelector {
   private static final Logger logger = LoggerFactory.getLogger(WriteKeySelector.class);
-  private static final double REFRESHES_PER_SECOND = 1.0 / 30;
+  private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(30);
+
+  /** A writer waits for the record if no read of it has started for this long. */
+  private static final Duration MAX_RECORD_AGE = Duration.ofSeconds(45);
 
   private final Supplier<ObjectStore> storeSupplier;
   private final BackupLayout layout;
   private final Encryption encryption;
-  private final RateLimiter refreshLimiter = RateLimiter.create(REFRESHES_PER_SECOND);
+  private final Ticker ticker;
+  private final AtomicLong lastReadNanos = new AtomicLong();
 
   /** Kept if the object disappears. */
   private volatile @Nullable KeyRecord lastRecord;
 
   public WriteKeySelector(
       Supplier<ObjectStore> storeSupplier, BackupLayout layout, Encryption encryption) {
+    this(storeSupplier, layout, encryption, Ticker.systemTicker());
+  }
+
+  WriteKeySelector(
+      Supplier<ObjectStore> storeSupplier,
+      BackupLayout layout,
+      Encryption encryption,
+      Ticker ticker) {
+    this.ticker = ticker;
     this.storeSupplier = storeSupplier;
     this.layout = layout;
     this.encryption = encryption;
@@ -59,15 +74,15 @@ public final class WriteKeySelector {
   }
 
   private void checkPrimaryKey(Keyset keyset) {
-    boolean isRefreshDue = refreshLimiter.tryAcquire();
+    if (lastRecord != null) {
+      refreshIfDue();
+    }
     KeyRecord known = lastRecord;
     if (known != null && openRecordStore().permitsPrimaryKey(known, keyset)) {
-      if (isRefreshDue) {
-        Thread.startVirtualThread(this::refreshRecord);
-      }
       return;
     }
     KeyRecord record = loadRecord(keyset, known);
+    lastReadNanos.set(ticker.read());
     lastRecord = record;
     if (!openRecordStore().permitsPrimaryKey(record, keyset)) {
       throw new KeysetException(
@@ -77,6 +92,18 @@ public final class WriteKeySelector {
                   keyset.getFile(),
                   KeyRecordStore.listPermittedKeyIds(record),
                   layout.task()));
+    }
+  }
+
+  private void refreshIfDue() {
+    long readNanos = lastReadNanos.get();
+    long nowNanos = ticker.read();
+    if (nowNanos - readNanos >= MAX_RECORD_AGE.toNanos()) {
+      refreshRecord();
+      lastReadNanos.set(ticker.read());
+    } else if (nowNanos - readNanos >= REFRESH_INTERVAL.toNanos()
+        && lastReadNanos.compareAndSet(readNanos, nowNanos)) {
+      Thread.startVirtualThread(this::refreshRecord);
     }
   }
 

@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.DamagedObjectException;
@@ -11,6 +12,7 @@ import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.SnapshotManifest;
 import io.tidemark.archive.storage.ObjectStore;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -30,6 +32,7 @@ public final class StoredManifest {
   private final KeyRanges taskRanges;
   private final List<FileReference> inlineFiles;
   private final List<FileReference> pages;
+  private final Optional<ParentLink> parent;
   private final Cache<String, List<FileReference>> filesByPage =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_CACHED_PAGES).build();
 
@@ -46,6 +49,22 @@ public final class StoredManifest {
             .sorted(FileRanges.FILE_ORDER)
             .toList();
     pages = root.getPagesList().stream().map(layout::relocateFile).toList();
+    parent =
+        root.hasParent() ? Optional.of(ParentLink.fromMessage(root.getParent())) : Optional.empty();
+  }
+
+  /** Returns the parent whose state this base stands for. Release 0.5.0 did not record it. */
+  public Optional<ParentLink> findParent() {
+    return parent;
+  }
+
+  public boolean hasFiles() {
+    return !inlineFiles.isEmpty() || !pages.isEmpty();
+  }
+
+  /** Returns whether release 0.4.0 wrote it, whose entries have no covered ranges. */
+  public boolean lacksCoveredRanges() {
+    return inlineFiles.stream().anyMatch(file -> file.getCoveredRangesCount() == 0);
   }
 
   public long getSnapshotTs() {

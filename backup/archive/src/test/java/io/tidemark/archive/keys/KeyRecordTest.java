@@ -3,8 +3,10 @@ package io.tidemark.archive.keys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
@@ -19,9 +21,11 @@ import io.tidemark.archive.encryption.Keysets;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.format.LogObjects;
+import io.tidemark.archive.manifest.InheritedManifests;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.archive.proto.SnapshotEntry;
+import io.tidemark.archive.proto.SnapshotManifest;
 import io.tidemark.archive.proto.Window;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
@@ -29,11 +33,14 @@ import io.tidemark.archive.window.StoredWindow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -88,7 +95,7 @@ class KeyRecordTest {
     var _ = storeObject(original);
     var _ = storeObject(rotated);
     var _ = storeObject(rotated);
-    assertThat(records.countObjectsByKey())
+    assertThat(records.countObjectsByKey().objectCounts())
         .isEqualTo(Map.of(original.getPrimaryKeyId(), 1L, rotated.getPrimaryKeyId(), 2L));
   }
 
@@ -106,7 +113,7 @@ class KeyRecordTest {
         LAYOUT.generateCombinedName(Instant.EPOCH, "node-1", Set.of()),
         LogObjects.combineSegments(segments));
 
-    assertThat(records.countObjectsByKey())
+    assertThat(records.countObjectsByKey().objectCounts())
         .isEqualTo(Map.of(original.getPrimaryKeyId(), 1L, rotated.getPrimaryKeyId(), 1L));
   }
 
@@ -117,7 +124,8 @@ class KeyRecordTest {
     KeyRecordStore grandchild = createChild("third", createChild("second", records));
     grandchild.createRecord(foreign);
 
-    assertThat(grandchild.countObjectsByKey()).isEqualTo(Map.of(original.getPrimaryKeyId(), 1L));
+    assertThat(grandchild.countObjectsByKey().objectCounts())
+        .isEqualTo(Map.of(original.getPrimaryKeyId(), 1L));
     assertThatThrownBy(() -> grandchild.addKey(foreign))
         .hasMessageContaining("lacks keys [" + original.getPrimaryKeyId());
   }
@@ -153,7 +161,8 @@ class KeyRecordTest {
               .content());
     }
 
-    assertThat(records.countObjectsByKey()).isEqualTo(Map.of(original.getPrimaryKeyId(), 2L));
+    assertThat(records.countObjectsByKey().objectCounts())
+        .isEqualTo(Map.of(original.getPrimaryKeyId(), 2L));
   }
 
   @Test
@@ -291,6 +300,86 @@ class KeyRecordTest {
     assertThatThrownBy(() -> BlockFileReader.download(store, name, original))
         .isInstanceOf(KeysetException.class)
         .hasMessageContainingAll(name, "key " + rotated.getPrimaryKeyId());
+  }
+
+  @Test
+  void idleWriterRefusesAKeyThatWasRetiredMeanwhile() {
+    records.createRecord(original);
+    var nowNanos = new AtomicLong();
+    var ticker =
+        new Ticker() {
+          @Override
+          public long read() {
+            return nowNanos.get();
+          }
+        };
+    var selector = new WriteKeySelector(() -> store, LAYOUT, original, ticker);
+    selector.checkKey();
+    records.addKey(rotated);
+    records.retireKey(original.getPrimaryKeyId());
+
+    nowNanos.set(Duration.ofMinutes(1).toNanos());
+
+    assertThatThrownBy(selector::createWriter).isInstanceOf(KeysetException.class);
+  }
+
+  /** Of 600 ciphertexts of a RAW key, about five start like the prefix of another key. */
+  @Test
+  void objectsOfARawKeyAreCountedAndNeedThatKey() throws IOException {
+    Path rawFile = directory.resolve("raw");
+    Files.writeString(rawFile, Files.readString(original.getFile()).replace("TINK", "RAW"));
+    Keyset raw = loadKeyset("raw");
+    for (int index = 0; index < 600; index++) {
+      Path file =
+          directory.resolve(LAYOUT.getSegmentName(START_TIME.plusSeconds(1), "node-1", 1, index));
+      Files.createDirectories(file.getParent());
+      Files.write(
+          file,
+          new BlockFileWriter(LAYOUT.incarnation(), raw)
+              .sealSegment(SegmentFooter.getDefaultInstance())
+              .content());
+    }
+    assertThat(records.countObjectsByKey()).isEqualTo(new KeyCounts(new TreeMap<>(), 600));
+    assertThatThrownBy(() -> records.addKey(foreign)).hasMessageContaining("RAW");
+
+    records.restoreRecord(raw);
+    Keysets.rotateKeyset(rawFile);
+    records.addKey(loadKeyset("raw"));
+    records.retireKey(raw.getPrimaryKeyId());
+
+    assertThat(records.countObjectsByKey().objectCounts())
+        .isEqualTo(Map.of(raw.getPrimaryKeyId(), 600L));
+  }
+
+  @Test
+  void baseManifestNamesOnlyAParentThatTheRestoreHasAuthenticated() {
+    var link = new ParentLink(new IncarnationId("parent"), 5, /* hasAllRanges= */ true);
+    var forged = new ParentLink(link.incarnation(), 4, /* hasAllRanges= */ true);
+    records.createRecord(original);
+    assertThatThrownBy(() -> sealInheritedManifest(link, ProtocolVersion.V3))
+        .hasMessageContaining("does not authenticate");
+    assertThat(sealInheritedManifest(link, ProtocolVersion.V2).hasParent()).isFalse();
+
+    records.createRecord(original, link);
+    records.addKey(rotated);
+
+    assertThat(sealInheritedManifest(link, ProtocolVersion.V3).getParent())
+        .isEqualTo(link.toMessage());
+    assertThatThrownBy(() -> sealInheritedManifest(forged, ProtocolVersion.V3))
+        .hasMessageContaining("does not authenticate");
+  }
+
+  private SnapshotManifest sealInheritedManifest(ParentLink link, ProtocolVersion version) {
+    return InheritedManifests.sealManifest(
+            records,
+            rotated.withPrimaryKey(original.getPrimaryKeyId()),
+            link,
+            6,
+            KeyRanges.ALL,
+            version)
+        .metadata()
+        .footer()
+        .getManifest();
   }
 
   private Keyset loadKeyset(String name) {

@@ -191,10 +191,14 @@ public record Backup(
   /**
    * Opens the parent with its current window.
    *
-   * @throws DamagedBackupException unless that window contains the restored time
+   * @throws DamagedBackupException unless that window contains the restored time, and an encrypted
+   *     base manifest confirms the link
    */
   public Backup openParent() {
     ParentLink link = getParentLink();
+    if (encryption.isEnabled()) {
+      authenticateParentLink(link);
+    }
     Backup parent = open(store, new BackupLayout(layout.task(), link.incarnation()), encryption);
     if (link.restoredTs() < parent.getEarliestTs()
         || link.restoredTs() > parent.getCheckpointTs()) {
@@ -208,6 +212,20 @@ public record Backup(
                   Timestamps.format(parent.getCheckpointTs())));
     }
     return parent;
+  }
+
+  /** The checkpoint is in clear, so only the base manifest can show that it has this parent. */
+  private void authenticateParentLink(ParentLink link) {
+    StoredManifest base = readSnapshotManifest(window.getSnapshots(0));
+    if (base.hasFiles() || !base.findParent().map(link::equals).orElse(true)) {
+      throw new DamagedObjectException(
+          layout.getCheckpointName(),
+          "names parent %s at %s, which contradicts the encrypted manifest %s"
+              .formatted(
+                  link.incarnation(),
+                  Timestamps.format(link.restoredTs()),
+                  window.getSnapshots(0).getManifestName()));
+    }
   }
 
   /** Reads the task's ranges from the newest intact snapshot manifest. */
@@ -257,7 +275,10 @@ public record Backup(
                             || file.fileId() == entry.getManifestFileId()))
             .getManifest();
     var stored = new StoredManifest(store, layout, encryption, manifest);
-    if (!entry.hasManifestFileId() && entry.getSnapshotTs() != checkpoint.task().startTs()) {
+    boolean isIdentified =
+        entry.hasManifestFileId() || entry.getSnapshotTs() == checkpoint.task().startTs();
+    // The window and the checkpoint are in clear, so they identify no encrypted manifest.
+    if (!isIdentified || (encryption.isEnabled() && stored.lacksCoveredRanges())) {
       UnidentifiedManifests.checkRanges(this, entry, stored);
     }
     return stored;

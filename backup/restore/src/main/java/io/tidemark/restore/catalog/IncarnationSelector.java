@@ -70,6 +70,17 @@ public record IncarnationSelector(
         followChains(all -> all.stream().anyMatch(isPublished) ? isPublished : isActive));
   }
 
+  /**
+   * Selects the only incarnation that is restorable or can become so, for a command on its keys.
+   */
+  public BackupLayout selectForKeys() {
+    return selectCandidate(
+        followChains(
+            _ ->
+                summary ->
+                    summary.checkpointTs() != null || summary.state() != CheckpointState.REMOVED));
+  }
+
   /** Selects the only restorable incarnation, for a command that discards history. */
   public BackupLayout selectOnlyPublished() {
     return selectCandidate(_ -> summary -> summary.checkpointTs() != null);

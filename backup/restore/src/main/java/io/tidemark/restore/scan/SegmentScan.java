@@ -2,11 +2,13 @@ package io.tidemark.restore.scan;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterators;
+import com.google.common.primitives.Longs;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.format.SegmentFooters;
 import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.coverage.ForkDetector;

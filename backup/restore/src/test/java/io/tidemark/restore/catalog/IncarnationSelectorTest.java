@@ -94,6 +94,15 @@ class IncarnationSelectorTest {
   }
 
   @Test
+  void commandOnKeysDoesNotOverlookAnIncarnationThatTakesItsBaseSnapshot() {
+    BackupLayout published = publishIncarnation("source", 100, 200);
+    assertThat(selector.selectForKeys()).isEqualTo(published);
+
+    BackupLayout unpublished = createIncarnation("source", 300);
+    assertListsBoth(selector::selectForKeys, published, unpublished);
+  }
+
+  @Test
   void unknownIncarnationSelectsNoOther() {
     publishIncarnation("source", 100, 200);
     var mistyped =

@@ -68,7 +68,7 @@ public final class BackupOptions extends StorageOption {
     }
   }
 
-  IncarnationSelector createSelector(ObjectStore store) {
+  public IncarnationSelector createSelector(ObjectStore store) {
     var selector = new IncarnationSelector(store, getStorageUrl(), task, getIncarnation());
     checkView(selector);
     return selector;

@@ -8,7 +8,6 @@ import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.backup.BackupOptions;
 import io.tidemark.restore.catalog.BackupCatalog;
 import java.nio.file.Path;
-import java.util.OptionalLong;
 import picocli.CommandLine.Command;
 
 /** The {@code keyset} command group. */
@@ -36,7 +35,7 @@ public final class KeysetCommand {
   }
 
   static KeyRecordStore openKeyRecord(ObjectStore store, BackupOptions options) {
-    BackupLayout layout = options.selectLocation(store, OptionalLong.empty()).layout();
+    BackupLayout layout = options.createSelector(store).selectForKeys();
     if (!new BackupCatalog(store).readCheckpoint(layout).task().encrypted()) {
       throw new InvalidInputException(
           "incarnation %s of task '%s' is not encrypted"

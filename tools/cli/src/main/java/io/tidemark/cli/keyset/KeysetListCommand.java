@@ -22,7 +22,7 @@ import picocli.CommandLine.Mixin;
 final class KeysetListCommand extends BaseCommand {
   private record KeyUsage(long keyId, String state, long objectCount) {}
 
-  private record Result(String incarnation, List<KeyUsage> keys) {}
+  private record Result(String incarnation, List<KeyUsage> keys, long unattributedObjectCount) {}
 
   @Mixin private BackupOptions backupOptions;
 
@@ -30,7 +30,8 @@ final class KeysetListCommand extends BaseCommand {
   protected void execute() {
     try (ObjectStore store = backupOptions.openStore()) {
       KeyRecordStore records = KeysetCommand.openKeyRecord(store, backupOptions);
-      Map<KeyId, Long> counts = records.countObjectsByKey();
+      KeyCounts usage = records.countObjectsByKey();
+      Map<KeyId, Long> counts = usage.objectCounts();
       Map<KeyId, String> states = new TreeMap<>();
       counts.keySet().forEach(keyId -> states.put(keyId, "unrecorded"));
       for (RecordedKey key : records.readRecord().map(KeyRecord::getKeysList).orElse(List.of())) {
@@ -50,7 +51,12 @@ final class KeysetListCommand extends BaseCommand {
           key ->
               table.addRow(
                   Long.toString(key.keyId()), key.state(), Long.toString(key.objectCount())));
-      printResult(new Result(records.layout().incarnation().value(), keys), table.toString());
+      if (usage.unattributedCount() > 0) {
+        table.addRow("unknown", "any key of type RAW", Long.toString(usage.unattributedCount()));
+      }
+      printResult(
+          new Result(records.layout().incarnation().value(), keys, usage.unattributedCount()),
+          table.toString());
     }
   }
 }
