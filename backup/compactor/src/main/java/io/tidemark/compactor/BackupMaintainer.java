@@ -207,8 +207,12 @@ public final class BackupMaintainer {
               throw new DamagedObjectException(name, "is missing");
             }
           }
+          List<StoredDirectory> abandoned =
+              StoredDirectory.selectNonEmpty(
+                  current.store(),
+                  WindowTransitions.listAbandonedDirectories(current.window(), directories));
           return BackupWrites.updateWindow(
-              current, window -> WindowTransitions.retireAbandonedDirectories(window, directories));
+              current, window -> WindowTransitions.retireAbandonedDirectories(window, abandoned));
         });
   }
 

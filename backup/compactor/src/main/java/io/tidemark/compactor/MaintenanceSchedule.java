@@ -160,17 +160,31 @@ public record MaintenanceSchedule(
     return BackupMaintainer.raiseEarliestTs(backup, expiredTs);
   }
 
-  /** Returns the time up to which the logs have been in storage for {@code retention}. */
+  /**
+   * Returns the time up to which the logs have been in storage for {@code retention}. A log without
+   * a manifest expires only with a later log, which bounds its age.
+   */
   private static long findAgedTs(Backup backup, Duration retention) {
     List<CompactedLogEntry> logs = backup.window().getCompactedLogsList();
-    Function<CompactedLogEntry, Instant> readWriteTime =
-        log -> StorageClock.readWriteTime(backup.store(), log.getManifestName());
-    Instant limitTime = readWriteTime.apply(logs.getLast()).minus(retention);
-    return logs.stream()
-        .filter(log -> log.getUntilTs() > backup.getEarliestTs())
-        .takeWhile(log -> !readWriteTime.apply(log).isAfter(limitTime))
-        .map(CompactedLogEntry::getUntilTs)
-        .reduce(backup.getEarliestTs(), Math::max);
+    Function<CompactedLogEntry, Optional<Instant>> findWriteTime =
+        log -> StorageClock.findWriteTime(backup.store(), log.getManifestName());
+    Instant limitTime =
+        logs.reversed().stream()
+            .map(findWriteTime)
+            .flatMap(Optional::stream)
+            .findFirst()
+            .map(newest -> newest.minus(retention))
+            .orElse(Instant.MIN);
+    long agedTs = backup.getEarliestTs();
+    for (CompactedLogEntry log : logs) {
+      Optional<Instant> writeTime =
+          log.getUntilTs() > agedTs ? findWriteTime.apply(log) : Optional.empty();
+      if (writeTime.filter(limitTime::isBefore).isPresent()) {
+        break;
+      }
+      agedTs = writeTime.isPresent() ? log.getUntilTs() : agedTs;
+    }
+    return agedTs;
   }
 
   private static Optional<Duration> findRetention(Backup backup) {

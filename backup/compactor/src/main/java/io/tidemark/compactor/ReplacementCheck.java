@@ -23,7 +23,9 @@ import java.util.stream.Stream;
  * read already. Not thread-safe.
  */
 final class ReplacementCheck {
-  private static final int PARALLEL_FILE_READS = 16;
+  /** Each read holds a request of about 4 MiB, and a compactor runs three checks at once. */
+  private static final int PARALLEL_FILE_READS =
+      Math.clamp(Runtime.getRuntime().maxMemory() / (64 << 20), 1, 16);
 
   private final Backup backup;
   private final FileOperations operations;
@@ -74,13 +76,26 @@ final class ReplacementCheck {
         return;
       }
       if (checkedManifests.add(log.getManifestName())) {
-        Inventory.checkLog(backup, log);
-        CompactedManifest manifest = backup.readCompactedManifest(log);
-        readFiles(manifest.getFilesList().stream());
-        if (manifest.hasReplayStateFile()) {
-          var _ = backup.openFile(manifest.getReplayStateFile());
-        }
+        checkLog(log);
       }
+    }
+  }
+
+  private void checkLog(CompactedLogEntry log) {
+    CompactedManifest manifest = backup.readCompactedManifest(log);
+    try {
+      Inventory.checkLog(backup, log);
+      readFiles(manifest.getFilesList().stream());
+    } catch (DamagedObjectException e) {
+      SnapshotEntry oldest = backup.window().getSnapshots(0);
+      if (log.getUntilTs() > oldest.getSnapshotTs()) {
+        throw e;
+      }
+      // The window keeps this log only for its replay state. The snapshot replaces its files.
+      checkSnapshot(oldest);
+    }
+    if (manifest.hasReplayStateFile()) {
+      var _ = backup.openFile(manifest.getReplayStateFile());
     }
   }
 

@@ -2,11 +2,13 @@ package io.tidemark.compactor;
 
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectSummary;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.StoredDirectory;
 import io.tidemark.restore.window.BackupWrites;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 
 /** The clock of the storage service, which sets the modification times of objects. */
 final class StorageClock {
@@ -16,17 +18,18 @@ final class StorageClock {
   static Instant readTime(Backup backup) {
     String name = backup.layout().generateProbeName();
     BackupWrites.uploadObject(backup, name, new byte[1]);
-    Instant time = readWriteTime(backup.store(), name);
+    Instant time =
+        findWriteTime(backup.store(), name)
+            .orElseThrow(() -> new DamagedObjectException(name, "is missing"));
     backup.store().deleteObjects(List.of(name));
     return time;
   }
 
-  /** Returns the time at which the object {@code name} was written. */
-  static Instant readWriteTime(ObjectStore store, String name) {
+  /** Returns the time at which the object {@code name} was written, if it exists. */
+  static Optional<Instant> findWriteTime(ObjectStore store, String name) {
     return StoredDirectory.listByPrefix(store, name)
         .findFirst()
         .filter(object -> object.name().equals(name))
-        .orElseThrow(() -> new DamagedObjectException(name, "is missing"))
-        .lastModified();
+        .map(ObjectSummary::lastModified);
   }
 }

@@ -4,6 +4,7 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.format.SealedFile;
+import io.tidemark.archive.proto.BlockSummary;
 import io.tidemark.archive.proto.CompactedFooter;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.FileReference;
@@ -13,12 +14,13 @@ import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.sort.RecordCursor;
 import io.tidemark.restore.sort.SortResources;
+import java.util.List;
 import java.util.UUID;
 
 /** Reads and writes the files in a backup's storage. */
 final class StoredFileOperations implements FileOperations {
-  /** About 4 MiB. */
-  private static final int BLOCKS_PER_REQUEST = 64;
+  /** A request ends with the first block that takes it to this size. */
+  private static final int REQUEST_BYTES = 4 << 20;
 
   private record CompactedFileKind(String directory) implements SortedFileWriter.FileKind {
     @Override
@@ -67,11 +69,14 @@ final class StoredFileOperations implements FileOperations {
   @Override
   public void checkFile(Backup backup, FileReference file) {
     BlockFileReader reader = backup.openFile(file);
-    int blockCount = reader.getFooter().getBlocksCount();
-    for (int index = 0; index < blockCount; index += BLOCKS_PER_REQUEST) {
-      reader
-          .readBlocks(index, Math.min(blockCount, index + BLOCKS_PER_REQUEST))
-          .forEachRemaining(_ -> {});
+    List<BlockSummary> blocks = reader.getFooter().getBlocksList();
+    for (int fromIndex = 0, toIndex = 0; toIndex < blocks.size(); fromIndex = toIndex) {
+      for (long storedBytes = 0;
+          toIndex < blocks.size() && storedBytes < REQUEST_BYTES;
+          toIndex++) {
+        storedBytes += blocks.get(toIndex).getStoredBytes();
+      }
+      reader.readBlocks(fromIndex, toIndex).forEachRemaining(_ -> {});
     }
   }
 }

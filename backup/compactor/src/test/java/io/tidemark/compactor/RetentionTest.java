@@ -11,6 +11,7 @@ import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.window.IncarnationEnd;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
@@ -219,6 +220,23 @@ class RetentionTest extends MaintenanceFixture {
 
     assertThat(createSchedule(Duration.ZERO).applyRetention(compacted).getEarliestTs())
         .isEqualTo(initial.getEarliestTs());
+  }
+
+  @Test
+  void logWithoutAManifestExpiresWithTheNextOne() {
+    Backup backup = createMaintainer().addSnapshot(runIntervals(3, Duration.ZERO));
+    overwriteObject(backup.window().getCompactedLogs(0).getManifestName(), null);
+    MaintenanceSchedule schedule = createSchedule(Duration.ZERO);
+    List<Long> earliestTimes = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      source.runWorkload(5, 1);
+      earliestTimes.add(schedule.runLogStep(source.openBackup()).getEarliestTs());
+    }
+
+    assertThat(earliestTimes)
+        .containsExactly(START_TS, START_TS, getTimestamp(10), getTimestamp(15));
+    compactLog();
+    source.assertWindowIsExact();
   }
 
   @CanIgnoreReturnValue

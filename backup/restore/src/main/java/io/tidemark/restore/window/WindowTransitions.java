@@ -108,14 +108,21 @@ public final class WindowTransitions {
   /** Retires each of {@code directories} that the window has replaced without ever naming it. */
   public static Window retireAbandonedDirectories(
       Window window, List<StoredDirectory> directories) {
-    Set<String> knownNames = new HashSet<>(listNamedDirectories(window));
-    window.getRetirementsList().forEach(retirement -> knownNames.add(retirement.getDirectory()));
     Window.Builder next = window.toBuilder();
-    directories.stream()
-        .filter(directory -> !knownNames.contains(directory.name()))
-        .filter(directory -> isSuperseded(window, directory))
+    listAbandonedDirectories(window, directories)
         .forEach(directory -> next.addRetirementsBuilder().setDirectory(directory.name()));
     return next.build();
+  }
+
+  /** Lists the directories that {@link #retireAbandonedDirectories} would retire. */
+  public static List<StoredDirectory> listAbandonedDirectories(
+      Window window, List<StoredDirectory> directories) {
+    Set<String> knownNames = new HashSet<>(listNamedDirectories(window));
+    window.getRetirementsList().forEach(retirement -> knownNames.add(retirement.getDirectory()));
+    return directories.stream()
+        .filter(directory -> !knownNames.contains(directory.name()))
+        .filter(directory -> isSuperseded(window, directory))
+        .toList();
   }
 
   private static boolean isSuperseded(Window window, StoredDirectory directory) {
