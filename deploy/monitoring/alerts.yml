@@ -146,6 +146,15 @@ groups:
           summary: "Task {{ $labels.task }} has over an hour of uncompacted log, which slows a restore."
           runbook: "docs/runbook.md#processes"
 
+      # A compactor that cannot open a backup exports no gauge for it. Each step is retried within 30 s.
+      - alert: TidemarkMaintenanceFailing
+        expr: increase(tidemark_compactor_failures_total[5m]) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Maintenance on {{ $labels.instance }} keeps failing; its log names the task and the cause."
+          runbook: "docs/runbook.md#processes"
+
       # A snapshot is due at 0.325. A small snapshot with a high write rate passes 1 only briefly.
       - alert: TidemarkSnapshotLagging
         expr: max by (task) (tidemark_compactor_snapshot_log_ratio) > 1

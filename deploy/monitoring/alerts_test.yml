@@ -207,6 +207,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tidemark_compactor_failures_total{instance="a"}', values: 0+2x210}
+      - {series: 'tidemark_compactor_failures_total{instance="recovered"}', values: 0+2x20 40x190}
+    alert_rule_test:
+      - {alertname: TidemarkMaintenanceFailing, eval_time: 9m}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TidemarkMaintenanceFailing"}
+        eval_time: 200m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TidemarkMaintenanceFailing",alertstate="firing",severity="warning",instance="a"}'
+            value: 1
+
+  - interval: 1m
+    input_series:
       - {series: 'tidemark_compactor_snapshot_log_ratio{task="a"}', values: 0.5+0.005x210}
     alert_rule_test:
       - {alertname: TidemarkSnapshotLagging, eval_time: 99m}

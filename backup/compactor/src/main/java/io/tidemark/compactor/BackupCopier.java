@@ -10,6 +10,7 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointCodec;
 import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.DamagedObjectException;
@@ -90,10 +91,27 @@ public record BackupCopier(
 
   /** Copies the ancestors that {@code child} reads, and pins its base in the parent's copy. */
   private void copyAncestors(Backup child, AtomicReference<Usage> copied) {
+    checkBaseIsUnexpired(child);
     Backup parentCopy =
         new BackupCopier(destination, Optional.empty(), schedule, resources)
             .copyParent(child.openParent(), child.getParentLink().restoredTs(), copied);
     Pins.addPin(parentCopy, child.layout().incarnation(), child.getParentLink().restoredTs());
+  }
+
+  /** The window of a copy grows only at its end, so it cannot regain an expired time. */
+  private void checkBaseIsUnexpired(Backup child) {
+    ParentLink link = child.getParentLink();
+    Optional<StoredWindow> parentCopy =
+        StoredWindow.readWindow(
+            destination, new BackupLayout(child.layout().task(), link.incarnation()));
+    if (parentCopy.isPresent() && parentCopy.get().window().getEarliestTs() > link.restoredTs()) {
+      throw new InvalidInputException(
+          "incarnation %s continues incarnation %s from %s, which the copy has expired; the copy stays restorable, but without the new writes. Start another copy with a new --destination"
+              .formatted(
+                  child.layout().incarnation(),
+                  link.incarnation(),
+                  Timestamps.format(link.restoredTs())));
+    }
   }
 
   /**
@@ -143,6 +161,9 @@ public record BackupCopier(
     BackupLayout layout = source.layout();
     if (destination.containsObject(layout.getWindowName())) {
       throw new DamagedObjectException(layout.getCheckpointName(), "is missing in the destination");
+    }
+    if (source.dependsOnParent()) {
+      checkBaseIsUnexpired(source);
     }
     destination.putImmutable(layout.getCopyMarkerName(), MARKER_CONTENT);
     new CheckpointStore(destination, layout).createCheckpoint(source.checkpoint().task());
@@ -208,7 +229,21 @@ public record BackupCopier(
     return CopyTransitions.findLogBoundary(source.window(), copy.getCompactedTs())
         .filter(untilTs -> untilTs <= copy.getCheckpointTs())
         .map(untilTs -> schedule.maintainer().compactLog(copy, untilTs).window())
+        .or(() -> copyLogSuffix(source, copy))
         .or(() -> window);
+  }
+
+  /** Takes the rest of a log from the source's files, if the source has deleted its segments. */
+  private Optional<Window> copyLogSuffix(Backup source, Backup copy) {
+    var operations = new StoredFileOperations(resources, SortResources.PROCESS_BUDGET_BYTES);
+    return CopyTransitions.findLogWithoutSegments(source.window(), copy.getCompactedTs())
+        .map(
+            log ->
+                LogCompactor.addLog(
+                        copy,
+                        log.getUntilTs(),
+                        directory -> operations.copyLogSuffix(source, log, copy, directory))
+                    .window());
   }
 
   /** Copies what {@code staged} needs beyond {@code current}, and reads all of it back. */

@@ -68,6 +68,17 @@ final class CopyTransitions {
         .findFirst();
   }
 
+  /** Returns the log of {@code source} around {@code compactedTs}, if its segments are deleted. */
+  static Optional<CompactedLogEntry> findLogWithoutSegments(Window source, long compactedTs) {
+    return source.getCompactedLogsList().stream()
+        .filter(log -> log.getAfterTs() < compactedTs && compactedTs < log.getUntilTs())
+        .filter(
+            log ->
+                source.getRetirementsList().stream()
+                    .noneMatch(retirement -> retirement.getSegmentsUntilTs() == log.getUntilTs()))
+        .findFirst();
+  }
+
   static long getCompactedTs(Window window) {
     return window.getCompactedLogsCount() == 0
         ? window.getSnapshots(0).getSnapshotTs()

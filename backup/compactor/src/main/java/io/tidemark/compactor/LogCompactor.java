@@ -12,6 +12,7 @@ import io.tidemark.restore.catalog.Usage;
 import io.tidemark.restore.window.BackupWrites;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +60,13 @@ final class LogCompactor {
   }
 
   private Backup addLog(Backup backup, long untilTs) {
+    return addLog(
+        backup, untilTs, directory -> operations.writeLogFiles(backup, untilTs, directory));
+  }
+
+  /** Adds the log up to {@code untilTs} whose files {@code writeFiles} stores in a directory. */
+  static Backup addLog(
+      Backup backup, long untilTs, Function<String, FileOperations.LogContent> writeFiles) {
     long afterTs = backup.getCompactedTs();
     String directory = backup.layout().generateCompactedLogDirectory(afterTs, untilTs);
     var entry =
@@ -66,7 +74,7 @@ final class LogCompactor {
             .setAfterTs(afterTs)
             .setUntilTs(untilTs)
             .setManifestName(directory + "manifest");
-    List<FileReference> files = writeLog(backup, entry, directory);
+    List<FileReference> files = writeLog(backup, entry, directory, writeFiles.apply(directory));
     logger.info(
         "Compacted task {} up to {}: {} records in {} files",
         backup.layout().task(),
@@ -78,10 +86,11 @@ final class LogCompactor {
   }
 
   /** Stores the log, records the ID of its manifest in {@code entry}, and returns its files. */
-  private List<FileReference> writeLog(
-      Backup backup, CompactedLogEntry.Builder entry, String directory) {
-    FileOperations.LogContent content =
-        operations.writeLogFiles(backup, entry.getUntilTs(), directory);
+  private static List<FileReference> writeLog(
+      Backup backup,
+      CompactedLogEntry.Builder entry,
+      String directory,
+      FileOperations.LogContent content) {
     var manifest =
         CompactedManifest.newBuilder()
             .setAfterTs(entry.getAfterTs())

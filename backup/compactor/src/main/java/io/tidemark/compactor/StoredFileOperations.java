@@ -1,11 +1,13 @@
 package io.tidemark.compactor;
 
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.format.SealedFile;
 import io.tidemark.archive.proto.BlockSummary;
 import io.tidemark.archive.proto.CompactedFooter;
+import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.ReplayState;
@@ -58,6 +60,16 @@ final class StoredFileOperations implements FileOperations {
       ReplayState state =
           new BackupReader(backup, resources).scanUncompactedLog(untilTs, runs::addSequence);
       return new LogContent(runs.finishUpload(), state);
+    }
+  }
+
+  /** Stores in {@code copy} the part of a log of {@code source} that follows its compacted time. */
+  LogContent copyLogSuffix(Backup source, CompactedLogEntry log, Backup copy, String directory) {
+    try (var runs =
+        new SortedRunUploader(copy, resources, fileWriter, new CompactedFileKind(directory))) {
+      new BackupReader(source, resources)
+          .scanLog(copy.getCompactedTs(), log.getUntilTs(), KeyRanges.ALL, runs::addSequence);
+      return new LogContent(runs.finishUpload(), source.readReplayState(log));
     }
   }
 

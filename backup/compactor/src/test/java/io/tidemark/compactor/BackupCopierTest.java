@@ -26,6 +26,8 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares a copy with the history of its source, under kills, compaction and damage. */
 class BackupCopierTest extends MaintenanceFixture {
@@ -108,6 +110,37 @@ class BackupCopierTest extends MaintenanceFixture {
 
     assertThat(source.openBackup().getEarliestTs()).isEqualTo(getTimestamp(6));
     assertThat(openCopy().getEarliestTs()).isEqualTo(AgentWrittenBackup.START_TS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 9})
+  void compactedCopyContinuesAfterTheSourceHasDeletedItsSegments(int secondCount) {
+    source.runWorkload(2, 2);
+    assertCopyCatchesUp();
+    createMaintainer().collectGarbage(createMaintainer().compactLog(openCopy()));
+    source.runWorkload(secondCount, 2);
+    compactLog();
+    source.runWorkload(1, 2);
+
+    assertCopyCatchesUp();
+
+    source.runWorkload(6, 2);
+    compactWithSnapshot();
+    assertCopyCatchesUp();
+    createMaintainer().collectGarbage(openCopy());
+    source.assertWindowIsExact(openCopy());
+  }
+
+  @Test
+  void copyThatHasExpiredTheBaseOfAChildAdvisesAnotherDestinationAndStoresNothing() {
+    source.runWorkload(6, 2);
+    assertCopyCatchesUp();
+    var _ = createMaintainer().truncateWindow(openCopy(), getTimestamp(5));
+    source = source.continueBackup(getTimestamp(2));
+    source.runWorkload(1, 2);
+
+    assertThatThrownBy(this::copyBackup).hasMessageContaining("new --destination");
+    assertThat(destination.listObjects(source.layout.getRootDirectory())).isEmpty();
   }
 
   @Test

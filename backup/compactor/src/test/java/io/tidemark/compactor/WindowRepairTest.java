@@ -185,7 +185,8 @@ class WindowRepairTest extends MaintenanceFixture {
     writeTwoSnapshots();
     source.runWorkload(2, 2);
     Window window = createMaintainer().compactLog(source.openBackup()).window();
-    store.deleteObjects(List.of(windowName, window.getCompactedLogs(3).getManifestName()));
+    store.deleteObjects(
+        List.of(windowName, window.getCompactedLogsList().getLast().getManifestName()));
 
     WindowRepairer.Plan plan = planRepair().orElseThrow();
     assertThat(plan.repair().problems()).isEmpty();
@@ -224,12 +225,12 @@ class WindowRepairTest extends MaintenanceFixture {
     assertThat(source.listNames(StoredDirectory.getDirectoryName(manifestName))).isNotEmpty();
   }
 
-  /** Writes the base snapshot, two logs, a snapshot and another log, without their segments. */
+  /** Writes the base snapshot, some logs, a snapshot and another log, without their segments. */
   @CanIgnoreReturnValue
   private Window writeTwoSnapshots() {
     source.runWorkload(10, 2);
     var _ = createMaintainer().addSnapshot(createMaintainer().compactLog(source.openBackup()));
-    source.runWorkload(5, 2);
+    source.runWorkload(4, 2);
     compactLog();
     return source.openBackup().window();
   }

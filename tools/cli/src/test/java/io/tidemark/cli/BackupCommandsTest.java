@@ -2,6 +2,7 @@ package io.tidemark.cli;
 
 import static java.util.Comparator.naturalOrder;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ObjectArrays;
 import com.google.protobuf.ByteString;
@@ -174,6 +175,44 @@ class BackupCommandsTest {
       assertThat(runCommand("backup", "verify", option)).isEqualTo(ExitCode.FAILURE);
       assertThat(file).hasContent(content);
     }
+  }
+
+  @Test
+  void followingCopyContinuesAfterARemountAndSkipsAnEmptyMountPoint(@TempDir Path parent)
+      throws Exception {
+    var _ = writeBackup(Instant.parse("2026-01-01T00:00:00Z"));
+    Path mountPoint = Files.createDirectory(parent.resolve("vault"));
+    Thread command =
+        Thread.startVirtualThread(
+            () -> {
+              var _ =
+                  runCommand(
+                      "backup",
+                      "copy",
+                      "--destination=file://" + mountPoint,
+                      "--follow",
+                      "--interval=20ms");
+            });
+    try {
+      waitForProgress("The copy is restorable");
+      Path unmounted = Files.move(mountPoint, parent.resolve("unmounted"));
+      Files.createDirectory(mountPoint);
+      waitForProgress("check its mount");
+      assertThat(mountPoint).isEmptyDirectory();
+
+      Files.move(unmounted.resolve("payments"), mountPoint.resolve("payments"));
+      err.getBuffer().setLength(0);
+      waitForProgress("The copy is restorable");
+    } finally {
+      command.interrupt();
+      command.join();
+    }
+  }
+
+  private void waitForProgress(String text) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> assertThat(err.toString()).contains(text));
   }
 
   /** Writes an incarnation without records, whose window is one second from {@code startTime}. */

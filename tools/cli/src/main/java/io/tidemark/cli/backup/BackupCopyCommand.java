@@ -4,6 +4,8 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.archive.storage.StorageAccessException;
@@ -91,31 +93,39 @@ final class BackupCopyCommand extends BaseCommand {
     StorageUrl.checkNewUrl(destinationUrl);
     InputChecks.checkPositive("--interval", interval);
     retention.ifPresent(value -> InputChecks.checkPositive("--retention", value));
-    try (ObjectStore store = backupOptions.openStore();
-        ObjectStore destination =
-            destinationProfile
-                .map(profile -> ObjectStores.openWithProfile(destinationUrl, profile))
-                .orElseGet(() -> ObjectStores.open(destinationUrl))) {
-      Backup source = backupOptions.openBackup(store);
-      BackupCopier copier = maintenanceOptions.createCopier(destination, retention);
-      if (isFollowing) {
-        followSource(copier, source);
-      } else {
-        BackupCopier.Result round = runRound(copier, source);
-        maintainCopy(copier, source);
-        printResult(createResult(round), describeRound(round));
-      }
+    Backup source;
+    try (ObjectStore store = backupOptions.openStore()) {
+      source = backupOptions.openBackup(store);
+    }
+    if (isFollowing) {
+      // A wrong destination ends the command now, and later only fails a round.
+      openDestination().close();
+      followSource(source.layout(), source.encryption());
+    } else {
+      BackupCopier.Result round =
+          runRound(source.layout(), source.encryption(), /* expectsCopy= */ false);
+      maintainCopy(source.layout(), source.encryption());
+      printResult(createResult(round), describeRound(round));
     }
   }
 
+  private ObjectStore openDestination() {
+    return destinationProfile
+        .map(profile -> ObjectStores.openWithProfile(destinationUrl, profile))
+        .orElseGet(() -> ObjectStores.open(destinationUrl));
+  }
+
   /** Maintenance has its own thread, because it reads a whole snapshot before some deletions. */
-  private void followSource(BackupCopier copier, Backup source) throws InterruptedException {
+  private void followSource(BackupLayout layout, Encryption encryption)
+      throws InterruptedException {
     ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     Future<?> maintenance = executor.submit(() -> {});
+    boolean hasCopied = false;
     try {
       while (true) {
         try {
-          BackupCopier.Result round = runRound(copier, source);
+          BackupCopier.Result round = runRound(layout, encryption, hasCopied);
+          hasCopied = true;
           if (isJson()) {
             printJsonLine(createResult(round));
             getOut().flush();
@@ -124,7 +134,7 @@ final class BackupCopyCommand extends BaseCommand {
           }
           if (maintenance.isDone()) {
             Future<?> finished = maintenance;
-            maintenance = executor.submit(() -> maintainCopy(copier, source));
+            maintenance = executor.submit(() -> maintainCopy(layout, encryption));
             Futures.awaitResult(finished);
           }
         } catch (InvalidInputException e) {
@@ -139,15 +149,26 @@ final class BackupCopyCommand extends BaseCommand {
     }
   }
 
-  private static BackupCopier.Result runRound(BackupCopier copier, Backup source) {
-    return RETRY_POLICY.callWithRetries(
-        () -> copier.copyBackup(source.store(), source.layout(), source.encryption()));
+  /** Opens both stores anew, because the handle of a directory does not survive a remount. */
+  private BackupCopier.Result runRound(
+      BackupLayout layout, Encryption encryption, boolean expectsCopy) {
+    try (ObjectStore store = backupOptions.openStore();
+        ObjectStore destination = openDestination()) {
+      if (expectsCopy && !destination.containsObject(layout.getCopyMarkerName())) {
+        // A new copy in an empty mount point would be on the wrong disk.
+        throw new UnavailableException(
+            "destination %s no longer has %s; check its mount, or restart the command to copy anew"
+                .formatted(destinationUrl, layout.getCopyMarkerName()));
+      }
+      BackupCopier copier = maintenanceOptions.createCopier(destination, retention);
+      return RETRY_POLICY.callWithRetries(() -> copier.copyBackup(store, layout, encryption));
+    }
   }
 
   /** Credentials that may not delete still keep a complete copy. */
-  private void maintainCopy(BackupCopier copier, Backup source) {
-    try {
-      copier.maintainCopy(source.layout(), source.encryption());
+  private void maintainCopy(BackupLayout layout, Encryption encryption) {
+    try (ObjectStore destination = openDestination()) {
+      maintenanceOptions.createCopier(destination, retention).maintainCopy(layout, encryption);
     } catch (StorageAccessException | UnavailableException e) {
       printProgress("The copy's expired objects were not deleted: " + e.getMessage());
     }
