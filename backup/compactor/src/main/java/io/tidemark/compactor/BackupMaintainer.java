@@ -207,10 +207,11 @@ public final class BackupMaintainer {
               throw new DamagedObjectException(name, "is missing");
             }
           }
+          List<StoredDirectory> candidates =
+              WindowTransitions.listAbandonedDirectories(current.window(), directories);
+          candidates.forEach(directory -> current.store().deleteTemporaryFiles(directory.name()));
           List<StoredDirectory> abandoned =
-              StoredDirectory.selectNonEmpty(
-                  current.store(),
-                  WindowTransitions.listAbandonedDirectories(current.window(), directories));
+              StoredDirectory.selectNonEmpty(current.store(), candidates);
           return BackupWrites.updateWindow(
               current, window -> WindowTransitions.retireAbandonedDirectories(window, abandoned));
         });

@@ -82,6 +82,7 @@ final class ObjectGarbageCollector {
         deleteObjects(
             directories.stream()
                 .flatMap(directory -> backup.store().listObjects(directory.name())));
+    directories.forEach(directory -> backup.store().deleteTemporaryFiles(directory.name()));
     return manifests.plus(files).plus(deleteObjects(listRetiredSegments(expired, directories)));
   }
 
@@ -140,6 +141,7 @@ final class ObjectGarbageCollector {
             : Comparators.min(
                 state.getLastSegment(),
                 backup.layout().getLogPosition(Timestamps.toInstant(retiredTs).plusMillis(1)));
+    backup.store().deleteTemporaryFiles(backup.layout().getLogDirectory(), lastName);
     long finishedTs =
         expiredTimes.stream().map(untilTs -> untilTs - 1).reduce(retiredTs, Math::min);
     return LogListing.listObjects(backup, finishedTs, directories, lastName)

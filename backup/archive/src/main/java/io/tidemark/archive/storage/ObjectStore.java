@@ -72,6 +72,20 @@ public interface ObjectStore extends AutoCloseable {
   void deleteObjects(Collection<String> names);
 
   /**
+   * Deletes what interrupted creations have left at any depth under {@code directory}, and no
+   * listing shows. A creation that is still running there gets an unknown outcome.
+   *
+   * @param endName directories that sort from this name on, or that contain it, keep their own
+   *     files
+   */
+  default void deleteTemporaryFiles(String directory, String endName) {}
+
+  /** As {@link #deleteTemporaryFiles(String, String)}, in all of {@code directory}. */
+  default void deleteTemporaryFiles(String directory) {
+    deleteTemporaryFiles(directory, directory + Character.MAX_VALUE);
+  }
+
+  /**
    * Makes one attempt to store an object that never changes. A normal return means that storage
    * holds exactly {@code content}. Repeated and concurrent calls with the same arguments are safe.
    *

@@ -55,6 +55,7 @@ public record IncarnationEnd(ObjectStore store, BackupLayout layout) {
       markDeleted();
     }
     Pins.releasePin(store, checkpoint.task());
+    listDataDirectories().forEach(store::deleteTemporaryFiles);
     return BackupWrites.deleteObjects(store, listDataObjects());
   }
 
@@ -81,10 +82,13 @@ public record IncarnationEnd(ObjectStore store, BackupLayout layout) {
   }
 
   private Stream<ObjectSummary> listDataObjects() {
+    return listDataDirectories().flatMap(store::listObjects);
+  }
+
+  private Stream<String> listDataDirectories() {
     return Stream.of(
-            layout.getSnapshotRootDirectory(),
-            layout.getCompactedRootDirectory(),
-            layout.getLogDirectory())
-        .flatMap(store::listObjects);
+        layout.getSnapshotRootDirectory(),
+        layout.getCompactedRootDirectory(),
+        layout.getLogDirectory());
   }
 }
