@@ -9,6 +9,7 @@ import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.RegionSet;
 import io.tidemark.api.TaskName;
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.FinalWatermark;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.audit.AuditLog;
@@ -137,9 +138,10 @@ class DeletionGuardsTest extends MaintenanceFixture {
   @Test
   void logThatEndsBeforeAFinalWatermarkKeepsItsSegment() {
     source.runWorkload(2, 2);
+    long finalTs = Timestamps.plus(source.openBackup().getCheckpointTs(), Duration.ofSeconds(3));
     source.highGroup.regions = RegionSet.EMPTY;
     source.highGroup.releasedRegions =
-        List.of(new FinalWatermark(KeyRange.ofUtf8("m", ""), getTimestamp(5), List.of()));
+        List.of(new FinalWatermark(KeyRange.ofUtf8("m", ""), finalTs, List.of()));
     source.advanceTime(Duration.ofSeconds(1));
     source.finishUpload(source.highGroup.sealSegment());
     source.advanceTime(Duration.ofSeconds(2));

@@ -1,6 +1,7 @@
 package io.tidemark.cli.keyset;
 
 import io.tidemark.archive.encryption.KeyId;
+import io.tidemark.archive.keys.KeyCounts;
 import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.proto.KeyRecord;
 import io.tidemark.archive.proto.RecordedKey;
