@@ -270,7 +270,10 @@ public final class BackupMaintainer {
     long limitTs =
         Math.max(
             backup.getEarliestTs(),
-            new RetentionLimit(retention.get(), config.compactionInterval())
+            new RetentionLimit(
+                    retention.get(),
+                    config.compactionInterval(),
+                    /* flushInterval= */ Duration.ZERO)
                 .countFromCheckpoint(backup));
     if (beforeTs > limitTs) {
       throw new InvalidInputException(

@@ -26,9 +26,23 @@ import java.util.function.Predicate;
 /**
  * Decides which operations of a {@link BackupMaintainer} are due, from the state in storage. Each
  * step returns the resulting backup, and may run concurrently with the others.
+ *
+ * @param flushInterval the task's, or zero if it is unknown
  */
 public record MaintenanceSchedule(
-    BackupMaintainer maintainer, MaintenanceConfig config, InstantSource clock) {
+    BackupMaintainer maintainer,
+    MaintenanceConfig config,
+    InstantSource clock,
+    Duration flushInterval) {
+  public MaintenanceSchedule(
+      BackupMaintainer maintainer, MaintenanceConfig config, InstantSource clock) {
+    this(maintainer, config, clock, Duration.ZERO);
+  }
+
+  MaintenanceSchedule withFlushInterval(Duration newFlushInterval) {
+    return new MaintenanceSchedule(maintainer, config, clock, newFlushInterval);
+  }
+
   /** Returns whether a compaction interval with a publish has passed since the compacted time. */
   public boolean isCompactionDue(Backup backup) {
     long dueTs = Timestamps.plus(backup.getCompactedTs(), config.compactionInterval());
@@ -143,7 +157,7 @@ public record MaintenanceSchedule(
         retention
             .map(
                 length ->
-                    new RetentionLimit(length, config.compactionInterval())
+                    new RetentionLimit(length, config.compactionInterval(), flushInterval)
                         .countFromCompactedTs(backup))
             .orElse(Long.MIN_VALUE);
     if (retention.isEmpty() || limitTs < backup.getEarliestTs()) {

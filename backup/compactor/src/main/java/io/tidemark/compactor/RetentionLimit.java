@@ -2,6 +2,7 @@ package io.tidemark.compactor;
 
 import static io.tidemark.compactor.SpanPolicy.measureSpan;
 
+import com.google.common.collect.Comparators;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.restore.catalog.Backup;
@@ -11,8 +12,10 @@ import java.util.List;
 /**
  * Counts a retention back through a backup's log, without reading a clock. An unusually long span
  * does not count: it holds an outage or a jump of the clocks, and nothing tells them apart.
+ *
+ * @param flushInterval the task's, which also makes long spans, or zero if it is unknown
  */
-record RetentionLimit(Duration retention, Duration compactionInterval) {
+record RetentionLimit(Duration retention, Duration compactionInterval, Duration flushInterval) {
   /** Returns the time that precedes the compacted time by the retention. */
   long countFromCompactedTs(Backup backup) {
     return countFrom(backup, backup.getCompactedTs());
@@ -28,13 +31,22 @@ record RetentionLimit(Duration retention, Duration compactionInterval) {
 
   private long countFrom(Backup backup, long endTs) {
     List<CompactedLogEntry> logs = backup.window().getCompactedLogsList();
-    long limitTs = Timestamps.minus(endTs, retention);
+    // A retention of many centuries would overflow a timestamp.
+    long limitTs =
+        Timestamps.minus(
+            endTs, Comparators.min(retention, Duration.ofMillis(Timestamps.toMillis(endTs))));
+    long maxFlushSpan = Timestamps.fromMillis(flushInterval.plus(compactionInterval).toMillis());
+    boolean hasSkippedFlushSpan = false;
     for (int index = logs.size() - 1;
         index > 0 && logs.get(index).getUntilTs() > limitTs;
         index--) {
       long span = measureSpan(logs.get(index));
-      if (isUnusuallyLong(span, measureSpan(logs.get(index - 1)))) {
+      // One span of a flush stays uncounted, because any of them can hide a jump.
+      boolean isFlushSpan = span <= maxFlushSpan;
+      if (isUnusuallyLong(span, measureSpan(logs.get(index - 1)))
+          && !(isFlushSpan && hasSkippedFlushSpan)) {
         limitTs -= span;
+        hasSkippedFlushSpan |= isFlushSpan;
       }
     }
     return limitTs;

@@ -31,7 +31,7 @@ final class TaskBackups {
           .map(
               _ ->
                   step.runAndReport(
-                      schedule,
+                      schedule.withFlushInterval(spec.flushInterval()),
                       () -> openBackup(store, spec),
                       new DamageReports(store, getLayout(spec)),
                       spec.findKeysetFile().isPresent()));

@@ -59,7 +59,7 @@ class GarbageCollectionTest extends MaintenanceFixture {
 
   @Test
   void truncationGivesUpALostFileOfTheLastLog() {
-    source.runWorkload(5, 2);
+    source.runWorkload(4, 2);
     Backup backup =
         createMaintainer().addSnapshot(createMaintainer().compactLog(source.openBackup()));
     overwriteObject(
@@ -68,7 +68,8 @@ class GarbageCollectionTest extends MaintenanceFixture {
     assertThatThrownBy(this::compactLog).isInstanceOf(DamagedObjectException.class);
 
     createMaintainer()
-        .collectGarbage(createMaintainer().truncateWindow(source.openBackup(), getTimestamp(5)));
+        .collectGarbage(
+            createMaintainer().truncateWindow(source.openBackup(), backup.getCheckpointTs()));
 
     assertThat(source.openBackup().window().getRetirementsList()).isEmpty();
     source.assertWindowIsExact();
@@ -88,7 +89,7 @@ class GarbageCollectionTest extends MaintenanceFixture {
     FileReference file =
         BackupWrites.uploadFile(
             source.openBackup(),
-            source.layout.generateSnapshotFileName(getTimestamp(1)),
+            source.layout.generateSnapshotFileName(AgentWrittenBackup.START_TS),
             writer.sealSnapshotFile(getTimestamp(1), KeyRanges.ALL));
     var requestBytes = new LongSummaryStatistics();
     ObjectStore measured =

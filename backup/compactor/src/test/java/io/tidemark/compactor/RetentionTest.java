@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Timestamps;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.window.IncarnationEnd;
@@ -237,6 +238,34 @@ class RetentionTest extends MaintenanceFixture {
         .containsExactly(START_TS, START_TS, getTimestamp(10), getTimestamp(15));
     compactLog();
     source.assertWindowIsExact();
+  }
+
+  /** Each flush interval becomes one log of a compaction interval and one long log. */
+  @Test
+  void longFlushIntervalsCountTowardTheRetention() {
+    Duration flushInterval = INTERVAL.multipliedBy(6);
+    Duration retention = flushInterval.multipliedBy(3);
+    source = new AgentWrittenBackup(store, Encryption.NONE, Optional.of(retention));
+    MaintenanceSchedule schedule = createSchedule(Duration.ZERO).withFlushInterval(flushInterval);
+    for (int flush = 0; flush < 12; flush++) {
+      source.advanceTime(flushInterval.minusSeconds(1));
+      source.runWorkload(1, 1);
+      for (Backup backup = source.openBackup(); schedule.isCompactionDue(backup); ) {
+        backup = schedule.runLogStep(backup);
+      }
+    }
+
+    assertThat(
+            Duration.between(
+                Timestamps.toInstant(source.openBackup().getEarliestTs()), source.getNow()))
+        .isBetween(retention, retention.plus(flushInterval.multipliedBy(2)));
+  }
+
+  @Test
+  void retentionOfMillenniaGivesUpNoTime() {
+    source = new AgentWrittenBackup(store, Encryption.NONE, Optional.of(Duration.ofDays(999_999)));
+
+    assertThat(runIntervals(2, Duration.ZERO).getEarliestTs()).isEqualTo(START_TS);
   }
 
   @CanIgnoreReturnValue

@@ -1,6 +1,7 @@
 package io.tidemark.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ObjectArrays;
@@ -135,6 +136,28 @@ class BucketRecoveryIT {
     assertThat(Cli.forCluster(target).run("kv", "checksum", "--prefix=tenant/").stdout())
         .contains(expected);
     assertThat(runOnBackup(task, "backup", "audit").stdout()).contains("\"restore\"", expected);
+  }
+
+  /** Expected to fail: nothing extends the lock of a snapshot while later times still need it. */
+  @Test
+  void knownIssueSnapshotIsLockedForLessLongThanTheTimesThatNeedIt() {
+    String prefix = "aging/" + startTask("aging") + "/snapshot/";
+    Instant asOfLockEnd = Instant.now().plus(Duration.ofDays(30));
+    String key =
+        client
+            .listObjectsV2(list -> list.bucket(BUCKET).prefix(prefix))
+            .contents()
+            .getFirst()
+            .key();
+    Instant lockEnd =
+        client.headObject(head -> head.bucket(BUCKET).key(key)).objectLockRetainUntilDate();
+    fixture.getCli().run("task", "remove", "aging").assertSuccess();
+
+    assertThatThrownBy(
+            () ->
+                assertThat(lockEnd).as("end of the snapshot's lock").isAfterOrEqualTo(asOfLockEnd))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("end of the snapshot's lock");
   }
 
   @Test

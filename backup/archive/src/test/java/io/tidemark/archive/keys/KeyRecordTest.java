@@ -1,6 +1,7 @@
 package io.tidemark.archive.keys;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
@@ -380,6 +381,18 @@ class KeyRecordTest {
         .metadata()
         .footer()
         .getManifest();
+  }
+
+  /** Expected to fail: a task that release 0.4.0 paused before a rotation needs 'keyset add'. */
+  @Test
+  void knownIssueKeyThatWasRotatedDuringAPauseOfRelease040IsRefused() {
+    storeSegment(original, START_TIME.plusSeconds(1));
+    records.restoreRecord(rotated);
+
+    assertThatThrownBy(
+            () -> assertThatCode(createSelector(rotated)::checkKey).doesNotThrowAnyException())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("is not among the keys");
   }
 
   private Keyset loadKeyset(String name) {

@@ -217,7 +217,10 @@ public record Backup(
   /** The checkpoint is in clear, so only the base manifest can show that it has this parent. */
   private void authenticateParentLink(ParentLink link) {
     StoredManifest base = readSnapshotManifest(window.getSnapshots(0));
-    if (base.hasFiles() || !base.findParent().map(link::equals).orElse(true)) {
+    ParentLink authentic = base.findParent().orElse(link);
+    if (base.hasFiles()
+        || !authentic.incarnation().equals(link.incarnation())
+        || authentic.restoredTs() != link.restoredTs()) {
       throw new DamagedObjectException(
           layout.getCheckpointName(),
           "names parent %s at %s, which contradicts the encrypted manifest %s"
