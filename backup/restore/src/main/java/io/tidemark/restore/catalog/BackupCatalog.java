@@ -13,6 +13,7 @@ import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.format.Rereads;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.StoredObject;
+import io.tidemark.archive.window.StoredWindow;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -71,7 +72,11 @@ public final class BackupCatalog {
   private Checkpoint fetchCheckpoint(BackupLayout layout) {
     String name = layout.getCheckpointName();
     StoredObject object =
-        store.getObject(name).orElseThrow(() -> new DamagedObjectException(name, "is missing"));
+        store
+            .getObject(name)
+            .orElseThrow(
+                () ->
+                    new DamagedObjectException(name, "is missing; " + StoredWindow.REPAIR_ADVICE));
     Checkpoint checkpoint = CheckpointCodec.decodeCheckpoint(name, object.content());
     if (!checkpoint.getIncarnation().equals(layout.incarnation())) {
       throw new DamagedObjectException(

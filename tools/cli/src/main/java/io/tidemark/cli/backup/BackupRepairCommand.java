@@ -7,6 +7,7 @@ import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.command.BaseCommand;
+import io.tidemark.compactor.CheckpointRepairer;
 import io.tidemark.compactor.WindowRepairer;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.BackupLocation;
@@ -24,7 +25,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "repair",
     description =
-        "Rebuild a missing, damaged or outdated window object from the manifests in storage. Without --yes, only print what would happen.",
+        "Rebuild a missing, damaged or outdated window object, or a missing checkpoint.json, from the other objects in storage. Without --yes, only print what would happen.",
     footer = {
       "  tidemark backup repair --storage s3://backups/prod --task payments",
       "  tidemark backup repair --storage s3://backups/prod --task payments --yes"
@@ -43,7 +44,7 @@ final class BackupRepairCommand extends BaseCommand {
 
   @Mixin private BackupOptions backupOptions;
 
-  @Option(names = "--yes", description = "Write the rebuilt window.")
+  @Option(names = "--yes", description = "Write the rebuilt objects.")
   private boolean isConfirmed;
 
   @Option(
@@ -58,6 +59,12 @@ final class BackupRepairCommand extends BaseCommand {
       BackupLocation location = backupOptions.selectLocation(store, OptionalLong.empty());
       BackupLayout layout = location.layout();
       Encryption encryption = Encryption.load(location.keysetFile());
+      var checkpointRepairer = new CheckpointRepairer(store, location);
+      Optional<Backup> rebuilt = checkpointRepairer.planRepair();
+      if (rebuilt.isPresent()) {
+        repairCheckpoint(checkpointRepairer, rebuilt.get());
+        return;
+      }
       Optional<WindowRepairer.Plan> plan = WindowRepairer.planRepair(store, layout, encryption);
       if (plan.isPresent()) {
         repairWindow(plan.get());
@@ -67,6 +74,27 @@ final class BackupRepairCommand extends BaseCommand {
             "The window of incarnation %s needs no repair.".formatted(layout.incarnation()));
       }
     }
+  }
+
+  private void repairCheckpoint(CheckpointRepairer repairer, Backup backup) {
+    if (isConfirmed) {
+      repairer.applyRepair(backup);
+      new AuditLog(backup.store(), backup.layout())
+          .recordLocalCommand("backup repair", "rebuilt the missing checkpoint");
+    }
+    printResult(
+        createResult(backup, "missing checkpoint", List.of()),
+        """
+        The checkpoint of incarnation %s %s missing. The other objects prove the times up to %s.
+        The rebuilt checkpoint marks the incarnation as removed, so a task that still runs fails; start a new one.
+        %s"""
+            .formatted(
+                backup.layout().incarnation(),
+                isConfirmed ? "was" : "is",
+                Timestamps.format(backup.getCheckpointTs()),
+                isConfirmed
+                    ? "It is stored. Run this command again to check the window, then 'tidemark backup verify'."
+                    : "Dry run; add --yes to store it."));
   }
 
   private void repairWindow(WindowRepairer.Plan plan) {
