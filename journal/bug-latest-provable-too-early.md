@@ -23,6 +23,9 @@ A limit for each view would read the data once for each view that needs the same
 snapshot, log or segment time, and derives each view's limit. The first version of it broke `backup changes`, which also needs the logs before
 the newest snapshot: it selected the same time again and failed. Such a failure now excludes the later snapshots.
 
+Another model then found that a continued backup restored nothing if its parent needed any fallback, because the parent was always opened with its stored window.
+The search now recurses into each ancestor, and the child's view carries the view of its parent that proves exactly the restored time.
+
 ## Cost and tests
 
 A search that ends before the checkpoint reads every manifest if retired directories exist. If a window changes during a read that finds real

@@ -238,6 +238,38 @@ class LatestProvableTest extends MaintenanceFixture {
     assertThat(fileCount).isPositive();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"block", "file", "window", "log"})
+  void grandchildFallsBackInItsAncestor(String damagedPart) {
+    String snapshotFile = getFirstFile(backup.window().getSnapshots(4));
+    continueBackup();
+    continueBackup();
+    switch (damagedPart) {
+      case "block" -> damageFirstBlock(snapshotFile);
+      case "file" -> overwriteObject(snapshotFile, null);
+      case "log" ->
+          damageFirstBlock(getFirstFile(backup.window().getCompactedLogsList().getLast()));
+      default -> overwriteObject(backup.layout().getWindowName(), null);
+    }
+
+    assertThat(readLatestProvable()).containsOnly(source.openBackup().getCheckpointTs());
+  }
+
+  @Test
+  void childFailsIfItsParentProvesOnlyAnEarlierTime() {
+    continueBackup();
+    damageFirstBlock(segmentName);
+
+    assertThatThrownBy(this::readLatestProvable)
+        .isInstanceOf(DamagedBackupException.class)
+        .hasMessageContaining(segmentName);
+  }
+
+  private void continueBackup() {
+    source = source.continueBackup(source.openBackup().getCheckpointTs());
+    source.runWorkload(2, 5);
+  }
+
   /** Returns the time of each read, after it has compared the last one with the history. */
   private List<Long> readLatestProvable() {
     RecoveryPoint.readTarget(

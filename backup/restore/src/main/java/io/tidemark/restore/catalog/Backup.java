@@ -40,6 +40,7 @@ import java.util.function.Predicate;
  * Get and List permission. Thread-safe; the caller owns {@code store}.
  *
  * @param isWindowPinned whether {@code window} avoids damage that the stored window leads to
+ * @param pinnedParent a view of the parent that avoids such damage
  */
 public record Backup(
     ObjectStore store,
@@ -48,6 +49,7 @@ public record Backup(
     Checkpoint checkpoint,
     Window window,
     boolean isWindowPinned,
+    Optional<Backup> pinnedParent,
     ManifestCache manifests) {
 
   public Backup(
@@ -63,6 +65,7 @@ public record Backup(
         checkpoint,
         window,
         /* isWindowPinned= */ false,
+        Optional.empty(),
         ManifestCache.NONE);
   }
 
@@ -119,19 +122,53 @@ public record Backup(
 
   public Backup withWindow(Window newWindow) {
     return new Backup(
-        store, layout, encryption, checkpoint, newWindow, /* isWindowPinned= */ false, manifests);
+        store,
+        layout,
+        encryption,
+        checkpoint,
+        newWindow,
+        /* isWindowPinned= */ false,
+        Optional.empty(),
+        manifests);
   }
 
   /** Returns a view for one read, which downloads each manifest once. */
   public Backup withManifestCache() {
     return new Backup(
-        store, layout, encryption, checkpoint, window, isWindowPinned, new ManifestCache());
+        store,
+        layout,
+        encryption,
+        checkpoint,
+        window,
+        isWindowPinned,
+        pinnedParent,
+        new ManifestCache());
   }
 
   /** As {@link #withWindow}, but {@link #readWithCurrentWindow} never replaces that window. */
   public Backup pinWindow(Window newWindow) {
     return new Backup(
-        store, layout, encryption, checkpoint, newWindow, /* isWindowPinned= */ true, manifests);
+        store,
+        layout,
+        encryption,
+        checkpoint,
+        newWindow,
+        /* isWindowPinned= */ true,
+        pinnedParent,
+        manifests);
+  }
+
+  /** Returns a pinned view whose {@link #openParent} returns {@code parent}. */
+  public Backup pinParent(Backup parent) {
+    return new Backup(
+        store,
+        layout,
+        encryption,
+        checkpoint,
+        window,
+        /* isWindowPinned= */ true,
+        Optional.of(parent),
+        manifests);
   }
 
   public Publication getPublication() {
@@ -189,7 +226,7 @@ public record Backup(
   }
 
   /**
-   * Opens the parent with its current window.
+   * Opens the parent with its current window, unless a view of it is pinned.
    *
    * @throws DamagedBackupException unless that window contains the restored time, and an encrypted
    *     base manifest confirms the link
@@ -199,7 +236,9 @@ public record Backup(
     if (encryption.isEnabled()) {
       authenticateParentLink(link);
     }
-    Backup parent = open(store, new BackupLayout(layout.task(), link.incarnation()), encryption);
+    Backup parent =
+        pinnedParent.orElseGet(
+            () -> open(store, new BackupLayout(layout.task(), link.incarnation()), encryption));
     if (link.restoredTs() < parent.getEarliestTs()
         || link.restoredTs() > parent.getCheckpointTs()) {
       throw new DamagedBackupException(

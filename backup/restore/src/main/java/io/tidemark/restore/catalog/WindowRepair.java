@@ -92,6 +92,17 @@ public record WindowRepair(Backup backup, List<String> problems) {
             .toList());
   }
 
+  /** Opens an incarnation. If its window is missing or damaged, pins one that is rebuilt. */
+  public static Backup openOrRebuild(
+      ObjectStore store, BackupLayout layout, Encryption encryption) {
+    try {
+      return Backup.open(store, layout, encryption);
+    } catch (DamagedObjectException _) {
+      Backup rebuilt = rebuildWindow(store, layout, encryption).backup();
+      return rebuilt.pinWindow(rebuilt.window());
+    }
+  }
+
   /** Describes each period after the first snapshot that the logs of {@code window} skip. */
   public static List<String> listGaps(Window window) {
     return listGaps(window, Long.MIN_VALUE, Long.MAX_VALUE);

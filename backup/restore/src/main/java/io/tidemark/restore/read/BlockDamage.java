@@ -10,6 +10,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The damage that reads of the data have found, and that footers do not show. Not thread-safe. */
 final class BlockDamage {
@@ -21,6 +22,8 @@ final class BlockDamage {
 
   /** A read of changes also needs the log before a snapshot, so no snapshot bypasses its damage. */
   private long maxSnapshotTs = Long.MAX_VALUE;
+
+  private @Nullable BlockDamage parentDamage;
 
   /** Records the failure of a read of {@code timestamp}. Returns false if it adds nothing. */
   boolean recordFailure(Backup view, long timestamp, DamagedBackupException failure) {
@@ -36,8 +39,25 @@ final class BlockDamage {
               .map(log -> logManifestNames.add(log.getManifestName()))
               .orElseGet(() -> segmentLimits.add(provenTs));
     }
-    return failure instanceof DamagedSnapshotException
-        && snapshotTimes.add(view.findSnapshot(timestamp).getSnapshotTs());
+    return failure instanceof DamagedSnapshotException snapshot
+        && (snapshot
+                .findParentFailure()
+                .filter(cause -> recordParentFailure(view, cause))
+                .isPresent()
+            || snapshotTimes.add(view.findSnapshot(timestamp).getSnapshotTs()));
+  }
+
+  private boolean recordParentFailure(Backup view, DamagedBackupException failure) {
+    return view.dependsOnParent()
+        && getParentDamage()
+            .recordFailure(view.openParent(), view.getParentLink().restoredTs(), failure);
+  }
+
+  BlockDamage getParentDamage() {
+    if (parentDamage == null) {
+      parentDamage = new BlockDamage();
+    }
+    return parentDamage;
   }
 
   boolean excludesSnapshot(SnapshotEntry snapshot) {

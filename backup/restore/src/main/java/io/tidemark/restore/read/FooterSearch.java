@@ -2,6 +2,8 @@ package io.tidemark.restore.read;
 
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.SnapshotEntry;
@@ -11,6 +13,7 @@ import io.tidemark.restore.catalog.StoredDirectory;
 import io.tidemark.restore.catalog.WindowRepair;
 import io.tidemark.restore.proof.UnprovenTimeException;
 import io.tidemark.restore.scan.BackupScan;
+import io.tidemark.restore.scan.DamagedSnapshotException;
 import io.tidemark.restore.scan.LocalFileScanner;
 import io.tidemark.restore.scan.ScanObserver;
 import io.tidemark.restore.sort.SortResources;
@@ -123,9 +126,45 @@ final class FooterSearch {
       }
       if (point.timestamp() >= view.getEarliestTs()
           && point.timestamp() > latest.map(RecoveryPoint::timestamp).orElse(Long.MIN_VALUE)) {
-        createScan.apply(view).scanSnapshot(snapshot);
-        latest = Optional.of(point);
+        if (view.isInherited(snapshot)) {
+          latest = Optional.of(searchParent(point));
+        } else {
+          createScan.apply(view).scanSnapshot(snapshot);
+          latest = Optional.of(point);
+        }
       }
+    }
+  }
+
+  /** Returns {@code point} with a view of the parent that proves exactly the restored time. */
+  private RecoveryPoint searchParent(RecoveryPoint point) {
+    Backup child = point.backup();
+    ParentLink link = child.getParentLink();
+    try {
+      var layout = new BackupLayout(child.layout().task(), link.incarnation());
+      // This checks the link against the base manifest and the parent's window.
+      Backup parent =
+          child
+              .pinParent(WindowRepair.openOrRebuild(child.store(), layout, child.encryption()))
+              .openParent();
+      var search =
+          new FooterSearch(parent, link.restoredTs(), point.ranges(), damage.getParentDamage());
+      Backup view =
+          search
+              .findLatestPoint()
+              .filter(found -> found.timestamp() == link.restoredTs())
+              .orElseThrow(
+                  () ->
+                      search.failures.stream()
+                          .findFirst()
+                          .orElseGet(() -> new DamagedBackupException("a block is damaged")))
+              .backup();
+      return view.isWindowPinned()
+          ? new RecoveryPoint(child.pinParent(view), point.timestamp(), point.ranges())
+          : point;
+    } catch (DamagedBackupException e) {
+      throw DamagedSnapshotException.forParent(
+          child.checkpoint().task().startTs(), point.ranges().getSpan(), link.incarnation(), e);
     }
   }
 

@@ -60,7 +60,7 @@ final class ProvableTimeSearch {
     this.requestedLimitTs = limitTs;
     this.requestedRanges = requestedRanges;
     this.windowEtags = new BackupCatalog(store).readWindowEtags(layout.task());
-    this.backup = openBackup();
+    this.backup = WindowRepair.openOrRebuild(store, layout, encryption);
     this.limitTs = Math.min(limitTs, backup.getCheckpointTs());
   }
 
@@ -123,19 +123,10 @@ final class ProvableTimeSearch {
       return false;
     }
     windowEtags = current;
-    backup = openBackup();
+    backup = WindowRepair.openOrRebuild(store, layout, encryption);
     if (limitTs < backup.getEarliestTs()) {
       limitTs = Math.min(requestedLimitTs, backup.getCheckpointTs());
     }
     return true;
-  }
-
-  private Backup openBackup() {
-    try {
-      return Backup.open(store, layout, encryption);
-    } catch (DamagedObjectException _) {
-      Backup rebuilt = WindowRepair.rebuildWindow(store, layout, encryption).backup();
-      return rebuilt.pinWindow(rebuilt.window());
-    }
   }
 }

@@ -102,11 +102,8 @@ public final class BackupScan {
       inheritedTotals = inheritedTotals.plus(scan.getTotals());
       return deferredFiles;
     } catch (DamagedBackupException e) {
-      // An earlier time that the parent proves is no state of the child.
-      throw new DamagedSnapshotException(
-          base.getSnapshotTs(),
-          ranges.getSpan(),
-          "in parent incarnation %s, %s".formatted(link.incarnation(), e.getMessage()));
+      throw DamagedSnapshotException.forParent(
+          base.getSnapshotTs(), ranges.getSpan(), link.incarnation(), e);
     }
   }
 
