@@ -147,8 +147,17 @@ public record BackupCopier(
     }
   }
 
-  /** Applies the copy's retention, and deletes what the copy's own window has replaced. */
+  /**
+   * Applies the copy's retention, and deletes what the copy's own window has replaced. Without the
+   * right to delete, it throws before it gives up a time or reads what would replace an object.
+   */
   public void maintainCopy(BackupLayout layout, Encryption encryption) {
+    BackupMaintainer.checkDeleteAccess(Backup.open(destination, layout, encryption));
+    repeatMaintenance(layout, encryption);
+  }
+
+  /** As {@link #maintainCopy} after that has succeeded. Its probe leaves a delete marker. */
+  public void repeatMaintenance(BackupLayout layout, Encryption encryption) {
     Backup copy = Backup.open(destination, layout, encryption);
     // Between a round's two writes, retention could pass the checkpoint.
     if (copy.getCompactedTs() <= copy.getCheckpointTs()) {

@@ -144,6 +144,34 @@ class BackupCopierTest extends MaintenanceFixture {
   }
 
   @Test
+  void maintenanceWithoutTheRightToDeleteReadsNoData() {
+    source.runWorkload(2, 2);
+    assertCopyCatchesUp();
+    compactLog();
+    assertCopyCatchesUp();
+    var observed = new ObservedObjectStore(destination);
+    ObjectStore restricted =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("deleteObjects")) {
+                throw new UnavailableException("access denied");
+              }
+              return method.invoke(observed, arguments);
+            });
+    var copier =
+        new BackupCopier(
+            restricted,
+            Optional.empty(),
+            createSchedule(Duration.ZERO),
+            SortResources.forProcess());
+
+    assertThatThrownBy(() -> copier.maintainCopy(source.layout, encryption))
+        .hasMessage("access denied");
+    assertThat(observed.readNames).noneMatch(name -> name.endsWith(".compacted"));
+  }
+
+  @Test
   void copyBehindTheSourcesRetentionStopsAndStaysExact() {
     source.runWorkload(2, 2);
     assertCopyCatchesUp();

@@ -88,6 +88,8 @@ final class BackupCopyCommand extends BaseCommand {
 
   @Mixin private MaintenanceOptions maintenanceOptions;
 
+  private volatile boolean hasDeleteAccess;
+
   @Override
   protected void execute() throws InterruptedException {
     StorageUrl.checkNewUrl(destinationUrl);
@@ -168,9 +170,17 @@ final class BackupCopyCommand extends BaseCommand {
   /** Credentials that may not delete still keep a complete copy. */
   private void maintainCopy(BackupLayout layout, Encryption encryption) {
     try (ObjectStore destination = openDestination()) {
-      maintenanceOptions.createCopier(destination, retention).maintainCopy(layout, encryption);
+      BackupCopier copier = maintenanceOptions.createCopier(destination, retention);
+      if (hasDeleteAccess) {
+        copier.repeatMaintenance(layout, encryption);
+      } else {
+        copier.maintainCopy(layout, encryption);
+        hasDeleteAccess = true;
+      }
     } catch (StorageAccessException | UnavailableException e) {
-      printProgress("The copy's expired objects were not deleted: " + e.getMessage());
+      hasDeleteAccess = false;
+      printProgress(
+          "The copy's replaced or expired objects, if any, were not deleted: " + e.getMessage());
     }
   }
 
