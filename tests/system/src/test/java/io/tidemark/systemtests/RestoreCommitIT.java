@@ -21,7 +21,10 @@ import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.RestoreReservation;
 import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.metadata.topology.Member;
+import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.metadata.zookeeper.DocumentDirectory;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.BackupLocation;
@@ -45,6 +48,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,6 +58,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The end of a restore. Each test restores its own range of its own backup. */
 class RestoreCommitIT {
@@ -143,6 +148,26 @@ class RestoreCommitIT {
   }
 
   @Test
+  void abortFindsALostRestoreDuringTheUpgradeFromVersionTwo() {
+    KeyRanges ranges = KeyRanges.of(KeyRange.ofUtf8("a/i", "a/j"));
+    crashBeforeCommit(ranges, () -> {});
+    deleteRestoreMetadata();
+    var member = new Member("old", MemberRole.COMPACTOR, "127.0.0.1:1", Map.of("protocol", "2"));
+    try (ZooKeeperSession session = openSession()) {
+      new DocumentDirectory<>(session, "/members", Member.class).putValue(member.name(), member);
+      new Document<>(session, "/cluster", ObjectNode.class, Json.MAPPER.createObjectNode())
+          .updateValue(identity -> identity.deepCopy().put("format_version", 2));
+
+      assertThat(abortRestores("a/i..a/j")).isEqualTo(1);
+    } finally {
+      metadata.getMembership().removeMember(member.name());
+      try (var current = MetadataClient.connect(fixture.getCluster().loadConfig())) {
+        assertThat(current.getClusterVersion().activateLatestVersion()).isEmpty();
+      }
+    }
+  }
+
+  @Test
   void abortErasesNothingUnderATaskThatMayContinueTheLostRestore() {
     KeyRanges ranges = KeyRanges.of(KeyRange.ofUtf8("a/9", "a/a"));
     crashBeforeCommit(ranges, () -> {});
@@ -197,6 +222,48 @@ class RestoreCommitIT {
     assertThat(client.openSnapshot().computeChecksum(ranges)).isEqualTo(StateChecksum.EMPTY);
   }
 
+  @Test
+  void survivingRestoreFailsAfterAnAbortThatMissedItsDecision() {
+    KeyRanges ranges = KeyRanges.of(KeyRange.ofUtf8("a/g", "a/h"));
+    RestoreListener listener =
+        (stage, _) -> {
+          if (stage == Stage.COMMITTING) {
+            openStates()
+                .updateValue(
+                    states ->
+                        Json.MAPPER.readTree(states.toString().replace("committing", "loading")));
+            assertThat(abortRestores("a/g..a/h")).isEqualTo(1);
+          }
+        };
+
+    assertThatThrownBy(() -> runRestore(ranges, listener))
+        .hasMessageContaining("another command has aborted restore");
+  }
+
+  @Test
+  void continuedRestoreResumesOnlyFromTheStorageOfItsChild() {
+    KeyRanges ranges = KeyRanges.of(KeyRange.ofUtf8("a/h", "a/i"));
+    var latest = new RecoveryTarget.Latest();
+    RestoreListener crash =
+        (_, _) -> {
+          throw new SimulatedCrash();
+        };
+    assertThatThrownBy(
+            () ->
+                driver.runRestore(
+                    storage,
+                    new RestoreRequest(location, latest, ranges, /* continuesBackup= */ true),
+                    crash))
+        .isInstanceOf(SimulatedCrash.class);
+    var copy = new BackupLocation("file://" + directory.resolve("copy"), location.layout(), null);
+
+    assertThatThrownBy(
+            () -> driver.runRestore(storage, new RestoreRequest(copy, latest, ranges), crash))
+        .hasMessageContaining("continues its backup with --storage " + location.storageUrl());
+
+    assertThat(abortRestores("a/h..a/i")).isEqualTo(1);
+  }
+
   /** Runs {@code beforeDecision} at each progress report that precedes the decision to commit. */
   private void crashBeforeCommit(KeyRanges ranges, Runnable beforeDecision) {
     RestoreListener listener =
@@ -225,11 +292,14 @@ class RestoreCommitIT {
     }
   }
 
-  private void deleteRestoreMetadata() {
+  private static ZooKeeperSession openSession() {
     ClusterConfig config = fixture.getCluster().loadConfig();
-    try (var session =
-        new ZooKeeperSession(
-            config.metadataAddresses(), config.tls(), MetadataClient.DEFAULT_SESSION_TIMEOUT)) {
+    return new ZooKeeperSession(
+        config.metadataAddresses(), config.tls(), MetadataClient.DEFAULT_SESSION_TIMEOUT);
+  }
+
+  private void deleteRestoreMetadata() {
+    try (ZooKeeperSession session = openSession()) {
       new Document<>(session, "/registry", RegistryState.class, RegistryState.EMPTY)
           .updateValue(
               state ->

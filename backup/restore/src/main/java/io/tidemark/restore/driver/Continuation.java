@@ -1,7 +1,5 @@
 package io.tidemark.restore.driver;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
@@ -26,7 +24,9 @@ import io.tidemark.restore.catalog.BackupLocation;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.window.IncarnationEnd;
 import io.tidemark.restore.window.Pins;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +45,9 @@ record Continuation(
   /** Chooses the settings of a new child of {@code parent}. */
   static Continuation planChild(Backup parent, BackupLocation location) {
     TaskDescriptor task = parent.checkpoint().task();
-    if (!task.encrypted()) {
+    // Anyone who can write to the storage can clear the checkpoint's flag, so the keyset decides.
+    Path keysetFile = location.keysetFile();
+    if (keysetFile == null) {
       new PlaintextGuard(parent.store())
           .checkNoEncryptedIncarnation(
               location.layout().task(),
@@ -56,7 +58,22 @@ record Continuation(
         location.storageUrl(),
         location.layout().task(),
         task.retention().orElse(null),
-        task.encrypted() ? requireNonNull(location.keysetFile()).toString() : null);
+        keysetFile == null ? null : keysetFile.toString());
+  }
+
+  /**
+   * Throws {@link InvalidInputException} unless {@code location} has the child's storage and
+   * keyset. The child reads its base from its own storage, so the restore must prove it there.
+   */
+  void checkLocation(BackupLocation location) {
+    if (!storageUrl.equals(location.storageUrl())
+        || !Objects.equals(keysetPath, Objects.toString(location.keysetFile(), null))) {
+      throw new InvalidInputException(
+          "the restore in progress continues its backup with --storage %s and %s; resume it with the same, or erase it with --abort and run the command again"
+              .formatted(
+                  storageUrl,
+                  keysetPath == null ? "no keyset" : "--encryption-keyset " + keysetPath));
+    }
   }
 
   /** Throws {@link InvalidInputException} unless a child could read {@code point} as its base. */

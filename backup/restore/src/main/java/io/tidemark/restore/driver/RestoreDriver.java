@@ -17,6 +17,7 @@ import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.RestoreReservation;
 import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.driver.RestoreDecision.Outcome;
 import io.tidemark.restore.driver.RestoreListener.Stage;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
@@ -26,8 +27,10 @@ import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -101,18 +104,21 @@ public final class RestoreDriver implements AutoCloseable {
     }
     RecoveryTarget target =
         resumed.map(restore -> restore.pinTarget(request.target())).orElse(request.target());
+    Set<String> abortedIds = new HashSet<>();
     UnfinishedRestore loaded =
         RecoveryPoint.readTarget(
             store,
             request.location(),
             target,
             request.ranges(),
-            // Damage at an earlier point may have aborted the resumed restore.
+            // Only if this command has aborted the resumed restore, for damage, may it begin
+            // another.
             point ->
                 loadPoint(
                     point,
                     request,
-                    resumed.filter(restore -> isUnfinished(restore.reservation().id())),
+                    resumed.filter(restore -> !abortedIds.contains(restore.reservation().id())),
+                    abortedIds::add,
                     listener));
     return commitRestore(loaded, listener);
   }
@@ -126,6 +132,7 @@ public final class RestoreDriver implements AutoCloseable {
       RecoveryPoint point,
       RestoreRequest request,
       Optional<UnfinishedRestore> resumed,
+      Consumer<String> abortListener,
       RestoreListener listener) {
     RestoreReservation restore =
         resumed.map(UnfinishedRestore::reservation).orElseGet(() -> planRestore(point, request));
@@ -153,7 +160,9 @@ public final class RestoreDriver implements AutoCloseable {
       throw new UnavailableException(
           e.getMessage() + "; run the restore again to resume it, or with --abort to clear it", e);
     } catch (TidemarkException e) {
-      abortFailedRestore(restore, resumed.isPresent(), e);
+      if (abortFailedRestore(restore, resumed.isPresent(), e)) {
+        abortListener.accept(restore.id());
+      }
       throw e;
     }
     return new UnfinishedRestore(restore, state);
@@ -173,7 +182,7 @@ public final class RestoreDriver implements AutoCloseable {
     return registry.listUnfinishedRestores().stream()
         .filter(UnfinishedRestore::isCommitting)
         .filter(restore -> restore.hasSource(storageUrl, task, incarnation))
-        .filter(restore -> restore.hasRanges(ranges) && restore.hasTarget(target))
+        .filter(restore -> restore.hasRanges(ranges) && restore.hasTarget(target, storageUrl))
         .findFirst()
         .map(RestoreDriver::logResumption)
         .map(
@@ -250,9 +259,36 @@ public final class RestoreDriver implements AutoCloseable {
   }
 
   private boolean abortLostRestore(String restoreId, KeyRanges ranges) {
-    return cluster.abortOrCommitRestore(
-        restoreId,
-        () -> registry.addLostRestore(restoreId, ranges, cluster.target().fetchTimestamp()));
+    Outcome outcome =
+        cluster
+            .createDecision(restoreId)
+            .proposeAbort(
+                () ->
+                    registry.addLostRestore(restoreId, ranges, cluster.target().fetchTimestamp()));
+    return reportAbortOutcome(restoreId, outcome);
+  }
+
+  /** Returns whether the abort has erased the restore, and throws if it lost to a commit. */
+  private static boolean reportAbortOutcome(String restoreId, Outcome outcome) {
+    return switch (outcome) {
+      case ABORTED -> true;
+      case ALREADY_COMMITTED -> {
+        logger.warn(
+            "Restore {} had begun to serve its data, so it was finished instead", restoreId);
+        yield false;
+      }
+      case COMMITTED ->
+          throw new TidemarkException(
+              "another command committed restore %s during the abort, so it was finished instead; its ranges have all of its data"
+                  .formatted(restoreId));
+      case PARTIAL -> throw createPartialFailure(restoreId);
+    };
+  }
+
+  private static TidemarkException createPartialFailure(String restoreId) {
+    return new TidemarkException(
+        "some groups have erased restore %s and others have committed it, so its ranges have only part of its data; restore into empty ranges or another cluster"
+            .formatted(restoreId));
   }
 
   @Override
@@ -265,11 +301,18 @@ public final class RestoreDriver implements AutoCloseable {
   private RestoreResult commitRestore(UnfinishedRestore loaded, RestoreListener listener) {
     RestoreReservation restore = loaded.reservation();
     listener.onProgress(Stage.COMMITTING, 0);
-    RETRY_POLICY.runWithRetries(
-        () -> {
-          cluster.commitRestore(restore, startTs -> registerChild(loaded, startTs));
-          registry.finishRestore(restore.id(), cluster.target().fetchTimestamp());
-        });
+    Outcome outcome =
+        RETRY_POLICY.callWithRetries(
+            () -> cluster.commitRestore(restore, startTs -> registerChild(loaded, startTs)));
+    RETRY_POLICY.runWithRetries(() -> recordOutcome(loaded, outcome));
+    if (outcome == Outcome.ABORTED) {
+      throw new TidemarkException(
+          "another command has aborted restore %s, so its ranges have none of its data; run the restore again"
+              .formatted(restore.id()));
+    }
+    if (outcome == Outcome.PARTIAL) {
+      throw createPartialFailure(restore.id());
+    }
     return new RestoreResult(
         restore.source(),
         restore.restoredTs(),
@@ -286,6 +329,14 @@ public final class RestoreDriver implements AutoCloseable {
         .ifPresent(spec -> registry.registerContinuation(restore.id(), spec));
   }
 
+  /** The child begins with the restored state, so it ends unless the ranges have that state. */
+  private void recordOutcome(UnfinishedRestore restore, Outcome outcome) {
+    if (outcome == Outcome.ABORTED || outcome == Outcome.PARTIAL) {
+      restore.findContinuation().ifPresent(RestoreDriver::closeChild);
+    }
+    registry.finishRestore(restore.reservation().id(), cluster.target().fetchTimestamp());
+  }
+
   private static void closeChild(Continuation continuation) {
     try {
       continuation.closeChild();
@@ -298,7 +349,6 @@ public final class RestoreDriver implements AutoCloseable {
   }
 
   /** Returns false if a group had committed the restore, which is then finished instead. */
-  @CanIgnoreReturnValue
   private boolean abortRestore(RestoreReservation restore) {
     var aborted =
         new UnfinishedRestore(
@@ -308,31 +358,32 @@ public final class RestoreDriver implements AutoCloseable {
           "the restore has loaded all data and may already serve it; replace --abort by %s to finish it, which needs no backup storage"
               .formatted(aborted.formatResumeOptions()));
     }
-    boolean isErased = cluster.abortOrCommitRestore(restore.id(), () -> {});
-    aborted.findContinuation().ifPresent(RestoreDriver::closeChild);
-    registry.finishRestore(restore.id(), cluster.target().fetchTimestamp());
-    return isErased;
+    Outcome outcome = cluster.createDecision(restore.id()).proposeAbort(() -> {});
+    recordOutcome(aborted, outcome);
+    return reportAbortOutcome(restore.id(), outcome);
   }
 
   /**
    * Leaves the target as it was after a permanent failure, unless that would discard progress. A
    * restore that finds damage discards what this command has loaded, because it cannot complete.
+   *
+   * @return whether it has erased the restore
    */
-  private void abortFailedRestore(
+  private boolean abortFailedRestore(
       RestoreReservation restore, boolean isResumed, TidemarkException cause) {
     if (Deadlines.isInterrupt(cause)) {
-      return; // An interrupted restore stays resumable.
+      return false; // An interrupted restore stays resumable.
     }
     try {
       if ((cause instanceof DamagedBackupException && !isResumed)
           || registry.readState(restore.id()).loadedRanges().isEmpty()) {
-        abortRestore(restore);
-      } else {
-        logger.warn("The restore keeps its ranges until it is resumed or run with --abort");
+        return abortRestore(restore);
       }
+      logger.warn("The restore keeps its ranges until it is resumed or run with --abort");
     } catch (TidemarkException e) {
       cause.addSuppressed(e);
     }
+    return false;
   }
 
   private static <T> T retryRead(RecoveryPoint point, Function<Backup, T> read) {
@@ -372,7 +423,9 @@ public final class RestoreDriver implements AutoCloseable {
             .filter(restore -> restore.reservation().source().equals(source))
             .filter(restore -> restore.hasRanges(request.ranges()))
             .findFirst();
-    if (unfinished.isPresent() && !unfinished.get().hasTarget(request.target())) {
+    unfinished.ifPresent(restore -> restore.checkLocation(request.location()));
+    if (unfinished.isPresent()
+        && !unfinished.get().hasTarget(request.target(), request.location().storageUrl())) {
       checkSameTime(
           unfinished.get(),
           RecoveryPoint.resolveTarget(store, request.location(), request.target(), request.ranges())

@@ -7,7 +7,7 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.StateChecksum;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.restore.read.RecoveryTarget;
+import io.tidemark.restore.read.TargetKind;
 import io.tidemark.restore.scan.ScanTotals;
 import org.jspecify.annotations.Nullable;
 
@@ -41,20 +41,6 @@ record RestoreState(
       @Nullable String storageUrl,
       @Nullable TargetKind targetKind,
       @Nullable Continuation continuation) {}
-
-  enum TargetKind {
-    TIME,
-    LATEST,
-    LATEST_PROVABLE;
-
-    static TargetKind fromTarget(RecoveryTarget target) {
-      return switch (target) {
-        case RecoveryTarget.At _ -> TIME;
-        case RecoveryTarget.Latest _ -> LATEST;
-        case RecoveryTarget.LatestProvable _ -> LATEST_PROVABLE;
-      };
-    }
-  }
 
   enum Phase {
     /** Nothing is fenced or ingested, so regions can still move. */

@@ -12,6 +12,7 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.NodeAddress;
 import io.tidemark.api.restore.RestoreTarget;
+import io.tidemark.metadata.ClusterVersion;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.RestoreReservation;
 import io.tidemark.metadata.topology.MemberRole;
@@ -31,13 +32,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The steps of a restore that involve all groups or nodes of the target. Each is idempotent. */
 record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool channels) {
-  private static final Logger logger = LoggerFactory.getLogger(TargetCluster.class);
-
   private static final int CONCURRENT_CALLS = 64;
   private static final Duration MAX_CLOCK_WAIT = Duration.ofSeconds(30);
 
@@ -127,36 +124,19 @@ record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool 
     return metadata.getMembership().readMembers(MemberRole.NODE).size();
   }
 
-  /** Passes {@code beforeServing} a time after the restored one, and then lets the ranges serve. */
-  void commitRestore(RestoreReservation restore, LongConsumer beforeServing) {
+  /** Passes {@code beforeServing} a time after the restored one, and then proposes to commit. */
+  RestoreDecision.Outcome commitRestore(RestoreReservation restore, LongConsumer beforeServing) {
     // Otherwise a new write could get a lower timestamp than the restored version that it replaces.
     pollUntil(
         "the target's clock is behind the restored time",
         () -> target.fetchTimestamp() > restore.restoredTs());
     beforeServing.accept(target.fetchTimestamp());
-    commitGroups(restore.id());
+    return createDecision(restore.id()).proposeCommit();
   }
 
-  private void commitGroups(String restoreId) {
-    // A transaction that saw the empty ranges began before they were fenced, and so before endTs.
-    long endTs = target.fetchTimestamp();
-    forEachGroup(group -> target.commitRestore(restoreId, group, endTs));
-  }
-
-  /**
-   * Erases the restore and returns true, unless a group has committed it. The metadata has then
-   * lost the decision to commit, so this commits the other groups too, and returns false.
-   */
-  boolean abortOrCommitRestore(String restoreId, Runnable beforeErasing) {
-    if (listStoredRestores().stream()
-        .anyMatch(stored -> stored.committedIds().contains(restoreId))) {
-      commitGroups(restoreId);
-      logger.warn("Restore {} had begun to serve its data, so it was finished instead", restoreId);
-      return false;
-    }
-    beforeErasing.run();
-    forEachGroup(group -> target.abortRestore(restoreId, group));
-    return true;
+  RestoreDecision createDecision(String restoreId) {
+    return new RestoreDecision(
+        target, listGroups().stream().sorted().toList(), restoreId, canListRestores());
   }
 
   /** Returns the ranges that the groups hold for unfinished restores, by restore ID. */
@@ -166,11 +146,17 @@ record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool 
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, KeyRanges::union));
   }
 
-  /** Returns nothing during an upgrade, because nodes of release 0.4.0 lack the call. */
   private List<RestoreTarget.StoredRestores> listStoredRestores() {
-    return metadata.getClusterVersion().activateLatestVersion().isEmpty()
+    return canListRestores()
         ? ConcurrentCalls.mapAll(listGroups(), CONCURRENT_CALLS, target::listRestores)
         : List.of();
+  }
+
+  /** Nodes of release 0.4.0 lack the call. */
+  private boolean canListRestores() {
+    ClusterVersion version = metadata.getClusterVersion();
+    return version.activateLatestVersion().isEmpty()
+        || version.getActiveVersion().isAtLeast(ProtocolVersion.V2);
   }
 
   /** Repeats a step that returned false. Routes and clocks catch up within the timeout. */

@@ -5,6 +5,8 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
 import io.tidemark.metadata.task.RestoreReservation;
+import io.tidemark.restore.catalog.BackupLocation;
+import io.tidemark.restore.read.PinnedTime;
 import io.tidemark.restore.read.RecoveryTarget;
 import java.util.Optional;
 
@@ -29,11 +31,10 @@ record UnfinishedRestore(RestoreReservation reservation, RestoreState state) {
         : reservation.ranges().equals(requestedRanges);
   }
 
-  /** Returns whether {@code target} is the restored time, or the keyword that chose that time. */
-  boolean hasTarget(RecoveryTarget target) {
-    return target instanceof RecoveryTarget.At(long timestamp)
-        ? timestamp == reservation.restoredTs()
-        : RestoreState.TargetKind.fromTarget(target) == state.scope().targetKind();
+  boolean hasTarget(RecoveryTarget target, String storageUrl) {
+    return new PinnedTime(
+            reservation.restoredTs(), state.scope().targetKind(), state.scope().storageUrl())
+        .isRequestedBy(target, storageUrl);
   }
 
   /** Returns the target that reads the restored time in the way that {@code target} asks for. */
@@ -48,6 +49,13 @@ record UnfinishedRestore(RestoreReservation reservation, RestoreState state) {
 
   Optional<Continuation> findContinuation() {
     return Optional.ofNullable(state.scope().continuation());
+  }
+
+  /** Throws {@link InvalidInputException} if the child would lack a base in {@code location}. */
+  void checkLocation(BackupLocation location) {
+    if (!isCommitting()) {
+      findContinuation().ifPresent(child -> child.checkLocation(location));
+    }
   }
 
   /** Throws {@link InvalidInputException} if a command asks for a child that was not planned. */

@@ -18,6 +18,7 @@ import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.restore.catalog.BackupLocation;
 import java.nio.file.Path;
 import java.util.List;
@@ -47,6 +48,27 @@ class ContinuationTest {
   void childOfAnEncryptedParentIsEncrypted() {
     assertThat(planChild(createBackup("payments", keysetFile)).keysetPath())
         .isEqualTo(keysetFile.toString());
+  }
+
+  @Test
+  void childIsEncryptedWhateverTheParentsCleartextFlagSays() {
+    BackupLocation parent = createBackup("payments", keysetFile);
+    Checkpoint stored = new BackupCatalog(store).readCheckpoint(parent.layout());
+    var forged =
+        new TaskDescriptor(
+            parent.layout().task(),
+            parent.layout().incarnation(),
+            "cluster",
+            START_TS,
+            Optional.empty(),
+            /* encrypted= */ false);
+    store.deleteObjects(List.of(parent.layout().getCheckpointName()));
+    store.putImmutable(
+        parent.layout().getCheckpointName(),
+        CheckpointCodec.encodeCheckpoint(
+            Checkpoint.createSynthetic(forged, stored.publication().orElseThrow())));
+
+    assertThat(planChild(parent).keysetPath()).isEqualTo(keysetFile.toString());
   }
 
   @ParameterizedTest

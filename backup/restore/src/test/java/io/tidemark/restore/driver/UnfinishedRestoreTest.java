@@ -31,13 +31,21 @@ class UnfinishedRestoreTest {
   @Test
   void resumesOnlyWithItsTimeOrTheKeywordThatChoseIt() {
     assertThat(TARGETS)
-        .filteredOn(beginRestore(RESTORED_TIME)::hasTarget)
+        .filteredOn(target -> beginRestore(RESTORED_TIME).hasTarget(target, URL))
         .containsOnly(RESTORED_TIME);
     for (RecoveryTarget keyword : TARGETS.subList(2, 4)) {
       assertThat(TARGETS)
-          .filteredOn(beginRestore(keyword)::hasTarget)
+          .filteredOn(target -> beginRestore(keyword).hasTarget(target, URL))
           .containsOnly(RESTORED_TIME, keyword);
     }
+  }
+
+  @Test
+  void keywordMeansAnotherTimeInAnotherStorage() {
+    assertThat(TARGETS)
+        .filteredOn(
+            target -> beginRestore(new RecoveryTarget.Latest()).hasTarget(target, "file:///copy"))
+        .containsOnly(RESTORED_TIME);
   }
 
   @Test
@@ -63,7 +71,9 @@ class UnfinishedRestoreTest {
                 state.loadedChecksum(),
                 state.totals()));
 
-    assertThat(TARGETS).filteredOn(restore::hasTarget).containsOnly(RESTORED_TIME);
+    assertThat(TARGETS)
+        .filteredOn(target -> restore.hasTarget(target, URL))
+        .containsOnly(RESTORED_TIME);
     assertThat(restore.hasSource(URL, TASK, Optional.empty())).isFalse();
     assertThat(Json.MAPPER.valueToTree(scope).propertyNames())
         .containsExactly("task", "is_whole_task");
