@@ -5,10 +5,12 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.source.BatchTarget;
 import io.tidemark.api.source.Row;
 import io.tidemark.etcd.proto.Compare;
 import io.tidemark.etcd.proto.DeleteRangeRequest;
+import io.tidemark.etcd.proto.KeyValue;
 import io.tidemark.etcd.proto.PutRequest;
 import io.tidemark.etcd.proto.RangeRequest;
 import io.tidemark.etcd.proto.RequestOp;
@@ -16,12 +18,26 @@ import io.tidemark.etcd.proto.TxnRequest;
 import java.util.List;
 import java.util.Optional;
 
-/** Writes rows in transactions that commit only while the restore's progress key exists. */
-record EtcdTarget(EtcdClient client) implements BatchTarget {
+/** Writes rows in transactions that commit only while this restore's progress key exists. */
+final class EtcdTarget implements BatchTarget {
   private static final Key PROGRESS_KEY = Key.ofUtf8("/tidemark/unfinished-restore");
 
   /** The default of etcd's {@code --max-txn-ops}. */
   private static final int MAX_TRANSACTION_ROW_COUNT = 128;
+
+  private final EtcdClient client;
+
+  /** Identifies the progress key that this object last stored, whose value changes. */
+  private volatile long progressCreateRevision = -1;
+
+  EtcdTarget(EtcdClient client) {
+    this.client = client;
+  }
+
+  @Override
+  public KeyRanges getReservedRanges() {
+    return KeyRanges.of(new KeyRange(PROGRESS_KEY, PROGRESS_KEY.getSuccessor()));
+  }
 
   @Override
   public List<Row> scanRows(KeyRange range, int maxBytes) {
@@ -40,23 +56,8 @@ record EtcdTarget(EtcdClient client) implements BatchTarget {
 
   /** Halves a transaction that exceeds the target's {@code --max-request-bytes}. */
   private void writeTransaction(List<Row> rows) {
-    var request =
-        TxnRequest.newBuilder()
-            .addCompare(compareProgress().setResult(Compare.Result.GREATER).setVersion(0));
-    for (Row row : rows) {
-      if (row.key().equals(PROGRESS_KEY)) {
-        throw new InvalidInputException(
-            "the backup has the key '%s', so its source held an unfinished restore at that time"
-                .formatted(PROGRESS_KEY));
-      }
-      request.addSuccess(RequestOp.newBuilder().setPut(createPut(row)));
-    }
     try {
-      if (!commitTransaction(request)) {
-        throw new InvalidInputException(
-            "another process has ended the restore: the target has no key '%s'"
-                .formatted(PROGRESS_KEY));
-      }
+      commitRows(rows);
     } catch (EtcdClient.TooLargeException _) {
       if (rows.size() == 1) {
         writeLargeRow(rows.getFirst());
@@ -67,8 +68,27 @@ record EtcdTarget(EtcdClient client) implements BatchTarget {
     }
   }
 
-  /** The largest value that the source accepted leaves no space for a comparison. */
+  private void commitRows(List<Row> rows) {
+    var request =
+        TxnRequest.newBuilder()
+            .addCompare(
+                compareProgress()
+                    .setTarget(Compare.Target.CREATE)
+                    .setCreateRevision(progressCreateRevision));
+    rows.forEach(row -> request.addSuccess(RequestOp.newBuilder().setPut(createPut(row))));
+    if (!commitTransaction(request)) {
+      throw new InvalidInputException(
+          "another process has ended the restore: it has deleted the key '%s'"
+              .formatted(PROGRESS_KEY));
+    }
+  }
+
+  /**
+   * The largest value that the source accepted leaves no space for a comparison, so a transaction
+   * without rows makes it directly before.
+   */
   private void writeLargeRow(Row row) {
+    commitRows(List.of());
     try {
       client.callMember(EtcdClient.LONG_TIMEOUT, stub -> stub.put(createPut(row)));
     } catch (EtcdClient.TooLargeException e) {
@@ -82,12 +102,15 @@ record EtcdTarget(EtcdClient client) implements BatchTarget {
 
   @Override
   public Optional<String> readProgress() {
+    return readProgressPair().map(pair -> pair.getValue().toStringUtf8());
+  }
+
+  private Optional<KeyValue> readProgressPair() {
     var request = RangeRequest.newBuilder().setKey(PROGRESS_KEY.toByteString());
     return client
         .readRange(request, EtcdClient.CURRENT_REVISION, EtcdClient.SHORT_TIMEOUT)
         .getKvsList()
         .stream()
-        .map(pair -> pair.getValue().toStringUtf8())
         .findFirst();
   }
 
@@ -106,7 +129,14 @@ record EtcdTarget(EtcdClient client) implements BatchTarget {
             : RequestOp.newBuilder()
                 .setPut(
                     createPut(new Row(PROGRESS_KEY, ByteString.copyFromUtf8(replacement.get()))));
-    return commitTransaction(TxnRequest.newBuilder().addCompare(comparison).addSuccess(operation));
+    boolean isReplaced =
+        commitTransaction(TxnRequest.newBuilder().addCompare(comparison).addSuccess(operation));
+    // Also after a failed comparison: a call whose reply was lost may have stored the record.
+    replacement
+        .flatMap(
+            text -> readProgressPair().filter(pair -> pair.getValue().toStringUtf8().equals(text)))
+        .ifPresent(pair -> progressCreateRevision = pair.getCreateRevision());
+    return isReplaced;
   }
 
   private boolean commitTransaction(TxnRequest.Builder request) {

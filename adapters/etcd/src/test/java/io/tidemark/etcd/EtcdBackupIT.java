@@ -180,7 +180,7 @@ class EtcdBackupIT {
           .contains("unfinished restore");
       target.restartMembers("--max-request-bytes=2000000");
 
-      checkState(sample, restoreInto(target, "latest").checkSuccess(), target);
+      checkState(sample, restoreInto(target, sample.time()).checkSuccess(), target);
     }
   }
 

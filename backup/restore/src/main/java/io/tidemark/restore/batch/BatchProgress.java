@@ -1,24 +1,47 @@
 package io.tidemark.restore.batch;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.Timestamps;
+import io.tidemark.restore.read.PinnedTime;
 import io.tidemark.restore.read.RecoveryPoint;
+import io.tidemark.restore.read.RecoveryTarget;
+import io.tidemark.restore.read.TargetKind;
 import io.tidemark.runtime.text.Json;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /**
- * The progress record of an unfinished restore, which the target keeps.
+ * The progress record of an unfinished restore, which the target keeps. It is replaced by comparing
+ * its text, so a record of an earlier release must serialize to the text that it was parsed from.
  *
  * @param nextKeyHex every row below this key has been written
+ * @param targetKind null unless a keyword chose {@code timestamp}
+ * @param storageUrl the storage in which the keyword chose it; null in the same case
+ * @param uncheckedId a unique ID until the target has been found empty under this record
  */
-record BatchProgress(String incarnation, long timestamp, String ranges, String nextKeyHex) {
-  static BatchProgress createInitial(RecoveryPoint point) {
+@JsonInclude(JsonInclude.Include.NON_NULL)
+record BatchProgress(
+    String incarnation,
+    long timestamp,
+    String ranges,
+    String nextKeyHex,
+    @Nullable TargetKind targetKind,
+    @Nullable String storageUrl,
+    @Nullable String uncheckedId) {
+  static BatchProgress createUnchecked(
+      RecoveryPoint point, RecoveryTarget requested, String storageUrl) {
+    boolean isKeyword = requested.findTimestamp().isEmpty();
     return new BatchProgress(
         point.backup().layout().incarnation().value(),
         point.timestamp(),
         point.ranges().toString(),
-        "");
+        "",
+        isKeyword ? TargetKind.fromTarget(requested) : null,
+        isKeyword ? storageUrl : null,
+        UUID.randomUUID().toString());
   }
 
   static BatchProgress parse(String text) {
@@ -33,17 +56,34 @@ record BatchProgress(String incarnation, long timestamp, String ranges, String n
     return Json.MAPPER.writeValueAsString(this);
   }
 
+  /** No row is written under an unchecked record, so any restore may replace one. */
+  boolean isChecked() {
+    return uncheckedId == null;
+  }
+
+  BatchProgress markChecked() {
+    return new BatchProgress(
+        incarnation, timestamp, ranges, nextKeyHex, targetKind, storageUrl, null);
+  }
+
   BatchProgress withNextKey(Key key) {
-    return new BatchProgress(incarnation, timestamp, ranges, key.toHex());
+    return new BatchProgress(
+        incarnation, timestamp, ranges, key.toHex(), targetKind, storageUrl, uncheckedId);
+  }
+
+  boolean hasTarget(RecoveryTarget target, String requestedStorageUrl) {
+    return new PinnedTime(timestamp, targetKind, storageUrl)
+        .isRequestedBy(target, requestedStorageUrl);
   }
 
   /** Throws {@link InvalidInputException} unless this is a restore of {@code point}. */
   void checkResumes(RecoveryPoint point) {
-    if (!withNextKey(Key.MINIMUM).equals(createInitial(point))) {
+    if (!incarnation.equals(point.backup().layout().incarnation().value())
+        || timestamp != point.timestamp()
+        || !ranges.equals(point.ranges().toString())) {
       throw new InvalidInputException(
-          ("the target holds an unfinished restore of incarnation %s at %s in the ranges %s;"
-                  + " repeat that restore to finish it, or use an empty target")
-              .formatted(incarnation, Timestamps.format(timestamp), ranges));
+          "the target holds an unfinished restore to %s in the ranges %s; finish it with the same ranges and --incarnation %s --to %d, or use an empty target"
+              .formatted(Timestamps.format(timestamp), ranges, incarnation, timestamp));
     }
   }
 }

@@ -23,12 +23,15 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One attempt to restore into a {@link BatchTarget}. The target's progress record exists from
  * before the first write until the target has been read back and found equal to the backup.
  */
 public final class BatchRestore {
+  private static final Logger logger = LoggerFactory.getLogger(BatchRestore.class);
   private static final RetryPolicy RETRIES = RetryPolicy.forPolling(Duration.ofSeconds(30));
   private static final int MAX_PARALLEL_WRITES = 16;
   private static final int PROGRESS_INTERVAL_BYTES = 4 << 20;
@@ -45,6 +48,8 @@ public final class BatchRestore {
   private record WrittenPage(StateChecksum checksum, List<Row> rows) {}
 
   private final BatchTarget target;
+  private final RecoveryTarget requested;
+  private final String storageUrl;
   private final SortResources resources;
   private final LongConsumer keyCountListener;
   private final Semaphore writePermits = new Semaphore(MAX_PARALLEL_WRITES);
@@ -53,23 +58,34 @@ public final class BatchRestore {
   /** The target's progress record. Guarded by this object. */
   private Optional<BatchProgress> progress;
 
+  /** Whether this attempt may write rows. Guarded by this object. */
+  private boolean isTargetClaimed;
+
   private StateChecksum checksum = StateChecksum.EMPTY;
   private long writtenBytes;
 
   /** {@code keyCountListener} receives the number of restored keys from time to time. */
-  public BatchRestore(BatchTarget target, SortResources resources, LongConsumer keyCountListener) {
+  public BatchRestore(
+      BatchTarget target,
+      RecoveryTarget requested,
+      String storageUrl,
+      SortResources resources,
+      LongConsumer keyCountListener) {
+    this.requested = requested;
+    this.storageUrl = storageUrl;
     this.target = target;
     this.resources = resources;
     this.keyCountListener = keyCountListener;
-    unfinished = retryCall(target::readProgress).map(BatchProgress::parse);
-    progress = unfinished;
+    progress = retryCall(target::readProgress).map(BatchProgress::parse);
+    unfinished = progress.filter(BatchProgress::isChecked);
   }
 
-  /** Returns the time of the unfinished restore if {@code requested} names no exact time. */
-  public RecoveryTarget selectTime(RecoveryTarget requested) {
-    return unfinished.isPresent() && requested.findTimestamp().isEmpty()
-        ? new RecoveryTarget.At(unfinished.get().timestamp())
-        : requested;
+  /** Returns the time of the unfinished restore if this attempt repeats its request. */
+  public RecoveryTarget selectTime() {
+    return unfinished
+        .filter(restore -> restore.hasTarget(requested, storageUrl))
+        .map(restore -> requested.pinTimestamp(restore.timestamp()))
+        .orElse(requested);
   }
 
   /** Checks the target and reads the backup, but writes nothing. */
@@ -77,7 +93,8 @@ public final class BatchRestore {
     checkTarget(point);
     var reader = new BackupReader(point.backup(), resources);
     return new Result(
-        reader.computeChecksum(point.timestamp(), point.ranges()),
+        reader.computeChecksum(
+            point.timestamp(), point.ranges().subtract(target.getReservedRanges())),
         reader.findSourceVersion(point.timestamp()),
         0);
   }
@@ -105,16 +122,20 @@ public final class BatchRestore {
   }
 
   private synchronized void checkTarget(RecoveryPoint point) {
-    if (progress.isPresent() && unfinished.isEmpty()) {
+    if (isTargetClaimed && unfinished.isEmpty()) {
       throw new TidemarkException(
           "the backup proved to be damaged after %d bytes were written; restore into an empty target"
               .formatted(writtenBytes));
     }
     if (unfinished.isPresent()) {
       unfinished.get().checkResumes(point);
-      return;
+    } else {
+      checkEmpty(point.ranges());
     }
-    for (KeyRange range : listRowRanges(point.ranges())) {
+  }
+
+  private void checkEmpty(KeyRanges ranges) {
+    for (KeyRange range : listRowRanges(ranges)) {
       List<Row> rows = retryCall(() -> target.scanRows(range, 1));
       if (!rows.isEmpty()) {
         throw new InvalidInputException(
@@ -128,9 +149,10 @@ public final class BatchRestore {
    * Runs in parallel. A backup that cannot be proven has no page, and leaves the target as it is.
    */
   private WrittenPage writePage(RecoveryPoint point, List<Change> changes, Key resumeKey) {
-    createProgress(point);
+    claimTarget(point);
     List<Row> rows =
         changes.stream()
+            .filter(change -> isRestorable(change.key()))
             .map(change -> new Row(change.key(), requireNonNull(change.value())))
             .toList();
     List<Row> missingRows =
@@ -146,6 +168,14 @@ public final class BatchRestore {
     return new WrittenPage(computeChecksum(rows), missingRows);
   }
 
+  private boolean isRestorable(Key key) {
+    boolean isReserved = target.getReservedRanges().contains(key);
+    if (isReserved) {
+      logger.warn("Omitting key '{}': the source held an unfinished restore at that time", key);
+    }
+    return !isReserved;
+  }
+
   /** Runs in key order. */
   private synchronized void recordPage(WrittenPage page) {
     checksum = checksum.plus(page.checksum());
@@ -158,10 +188,28 @@ public final class BatchRestore {
     }
   }
 
-  private synchronized void createProgress(RecoveryPoint point) {
-    if (progress.isEmpty()) {
-      replaceProgress(Optional.of(BatchProgress.createInitial(point)));
+  /**
+   * Another restore may have begun and finished since {@link #checkTarget}, so the check is
+   * repeated under the record that excludes others.
+   */
+  private synchronized void claimTarget(RecoveryPoint point) {
+    if (isTargetClaimed) {
+      return;
     }
+    if (unfinished.isPresent()) {
+      replaceProgress(unfinished);
+    } else {
+      var unchecked = BatchProgress.createUnchecked(point, requested, storageUrl);
+      replaceProgress(Optional.of(unchecked));
+      try {
+        checkEmpty(point.ranges());
+      } catch (InvalidInputException e) {
+        replaceProgress(Optional.empty());
+        throw e;
+      }
+      replaceProgress(Optional.of(unchecked.markChecked()));
+    }
+    isTargetClaimed = true;
   }
 
   private synchronized void replaceProgress(Optional<BatchProgress> replacement) {

@@ -17,7 +17,8 @@ class BatchProgressTest {
         """;
     KeyRanges ranges = KeyRanges.of(KeyRange.ofUtf8("a", "b\n"), KeyRange.ofUtf8("x", ""));
     var expected =
-        new BatchProgress("a1", 300, ranges.toString(), "").withNextKey(Key.parseHex("6100"));
+        new BatchProgress("a1", 300, ranges.toString(), "", null, null, null)
+            .withNextKey(Key.parseHex("6100"));
 
     assertThat(expected.toJson()).isEqualTo(json);
     assertThat(BatchProgress.parse(json)).isEqualTo(expected);

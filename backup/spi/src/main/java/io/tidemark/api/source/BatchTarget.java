@@ -2,6 +2,7 @@ package io.tidemark.api.source;
 
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.UnavailableException;
 import java.util.List;
 import java.util.Optional;
@@ -21,11 +22,17 @@ public interface BatchTarget extends AutoCloseable {
 
   /**
    * Durably writes {@code rows}, which are in key order. It need not be atomic, and writing a row
-   * again is harmless.
+   * again is harmless. It should write nothing once the progress record that this object last
+   * stored has been deleted.
    *
    * @throws InvalidInputException naming the key and the limit, if the store cannot hold a row
    */
   void writeRows(List<Row> rows);
+
+  /** Returns the keys that hold the progress record. A restore omits a backup's rows in them. */
+  default KeyRanges getReservedRanges() {
+    return KeyRanges.of();
+  }
 
   /** Returns the progress record: a short text that exists while a restore is unfinished. */
   Optional<String> readProgress();

@@ -186,9 +186,11 @@ public final class RestoreCommand extends BaseCommand {
       var restore =
           new BatchRestore(
               batchTarget,
+              requested,
+              backupOptions.getStorageUrl(),
               temporaryDirectory.getResources(),
               keyCount -> printProgress("Restored %,d keys so far.".formatted(keyCount)));
-      RecoveryTarget time = restore.selectTime(requested);
+      RecoveryTarget time = restore.selectTime();
       AdapterResult result =
           RecoveryPoint.readTarget(
               store,
