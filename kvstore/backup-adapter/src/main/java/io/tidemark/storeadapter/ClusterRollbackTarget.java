@@ -148,14 +148,25 @@ final class ClusterRollbackTarget implements RollbackTarget {
   }
 
   @Override
+  public void prepareRollback(String rollbackId, CommitPlan plan) {
+    var _ =
+        client
+            .getRollbackAdmin(rollbackId)
+            .runStep(
+                plan.groups().getFirst(), RollbackStep.newBuilder().setPrepare(toMessage(plan)));
+  }
+
+  private static RollbackPlan toMessage(CommitPlan plan) {
+    return RollbackPlan.newBuilder()
+        .addAllGroups(plan.groups().stream().map(GroupId::value).toList())
+        .setLeadMillis(plan.expectedDuration().toMillis())
+        .build();
+  }
+
+  @Override
   public long commitRollback(String rollbackId, CommitPlan plan) {
     RollbackAdmin admin = client.getRollbackAdmin(rollbackId);
-    long commitTs =
-        admin.commitRollback(
-            RollbackPlan.newBuilder()
-                .addAllGroups(plan.groups().stream().map(GroupId::value).toList())
-                .setLeadMillis(plan.expectedDuration().toMillis())
-                .build());
+    long commitTs = admin.commitRollback(toMessage(plan));
     var poller = RetryPolicy.forPolling(timeout, POLL_INTERVAL);
     for (long pendingCount = Long.MAX_VALUE; pendingCount > 0; ) {
       long previousCount = pendingCount;
@@ -189,18 +200,21 @@ final class ClusterRollbackTarget implements RollbackTarget {
 
   /**
    * Tells every group, so that none accepts a late fence. In ascending order, the first group of
-   * any plan answers before another one drops its writes.
+   * any plan answers before another one drops its writes. Once a group has finished, all groups of
+   * the plan are prepared and refuse the step, so it only lifts late fences.
    */
   @Override
   public boolean tryAbortRollback(String rollbackId) {
     var abort = RollbackStep.newBuilder().setAbort(true);
-    return listGroups().stream()
-        .sorted()
-        .allMatch(
-            group ->
-                offerStep(rollbackId, group, abort)
-                    .filter(progress -> !progress.getFinished())
-                    .isPresent());
+    boolean isFinished = false;
+    for (GroupId group : listGroups().stream().sorted().toList()) {
+      Optional<RollbackProgress> progress = offerStep(rollbackId, group, abort);
+      if (progress.isEmpty() && !isFinished) {
+        return false;
+      }
+      isFinished |= progress.filter(RollbackProgress::getFinished).isPresent();
+    }
+    return !isFinished;
   }
 
   @Override
@@ -239,14 +253,23 @@ final class ClusterRollbackTarget implements RollbackTarget {
 
   /**
    * {@code parts} are in group order, as a plan is. A group finishes only once all have the commit
-   * timestamp, so the first that remains can answer for the one that decided it.
+   * timestamp, so the first that remains can answer for the one that decided it. A part outside the
+   * plan is a late command's fence, whose writes must not commit.
    */
   private static Optional<CommitPlan> findPlan(List<RollbackInfo> parts) {
-    List<GroupId> groups = parts.stream().map(part -> new GroupId(part.getGroup())).toList();
     return parts.stream()
         .filter(RollbackInfo::hasPlan)
+        .map(RollbackInfo::getPlan)
         .findFirst()
-        .map(part -> new CommitPlan(groups, Duration.ofMillis(part.getPlan().getLeadMillis())));
+        .map(
+            plan ->
+                new CommitPlan(
+                    parts.stream()
+                        .map(RollbackInfo::getGroup)
+                        .filter(plan.getGroupsList()::contains)
+                        .map(GroupId::new)
+                        .toList(),
+                    Duration.ofMillis(plan.getLeadMillis())));
   }
 
   private List<GroupId> listGroups() {

@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test's tenant has a range in every group. Its rollback has the tenant's name as its ID. */
 class ClusterRollbackTargetTest {
@@ -160,6 +161,53 @@ class ClusterRollbackTargetTest {
   }
 
   @Test
+  void abortDropsARollbackWhoseCommitHasReachedNoGroup() {
+    String tenant = "unprepared";
+    var _ = stageValues(tenant);
+    storeMetadata(tenant, Phase.COMMITTING);
+
+    assertThat(abortRollbacks(tenant)).isEqualTo(1);
+
+    assertThat(scanTenant(tenant)).isEmpty();
+    assertThat(writeTenant(tenant, 1)).isInstanceOf(CommitResult.Committed.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void abortLiftsALateFenceOutsideThePlanAndDropsItsWrites(int finishedGroupCount) {
+    String tenant = "late-" + finishedGroupCount;
+    CommitPlan plan = stageKeys(tenant, listPrefixes(tenant).subList(0, 2));
+    var _ = target.commitRollback(tenant, plan);
+    target.finishRollback(
+        tenant, new CommitPlan(plan.groups().subList(0, finishedGroupCount), Duration.ZERO));
+    Map<Key, ByteString> expected = scanTenant(tenant);
+    assertThat(stageKeys(tenant, listPrefixes(tenant).subList(2, 3)).groups())
+        .containsExactly(GROUPS.getLast());
+
+    assertAbortFinishes(tenant, expected);
+  }
+
+  @Test
+  void rollbackThatWaitsForAnotherGroupDelaysNoOther() {
+    List<String> blockedKeys = listPrefixes("blocked");
+    var _ = stageKeys("blocked", blockedKeys.subList(0, 1));
+    // The other groups refuse to prepare it until they have its fence.
+    target.prepareRollback("blocked", PLAN);
+    try {
+      CommitPlan plan = stageKeys("healthy", listPrefixes("healthy").subList(0, 1));
+
+      var _ = target.commitRollback("healthy", plan);
+
+      target.finishRollback("healthy", plan);
+      assertThat(scanTenant("healthy")).hasSize(1);
+    } finally {
+      var _ = stageKeys("blocked", blockedKeys.subList(1, 3));
+      var _ = target.commitRollback("blocked", PLAN);
+      target.finishRollback("blocked", PLAN);
+    }
+  }
+
+  @Test
   void fenceEndsEachOpenTransactionAsAWhole() {
     String tenant = "busy";
     var committedValue = new AtomicInteger();
@@ -196,6 +244,15 @@ class ClusterRollbackTargetTest {
     return values;
   }
 
+  /** Fences each of {@code prefixes}, and stages it as a key. */
+  private CommitPlan stageKeys(String tenant, List<String> prefixes) {
+    List<Key> keys = prefixes.stream().map(Key::ofUtf8).toList();
+    RollbackTarget.Staging staging =
+        target.fenceRanges(tenant, new KeyRanges(keys.stream().map(KeyRange::ofPrefix).toList()));
+    keys.forEach(key -> staging.addWrite(key, ByteString.copyFromUtf8("staged")));
+    return staging.finishStaging();
+  }
+
   private static void assertAbortFinishes(String tenant, Map<Key, ByteString> expected) {
     assertThat(abortRollbacks(tenant)).isZero();
     assertThat(scanTenant(tenant)).isEqualTo(expected);
@@ -216,7 +273,8 @@ class ClusterRollbackTargetTest {
             createRanges(tenant),
             phase,
             phase == Phase.STAGING ? null : staged,
-            /* commitTs= */ 0);
+            /* commitTs= */ 0,
+            /* origin= */ null);
     openRollbacks().updateValue(_ -> new Rollbacks(List.of(rollback)));
   }
 

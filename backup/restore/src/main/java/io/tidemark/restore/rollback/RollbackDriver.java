@@ -4,39 +4,42 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
+import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Limits;
 import io.tidemark.api.ProtocolVersion;
+import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.restore.RollbackTarget;
 import io.tidemark.api.store.EmbeddedAdapter;
 import io.tidemark.api.store.StoreAdapter;
-import io.tidemark.archive.BackupLayout;
-import io.tidemark.archive.checkpoint.ParentLink;
-import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.StorageUrl;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskRegistry;
-import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
+import io.tidemark.restore.read.TargetKind;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.ClusterConfig;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -47,7 +50,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A rollback reads and proves the backup, fences its ranges, stages the difference in the store,
  * commits it and lifts the fence. Its progress is in the cluster's metadata, so any later call with
- * the same scope resumes it.
+ * the same request resumes it.
  */
 public final class RollbackDriver implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(RollbackDriver.class);
@@ -96,47 +99,65 @@ public final class RollbackDriver implements AutoCloseable {
   public RollbackSummary previewRollback(RollbackScope scope, RecoveryPoint point) {
     checkTarget(scope, point);
     KeyRanges ranges = scope.mapRanges(point.ranges());
+    registry.listRollbacks().stream()
+        .filter(rollback -> rollback.ranges().overlaps(ranges))
+        .forEach(rollback -> logger.warn("{}", rollback.createConflict().getMessage()));
     return compareState(
         scope, point, () -> new StateDifference(target.scanRanges(ranges), (_, _) -> {}));
   }
 
   /**
-   * Counts the commits from {@code point} to the checkpoint that a rollback undoes only in part.
+   * Counts the commits from {@code point} to the live task's checkpoint that a rollback undoes only
+   * in part. Returns empty if {@code storageUrl} may lack some of them.
    */
-  public long countCrossingCommits(RecoveryPoint point) {
-    var commits = new CrossingCommits(point.ranges());
-    new BackupReader(point.backup(), resources)
-        .exportChanges(
-            point.timestamp(), point.backup().getCheckpointTs(), KeyRanges.ALL, commits::addChange);
-    return commits.getCount();
+  public OptionalLong countCrossingCommits(RecoveryPoint point, StorageUrl storageUrl) {
+    return readLiveHistory().countCrossingCommits(point, storageUrl, resources);
+  }
+
+  /** Returns the incarnation in which this cluster backs up {@code task} now. */
+  public Optional<IncarnationId> findLiveIncarnation(TaskName task) {
+    return readLiveHistory().liveTasks().stream()
+        .filter(record -> record.getName().equals(task))
+        .map(TaskRecord::getIncarnation)
+        .findFirst();
   }
 
   /**
    * Runs or resumes a rollback, and returns its final state.
    *
-   * @param backup is not read if the rollback is already committing
+   * @param backup is not read if the same request is already committing
    * @throws UnavailableException if failures persisted; the rollback can then be resumed
    */
-  public PendingRollback runRollback(
-      RollbackScope scope, RecoveryTarget recoveryTarget, BackupSource backup) {
-    Optional<PendingRollback> resumed = findResumable(scope, recoveryTarget.findTimestamp());
-    resumed.ifPresent(
-        rollback ->
-            logger.warn("Resuming the rollback to {}", Timestamps.format(rollback.restoredTs())));
+  public PendingRollback runRollback(RollbackRequest request, BackupSource backup) {
+    Optional<PendingRollback> unfinished = findUnfinished(request.scope());
+    Optional<PendingRollback> resumed = unfinished.filter(rollback -> rollback.hasTarget(request));
     RecoveryTarget pinnedTarget =
         resumed
-            .map(rollback -> recoveryTarget.pinTimestamp(rollback.restoredTs()))
-            .orElse(recoveryTarget);
+            .map(rollback -> request.target().pinTimestamp(rollback.restoredTs()))
+            .orElse(request.target());
+    Set<String> abortedIds = new HashSet<>();
+    // Only if this command has aborted the unfinished rollback, for damage, may it begin another.
+    Function<RecoveryPoint, PendingRollback> stage =
+        point ->
+            stagePoint(
+                selectRollback(
+                    request,
+                    point,
+                    unfinished.filter(rollback -> !abortedIds.contains(rollback.id()))),
+                point,
+                abortedIds::add);
     try {
       PendingRollback decided =
           resumed
-              .filter(PendingRollback::isDecided)
-              .orElseGet(() -> backup.readTarget(pinnedTarget, point -> stagePoint(scope, point)));
-      if (resumed.isPresent() && hasUnrecordedEnd(decided)) {
+              .filter(rollback -> rollback.isDecided() && rollback.hasSource(request))
+              .map(RollbackDriver::logResumption)
+              .orElseGet(() -> backup.readTarget(pinnedTarget, stage));
+      if (unfinished.isPresent() && hasUnrecordedEnd(decided)) {
         throw new TidemarkException(
-            "groups have ended rollback %s, and the metadata has lost that; run with --abort to end it in the others"
+            "groups have ended rollback %s, and the metadata does not record that; run with --abort to end it in the others"
                 .formatted(decided.id()));
       }
+      RETRY_POLICY.runWithRetries(() -> prepareCommit(decided.id()));
       listener.onEvent(Event.COMMITTING, decided);
       return RETRY_POLICY.callWithRetries(() -> commitRollback(decided.id()));
     } catch (UnavailableException e) {
@@ -162,7 +183,10 @@ public final class RollbackDriver implements AutoCloseable {
             .toList();
     return rollbacks.isEmpty()
         ? endUnregisteredRollbacks(scope)
-        : (int) rollbacks.stream().filter(rollback -> abortRollback(rollback.id())).count();
+        : (int)
+            rollbacks.stream()
+                .filter(rollback -> abortUnprepared(rollback) || abortRollback(rollback.id()))
+                .count();
   }
 
   /**
@@ -189,10 +213,12 @@ public final class RollbackDriver implements AutoCloseable {
       return true;
     }
     for (var stored : target.listRollbacks(KeyRanges.ALL)) {
-      if (stored.id().equals(id)) {
-        RollbackTarget.CommitPlan plan = stored.plan().orElseThrow();
+      if (stored.id().equals(id) && stored.plan().isPresent()) {
+        RollbackTarget.CommitPlan plan = stored.plan().get();
         long commitTs = target.commitRollback(id, plan);
         target.finishRollback(id, plan);
+        // Lifts the fences that a late command has set in groups outside the plan.
+        var _ = target.tryAbortRollback(id);
         logger.warn(
             "Rollback {} had begun to commit, so it was finished instead. To undo it, roll back to {}",
             id,
@@ -210,51 +236,79 @@ public final class RollbackDriver implements AutoCloseable {
     metadata.close();
   }
 
-  /** A rollback to another time is not resumed, so it refuses the new one as an overlap. */
-  private Optional<PendingRollback> findResumable(RollbackScope scope, OptionalLong restoredTs) {
+  private Optional<PendingRollback> findUnfinished(RollbackScope scope) {
     return registry.listRollbacks().stream()
         .filter(rollback -> rollback.scope().equals(scope))
-        .filter(rollback -> restoredTs.orElse(rollback.restoredTs()) == rollback.restoredTs())
         .findFirst();
   }
 
-  private PendingRollback stagePoint(RollbackScope scope, RecoveryPoint point) {
-    PendingRollback rollback =
-        findResumable(scope, OptionalLong.of(point.timestamp()))
-            .filter(pending -> pending.source().equals(point.backup().layout().incarnation()))
-            .orElseGet(() -> registerRollback(scope, point));
+  /**
+   * Returns the rollback that writes {@code point}. If another command has ended {@code unfinished}
+   * meanwhile, it throws: a new rollback would delete the writes that were committed since.
+   */
+  private PendingRollback selectRollback(
+      RollbackRequest request, RecoveryPoint point, Optional<PendingRollback> unfinished) {
+    Optional<PendingRollback> current =
+        unfinished
+            .map(rollback -> registry.getRollback(rollback.id()))
+            .or(() -> findUnfinished(request.scope()));
+    if (current.isEmpty()) {
+      return registerRollback(request, point);
+    }
+    if (!current.get().hasPoint(point)) {
+      throw current.get().createConflict();
+    }
+    return logResumption(current.get());
+  }
+
+  private static PendingRollback logResumption(PendingRollback rollback) {
+    logger.warn("Resuming the rollback to {}", Timestamps.format(rollback.restoredTs()));
+    return rollback;
+  }
+
+  private PendingRollback stagePoint(
+      PendingRollback rollback, RecoveryPoint point, Consumer<String> abortListener) {
     rollback.checkNotAborting();
-    PendingRollback.Staged staged;
+    if (rollback.isDecided()) {
+      return rollback;
+    }
     try {
-      staged = RETRY_POLICY.callWithRetries(() -> stageDifference(rollback, point));
+      PendingRollback.Staged staged =
+          RETRY_POLICY.callWithRetries(() -> stageDifference(rollback, point));
+      return registry.updateRollback(rollback.id(), stored -> stored.beginCommit(staged));
     } catch (TidemarkException | UncheckedIOException e) {
       // After an outage or an interrupt, the rollback stays resumable.
       if (!(e instanceof UnavailableException) && !Deadlines.isInterrupt(e)) {
-        abortFailedRollback(rollback.id(), e);
+        boolean isRegistered = registry.containsRollback(rollback.id());
+        if (abortFailedRollback(rollback.id(), isRegistered, e) && isRegistered) {
+          abortListener.accept(rollback.id());
+        }
       }
       throw e;
     }
-    return registry.updateRollback(rollback.id(), stored -> stored.beginCommit(staged));
   }
 
-  private void abortFailedRollback(String id, Exception cause) {
+  /** Returns false if the abort has failed too. */
+  private boolean abortFailedRollback(String id, boolean isRegistered, Exception cause) {
     boolean isAborted;
     try {
       // If a concurrent command has ended it, this one may have fenced a range that moved since.
-      isAborted = registry.containsRollback(id) ? abortRollback(id) : abortOrFinishRollback(id);
+      isAborted = isRegistered ? abortRollback(id) : abortOrFinishRollback(id);
     } catch (TidemarkException abortFailure) {
       logger.warn("The ranges stay read-only until the command is resumed or run with --abort");
       cause.addSuppressed(abortFailure);
-      return;
+      return false;
     }
     if (!isAborted) {
       throw new TidemarkException(
           "an earlier command has committed rollback %s; its ranges are writable".formatted(id),
           cause);
     }
+    return true;
   }
 
-  private PendingRollback registerRollback(RollbackScope scope, RecoveryPoint point) {
+  private PendingRollback registerRollback(RollbackRequest request, RecoveryPoint point) {
+    RollbackScope scope = request.scope();
     checkTarget(scope, point);
     var rollback =
         new PendingRollback(
@@ -265,7 +319,11 @@ public final class RollbackDriver implements AutoCloseable {
             scope.mapRanges(point.ranges()),
             PendingRollback.Phase.STAGING,
             /* staged= */ null,
-            /* commitTs= */ 0);
+            /* commitTs= */ 0,
+            metadata.getClusterVersion().getActiveVersion().isAtLeast(ProtocolVersion.V3)
+                ? new PendingRollback.Origin(
+                    request.storageUrl(), TargetKind.fromTarget(request.target()))
+                : null);
     registry.addRollback(rollback);
     return rollback;
   }
@@ -278,16 +336,12 @@ public final class RollbackDriver implements AutoCloseable {
       return;
     }
     String sourceId = point.backup().checkpoint().task().clusterId();
-    List<TaskRecord> liveTasks = TaskRegistry.of(metadata).readState().listLiveTasks();
-    if (!sourceId.equals(clusterId)
-        && liveTasks.stream().noneMatch(task -> continuesHistory(task, point))) {
+    LiveHistory history = readLiveHistory();
+    if (!sourceId.equals(clusterId) && !history.isInherited(point)) {
       throw new InvalidInputException(
           "the backup is of cluster '%s', but --cluster names '%s'".formatted(sourceId, clusterId));
     }
-    KeyRanges unprotected =
-        liveTasks.stream()
-            .map(task -> task.spec().ranges())
-            .reduce(point.ranges(), KeyRanges::subtract);
+    KeyRanges unprotected = history.findUnprotectedRanges(point.ranges(), Long.MAX_VALUE);
     if (!unprotected.isEmpty()) {
       throw new InvalidInputException(
           "no task backs up ranges %s, so the rollback could not be undone; start a task first"
@@ -295,22 +349,8 @@ public final class RollbackDriver implements AutoCloseable {
     }
   }
 
-  /** Returns whether {@code point} is in the history that {@code task} has from its ancestors. */
-  private static boolean continuesHistory(TaskRecord task, RecoveryPoint point) {
-    ObjectStore store = point.backup().store();
-    BackupLayout source = point.backup().layout();
-    var layout = new BackupLayout(source.task(), task.getIncarnation());
-    while (store.containsObject(layout.getCheckpointName())) {
-      Optional<ParentLink> parent = new BackupCatalog(store).readCheckpoint(layout).task().parent();
-      if (parent.isEmpty() || point.timestamp() > parent.get().restoredTs()) {
-        return false;
-      }
-      layout = new BackupLayout(source.task(), parent.get().incarnation());
-      if (layout.equals(source)) {
-        return true;
-      }
-    }
-    return false;
+  private LiveHistory readLiveHistory() {
+    return new LiveHistory(TaskRegistry.of(metadata).readState().listLiveTasks());
   }
 
   private void checkEmpty(KeyRanges ranges) {
@@ -357,6 +397,37 @@ public final class RollbackDriver implements AutoCloseable {
               difference.get().addPair(key, value);
             });
     return difference.get().finishDifference();
+  }
+
+  /** Makes the commit final in the store, unless the task has ended since the rollback began. */
+  private void prepareCommit(String id) {
+    PendingRollback rollback = registry.getRollback(id);
+    if (rollback.phase() != PendingRollback.Phase.COMMITTING) {
+      return;
+    }
+    PendingRollback.Staged staged = rollback.requireStaged();
+    KeyRanges unprotected =
+        readLiveHistory().findUnprotectedRanges(rollback.ranges(), staged.undoTs());
+    if (!rollback.scope().addsPrefix() && !unprotected.isEmpty()) {
+      if (abortUnprepared(rollback)) {
+        throw new InvalidInputException(
+            "no task backs up ranges %s at undo_ts=%d, so the rollback could not be undone, and was aborted; start a task, and run the command again"
+                .formatted(unprotected, staged.undoTs()));
+      }
+      logger.warn("The commit has begun, but no live task backs up {} at its undo_ts", unprotected);
+    }
+    target.prepareRollback(id, staged.plan());
+  }
+
+  /** Aborts a rollback whose commit only the metadata has begun, and returns whether it was one. */
+  private boolean abortUnprepared(PendingRollback rollback) {
+    if (rollback.phase() != PendingRollback.Phase.COMMITTING
+        || !target.tryAbortRollback(rollback.id())) {
+      return false;
+    }
+    listener.onEvent(Event.ABORTED, rollback);
+    registry.removeRollback(rollback.id());
+    return true;
   }
 
   private PendingRollback commitRollback(String id) {

@@ -1,7 +1,6 @@
 package io.tidemark.restore.rollback;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.zookeeper.Document;
@@ -29,9 +28,7 @@ final class RollbackRegistry {
       List<PendingRollback> others = withoutRollback(rollback.id()).rollbacks();
       for (PendingRollback other : others) {
         if (other.ranges().overlaps(rollback.ranges())) {
-          throw new InvalidInputException(
-              "an unfinished rollback or restore of task '%s' holds ranges %s; resume it with the same ranges and %s, or run it with --abort"
-                  .formatted(other.scope().task(), other.ranges(), other.formatResumeOptions()));
+          throw other.createConflict();
         }
       }
       return new Rollbacks(Stream.concat(others.stream(), Stream.of(rollback)).toList());

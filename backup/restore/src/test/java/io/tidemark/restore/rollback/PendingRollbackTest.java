@@ -1,5 +1,6 @@
 package io.tidemark.restore.rollback;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +13,7 @@ import io.tidemark.api.StateChecksum;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.restore.RollbackTarget.CommitPlan;
 import io.tidemark.metadata.zookeeper.DocumentCodec;
+import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.restore.rollback.PendingRollback.Phase;
 import io.tidemark.restore.rollback.RollbackRegistry.Rollbacks;
 import java.io.IOException;
@@ -19,6 +21,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class PendingRollbackTest {
@@ -64,6 +68,20 @@ class PendingRollbackTest {
         .isEqualTo(expected);
   }
 
+  @Test
+  void rollbackWithoutAnOriginKeepsTheFormatOfVersionTwoAndNeedsItsTime() {
+    PendingRollback rollback = createRollback("first", "");
+    Function<RecoveryTarget, RollbackRequest> createRequest =
+        target -> new RollbackRequest(rollback.scope(), target, "file:///any", Optional.empty());
+
+    assertThat(new String(DocumentCodec.encodeDocument("rollbacks", rollback), UTF_8))
+        .doesNotContain("origin");
+    assertThat(rollback.hasTarget(createRequest.apply(new RecoveryTarget.Latest()))).isFalse();
+    assertThat(createRequest.apply(new RecoveryTarget.At(10)))
+        .matches(rollback::hasTarget)
+        .matches(rollback::hasSource);
+  }
+
   private static PendingRollback createRollback(String id, String addedPrefix) {
     KeyRanges ranges = KeyRanges.of(KeyRange.ofUtf8("b", "m"));
     var scope = RollbackScope.of(new TaskName("payments"), ranges, Key.ofUtf8(addedPrefix));
@@ -75,6 +93,7 @@ class PendingRollbackTest {
         scope.mapRanges(ranges),
         Phase.STAGING,
         /* staged= */ null,
-        /* commitTs= */ 0);
+        /* commitTs= */ 0,
+        /* origin= */ null);
   }
 }

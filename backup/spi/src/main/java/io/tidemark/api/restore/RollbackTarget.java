@@ -50,6 +50,12 @@ public interface RollbackTarget extends AutoCloseable {
   Staging fenceRanges(String rollbackId, KeyRanges ranges);
 
   /**
+   * Begins the commit, which the store then completes without the command. A store that has no such
+   * step begins it in {@link #commitRollback}.
+   */
+  default void prepareRollback(String rollbackId, CommitPlan plan) {}
+
+  /**
    * Commits the staged writes, and returns their timestamp once it has passed and all are readable.
    * After this call has begun, the rollback cannot be aborted.
    */
@@ -61,7 +67,8 @@ public interface RollbackTarget extends AutoCloseable {
   /**
    * Drops the staged writes and lifts the fence.
    *
-   * @return false, with no write dropped, if the rollback has begun to commit or has finished
+   * @return false, with no committing write dropped, if the rollback has begun to commit or has
+   *     finished. In the second case, the fences that a late command has set are lifted.
    */
   boolean tryAbortRollback(String rollbackId);
 

@@ -25,10 +25,10 @@ import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.RollbackState;
 import io.tidemark.store.region.RollbackFences;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,11 +45,14 @@ public final class GroupRollbackService extends GroupRollbackGrpc.GroupRollbackI
   /** A staged write is later stored in the changelog and as a version, and keeps an old version. */
   private static final int DISK_BYTES_PER_STAGED_BYTE = 3;
 
+  /** Each rollback has its own driver, because one may wait for a group that another lacks. */
+  private record DriverKey(GroupId group, String rollbackId) {}
+
   private final HostedGroups groups;
   private final TidemarkClient client;
   private final FileReplicator fileReplicator;
   private final ClusterVersion clusterVersion;
-  private final Set<GroupId> activeGroups = ConcurrentHashMap.newKeySet();
+  private final Set<DriverKey> activeDrivers = ConcurrentHashMap.newKeySet();
   private final PeriodicTask resumeTask;
 
   public GroupRollbackService(
@@ -63,7 +66,7 @@ public final class GroupRollbackService extends GroupRollbackGrpc.GroupRollbackI
     this.fileReplicator = fileReplicator;
     resumeTask =
         PeriodicTask.start(
-            "resume-rollbacks", RESUME_INTERVAL, () -> groups.forEachLedGroup(this::startDriver));
+            "resume-rollbacks", RESUME_INTERVAL, () -> groups.forEachLedGroup(this::startDrivers));
     groups.addLeadershipListener(resumeTask::requestRun);
   }
 
@@ -86,7 +89,7 @@ public final class GroupRollbackService extends GroupRollbackGrpc.GroupRollbackI
                       .getRollback()
                   : replicateStep(group, step);
           if (step.hasCommit()) {
-            startDriver(group);
+            startDrivers(group);
           }
           return RollbackStepResponse.newBuilder().setProgress(progress).build();
         },
@@ -129,27 +132,31 @@ public final class GroupRollbackService extends GroupRollbackGrpc.GroupRollbackI
         * groups.listGroups().stream().mapToLong(group -> group.getStore().getStagedBytes()).sum();
   }
 
-  private void startDriver(HostedGroup group) {
-    if (findUnapplied(group).isPresent() && activeGroups.add(group.getId())) {
+  private void startDrivers(HostedGroup group) {
+    streamUnapplied(group).forEach(rollback -> startDriver(group, rollback.getRollbackId()));
+  }
+
+  private void startDriver(HostedGroup group, String id) {
+    var key = new DriverKey(group.getId(), id);
+    if (activeDrivers.add(key)) {
       Thread.startVirtualThread(
           () -> {
             try {
-              driveRollbacks(group);
+              driveRollback(group, id);
             } catch (TidemarkException e) {
               logger.info("Suspended a rollback in group {}: {}", group.getId(), e.getMessage());
             } finally {
-              activeGroups.remove(group.getId());
+              activeDrivers.remove(key);
             }
           });
     }
   }
 
-  private void driveRollbacks(HostedGroup group) {
-    for (Optional<RollbackState> next = findUnapplied(group);
+  private void driveRollback(HostedGroup group, String id) {
+    for (Optional<RollbackState> next = findUnapplied(group, id);
         next.isPresent();
-        next = findUnapplied(group)) {
+        next = findUnapplied(group, id)) {
       RollbackState rollback = next.get();
-      String id = rollback.getRollbackId();
       if (rollback.getCommitTs() == 0) {
         client.getRollbackAdmin(id).commitRollback(rollback.getPlan());
       }
@@ -172,11 +179,12 @@ public final class GroupRollbackService extends GroupRollbackGrpc.GroupRollbackI
     }
   }
 
-  /** Returns the prepared rollback that holds the watermark lowest. */
-  private static Optional<RollbackState> findUnapplied(HostedGroup group) {
-    return group.getStore().listRollbacks().stream()
-        .filter(RollbackFences::holdsWatermark)
-        .min(Comparator.comparingLong(RollbackState::getMinCommitTs));
+  private static Optional<RollbackState> findUnapplied(HostedGroup group, String id) {
+    return streamUnapplied(group).filter(rollback -> rollback.getRollbackId().equals(id)).findAny();
+  }
+
+  private static Stream<RollbackState> streamUnapplied(HostedGroup group) {
+    return group.getStore().listRollbacks().stream().filter(RollbackFences::holdsWatermark);
   }
 
   private static RollbackProgress replicateStep(HostedGroup group, RollbackStep step) {

@@ -37,7 +37,7 @@ public final class RollbackCommand extends BaseCommand {
       long putCount,
       long deleteCount,
       String checksum,
-      long crossingTransactionCount) {}
+      @Nullable Long crossingTransactionCount) {}
 
   private record Result(
       String incarnation,
@@ -119,18 +119,21 @@ public final class RollbackCommand extends BaseCommand {
         summary.putCount(),
         summary.deleteCount(),
         summary.checksum().toString(),
-        runner.countCrossingCommits(point));
+        runner.countCrossingCommits(point).stream().boxed().findFirst().orElse(null));
   }
 
   private void printPreview(Preview preview) {
     printResult(
         preview,
-        "A rollback to %s would put %,d keys and delete %,d.%nTransactions that it would undo only in part, because they also wrote other ranges of the task: about %,d up to the checkpoint%nChecksum: %s%nNothing has changed. To apply it, run the command with --to %d --yes."
+        "A rollback to %s would put %,d keys and delete %,d.%nTransactions that it would undo only in part, because they also wrote other ranges of the task: %s%nChecksum: %s%nNothing has changed. To apply it, run the command with --to %d --yes."
             .formatted(
                 Timestamps.format(preview.restoredTs()),
                 preview.putCount(),
                 preview.deleteCount(),
-                preview.crossingTransactionCount(),
+                preview.crossingTransactionCount() == null
+                    ? "unknown, because this storage lacks the live task's history since that time"
+                    : "about %,d up to the checkpoint"
+                        .formatted(preview.crossingTransactionCount()),
                 preview.checksum(),
                 preview.restoredTs()));
   }

@@ -1,20 +1,32 @@
 package io.tidemark.cli.backup;
 
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.StorageUrl;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.restore.rollback.PendingRollback;
 import io.tidemark.restore.rollback.RollbackDriver;
+import io.tidemark.restore.rollback.RollbackRequest;
 import io.tidemark.restore.rollback.RollbackScope;
 import io.tidemark.restore.rollback.RollbackSummary;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.config.ClusterConfig;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Connects a {@link RollbackDriver} to the options, the progress output and the audit log. */
 final class RollbackRunner implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(RollbackRunner.class);
+
   private final String command;
   private final BackupOptions backupOptions;
   private final RollbackScope scope;
@@ -40,8 +52,10 @@ final class RollbackRunner implements AutoCloseable {
     return driver.previewRollback(scope, point);
   }
 
-  long countCrossingCommits(RecoveryPoint point) {
-    return driver.countCrossingCommits(point);
+  OptionalLong countCrossingCommits(RecoveryPoint point) {
+    return backupOptions.hasAsOfTime()
+        ? OptionalLong.empty()
+        : driver.countCrossingCommits(point, StorageUrl.parse(backupOptions.getStorageUrl()));
   }
 
   int abortRollbacks() {
@@ -49,7 +63,10 @@ final class RollbackRunner implements AutoCloseable {
   }
 
   PendingRollback runRollback(RecoveryTarget target) {
-    return driver.runRollback(scope, target, this::readTarget);
+    return driver.runRollback(
+        new RollbackRequest(
+            scope, target, backupOptions.getStorageUrl(), backupOptions.getIncarnation()),
+        this::readTarget);
   }
 
   <T> T readTarget(RecoveryTarget target, Function<RecoveryPoint, T> read) {
@@ -89,8 +106,28 @@ final class RollbackRunner implements AutoCloseable {
         event == RollbackDriver.Event.FINISHED
             ? ", checksum " + rollback.requireStaged().summary().checksum()
             : "";
-    backupOptions.recordCommand(
-        rollback.source(), command, entry, "ranges " + rollback.ranges() + checksum);
+    // Without --incarnation, 'backup audit' lists the live incarnation, not the one that was read.
+    Stream.concat(Stream.of(rollback.source()), findOtherIncarnation(rollback.source()).stream())
+        .forEach(
+            incarnation ->
+                backupOptions.recordCommand(
+                    incarnation, command, entry, "ranges " + rollback.ranges() + checksum));
     progress.accept(entry);
+  }
+
+  /** Returns the task's live incarnation if it is not {@code source}, and is in this storage. */
+  private Optional<IncarnationId> findOtherIncarnation(IncarnationId source) {
+    try (ObjectStore store = backupOptions.openStore()) {
+      return driver
+          .findLiveIncarnation(scope.task())
+          .filter(incarnation -> !incarnation.equals(source))
+          .filter(
+              incarnation ->
+                  store.containsObject(
+                      new BackupLayout(scope.task(), incarnation).getCheckpointName()));
+    } catch (TidemarkException e) {
+      logger.warn("Cannot find the audit log of the live incarnation: {}", e.getMessage());
+      return Optional.empty();
+    }
   }
 }

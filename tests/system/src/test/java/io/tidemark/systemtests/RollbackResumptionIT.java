@@ -1,0 +1,229 @@
+package io.tidemark.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.TaskName;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.client.CommitResult;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.restore.catalog.BackupLocation;
+import io.tidemark.restore.read.RecoveryPoint;
+import io.tidemark.restore.read.RecoveryTarget;
+import io.tidemark.restore.rollback.PendingRollback;
+import io.tidemark.restore.rollback.RollbackDriver;
+import io.tidemark.restore.rollback.RollbackDriver.Event;
+import io.tidemark.restore.rollback.RollbackRequest;
+import io.tidemark.restore.rollback.RollbackScope;
+import io.tidemark.restore.sort.SortResources;
+import io.tidemark.systemtests.fixture.CliResult;
+import io.tidemark.systemtests.fixture.ClusterExtension;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Which commands resume an interrupted rollback. Each test has its own task and tenant. */
+class RollbackResumptionIT {
+  @RegisterExtension
+  static final ClusterExtension fixture =
+      new ClusterExtension(options -> options.setNodeCount(1).setObjectStore(false));
+
+  @TempDir private static Path directory;
+
+  @AutoClose
+  private final TidemarkClient client = TidemarkClient.connect(fixture.getCluster().loadConfig());
+
+  private final TaskName task = new TaskName(IncarnationId.generate().value());
+  private final Key key = Key.ofUtf8(task + "/key");
+  private final String storageUrl = "file://" + directory;
+  private final RollbackScope scope =
+      RollbackScope.of(task, KeyRanges.of(KeyRange.ofPrefix(Key.ofUtf8(task + "/"))), Key.MINIMUM);
+  private IncarnationId source;
+  private RecoveryTarget.At oldTime;
+
+  /** Simulates a crash of the command: the driver does no cleanup for it. */
+  private static final class SimulatedCrash extends RuntimeException {}
+
+  @BeforeEach
+  void backUpTwoValues() {
+    source = startTask();
+    writeValue("old");
+    oldTime = new RecoveryTarget.At(client.fetchTimestamp());
+    writeValue("new");
+    runTaskCommand("wait", "--until=now").assertSuccess();
+  }
+
+  @AfterEach
+  void removeTask() {
+    var _ = runTaskCommand("remove");
+  }
+
+  @Test
+  void latestDoesNotResumeARollbackToAnExactTime() {
+    crashRollback(oldTime, Event.FENCED);
+
+    assertThatThrownBy(() -> runRollback(new RecoveryTarget.Latest(), storageUrl, () -> {}))
+        .hasMessageContaining("--to " + oldTime.timestamp());
+
+    assertThat(readValue()).isEqualTo("new");
+    var _ = runRollback(oldTime, storageUrl, () -> {});
+    assertThat(readValue()).isEqualTo("old");
+  }
+
+  @Test
+  void latestKeepsItsFirstTimeOnlyInTheSameStorage() {
+    var latest = new RecoveryTarget.Latest();
+    crashRollback(latest, Event.FENCED);
+    long laterTs = client.fetchTimestamp();
+    runTaskCommand("wait", "--until=now").assertSuccess();
+
+    assertThatThrownBy(() -> runRollback(latest, "file:///copy", () -> {}))
+        .hasMessageContaining("an unfinished rollback");
+
+    assertThat(runRollback(latest, storageUrl, () -> {}).restoredTs()).isLessThan(laterTs);
+  }
+
+  @Test
+  void resumptionFailsIfAnotherCommandFinishesTheRollbackFirst() {
+    crashRollback(oldTime, Event.FENCED);
+    Runnable finishAndWrite =
+        () -> {
+          var _ = runRollback(oldTime, storageUrl, () -> {});
+          writeValue("later");
+        };
+
+    assertThatThrownBy(() -> runRollback(oldTime, storageUrl, finishAndWrite))
+        .hasMessageContaining("another command has finished or aborted");
+
+    assertThat(readValue()).isEqualTo("later");
+  }
+
+  @Test
+  void resumptionAbortsARollbackThatCouldNoLongerBeUndone() {
+    crashRollback(oldTime, Event.FENCED);
+    runTaskCommand("remove").assertSuccess();
+
+    assertThatThrownBy(() -> runRollback(oldTime, storageUrl, () -> {}))
+        .hasMessageContaining("could not be undone");
+
+    assertThat(readValue()).isEqualTo("new");
+    writeValue("later");
+  }
+
+  @Test
+  void leadersApplyTheWritesOnceTheCommandHasAnnouncedTheCommit() {
+    crashRollback(oldTime, Event.COMMITTING);
+
+    await().atMost(Duration.ofSeconds(60)).until(() -> readValue().equals("old"));
+  }
+
+  @Test
+  void rollbackToAnEarlierIncarnationHasNoCountAndIsAuditedInTheLiveOne() {
+    runTaskCommand("remove").assertSuccess();
+    IncarnationId live = startTask();
+    runTaskCommand("wait", "--until=now").assertSuccess();
+
+    assertThat(runRollbackCommand().readJson().get("crossing_transaction_count").isNull()).isTrue();
+    String undoTs = runRollbackCommand("--yes").readJson().get("undo_ts").stringValue();
+
+    assertThat(runOnBackup("backup", "audit", "--incarnation=" + live).assertSuccess().stdout())
+        .contains("undo_ts=" + undoTs);
+  }
+
+  private void crashRollback(RecoveryTarget target, Event crashEvent) {
+    RollbackDriver.Listener listener =
+        (event, _) -> {
+          if (event == crashEvent) {
+            throw new SimulatedCrash();
+          }
+        };
+    assertThatThrownBy(() -> runRollback(target, storageUrl, () -> {}, listener))
+        .isInstanceOf(SimulatedCrash.class);
+  }
+
+  private PendingRollback runRollback(
+      RecoveryTarget target, String requestedUrl, Runnable beforeReading) {
+    return runRollback(target, requestedUrl, beforeReading, (_, _) -> {});
+  }
+
+  /** Reads the task's storage, which stands for an up-to-date copy under {@code requestedUrl}. */
+  private PendingRollback runRollback(
+      RecoveryTarget target,
+      String requestedUrl,
+      Runnable beforeReading,
+      RollbackDriver.Listener listener) {
+    var location = new BackupLocation(storageUrl, new BackupLayout(task, source), null);
+    try (ObjectStore store = ObjectStores.open(storageUrl);
+        var driver =
+            new RollbackDriver(
+                fixture.getCluster().loadConfig(), SortResources.forProcess(), listener)) {
+      return driver.runRollback(
+          new RollbackRequest(scope, target, requestedUrl, Optional.empty()),
+          (pinnedTarget, read) -> {
+            beforeReading.run();
+            return RecoveryPoint.readTarget(store, location, pinnedTarget, scope.ranges(), read);
+          });
+    }
+  }
+
+  private CliResult runRollbackCommand(String... options) {
+    return runOnBackup(
+        appendArguments(
+            Stream.of(
+                "rollback",
+                "--cluster=" + fixture.getCluster().getConfigFile(),
+                "--prefix=" + task + "/",
+                "--to=" + oldTime.timestamp()),
+            options));
+  }
+
+  private CliResult runOnBackup(String... arguments) {
+    return fixture
+        .getCli()
+        .run(
+            appendArguments(
+                Stream.of(arguments), "--storage=" + storageUrl, "--task=" + task, "--json"));
+  }
+
+  private IncarnationId startTask() {
+    return new IncarnationId(
+        runTaskCommand("start", "--storage=" + storageUrl, "--prefix=" + task + "/", "--json")
+            .readJson()
+            .get("incarnation")
+            .stringValue());
+  }
+
+  private CliResult runTaskCommand(String command, String... options) {
+    return fixture.getCli().run(appendArguments(Stream.of("task", command, task.value()), options));
+  }
+
+  private static String[] appendArguments(Stream<String> arguments, String... options) {
+    return Stream.concat(arguments, Stream.of(options)).toArray(String[]::new);
+  }
+
+  private void writeValue(String value) {
+    assertThat(
+            client.runTransaction(
+                transaction -> transaction.put(key, ByteString.copyFromUtf8(value))))
+        .isInstanceOf(CommitResult.Committed.class);
+  }
+
+  private String readValue() {
+    return client.openSnapshot().get(key).orElseThrow().toStringUtf8();
+  }
+}
