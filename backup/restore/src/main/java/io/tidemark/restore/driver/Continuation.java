@@ -92,15 +92,15 @@ record Continuation(
     ObjectStore store = parent.store();
     BackupLayout layout = new BackupLayout(task, child);
     ConditionalWriteProbe.checkStorage(store, layout.getRootDirectory());
-    if (keysetPath != null) {
-      new KeyRecordStore(store, layout)
-          .createRecord(parent.encryption().findKeyset().orElseThrow());
-    }
     var link =
         new ParentLink(
             restore.source(),
             restore.restoredTs(),
             restore.ranges().equals(parent.readTaskRanges()));
+    if (keysetPath != null) {
+      new KeyRecordStore(store, layout)
+          .createRecord(parent.encryption().findKeyset().orElseThrow(), link);
+    }
     Checkpoint checkpoint =
         new CheckpointStore(store, layout)
             .createCheckpoint(
