@@ -29,25 +29,31 @@ import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointCodec;
 import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.metadata.zookeeper.DocumentCodec;
 import io.tidemark.runtime.rpc.RpcErrors;
 import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Routes each call to the agent of its incarnation. Handlers may block. */
 final class AgentService extends AgentGrpc.AgentImplBase {
   private final Function<IncarnationId, TaskAgent> agentLookup;
+  private final Consumer<TaskRecord> taskConsumer;
   private final Supplier<Map<String, String>> storageProbe;
   private final Function<String, ObjectStore> storeFactory;
 
   AgentService(
       Function<IncarnationId, TaskAgent> agentLookup,
+      Consumer<TaskRecord> taskConsumer,
       Supplier<Map<String, String>> storageProbe,
       Function<String, ObjectStore> storeFactory) {
     this.storeFactory = storeFactory;
     this.agentLookup = agentLookup;
+    this.taskConsumer = taskConsumer;
     this.storageProbe = storageProbe;
   }
 
@@ -62,6 +68,11 @@ final class AgentService extends AgentGrpc.AgentImplBase {
     RpcErrors.respond(
         observer,
         () -> {
+          if (!feedback.getTaskRecord().isEmpty()) {
+            taskConsumer.accept(
+                DocumentCodec.decodeDocument(
+                    "task_record", feedback.getTaskRecord().toByteArray(), TaskRecord.class));
+          }
           getAgent(feedback.getIncarnation()).getFlushLoop().applyFeedback(feedback);
           return AcknowledgeUploadsResponse.getDefaultInstance();
         });

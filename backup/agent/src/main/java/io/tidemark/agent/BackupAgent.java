@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.RateLimiter;
@@ -33,6 +34,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
@@ -40,8 +42,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The backup agent of one node. It runs every live task of the registry, and keeps running the
- * tasks that it knows while the registry is unreachable. Thread-safe.
+ * The backup agent of one node. It runs every live task of the registry, and follows the records
+ * that the owner forwards while the registry is unreachable. Thread-safe.
  */
 public final class BackupAgent implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(BackupAgent.class);
@@ -53,6 +55,7 @@ public final class BackupAgent implements AutoCloseable {
   private final AgentEnvironment environment;
   private final Supplier<RegistryState> cachedRegistry;
   private final RateLimiter snapshotByteLimiter;
+  private final ForwardedTasks forwardedTasks = new ForwardedTasks();
 
   /** Changed only while holding this object's monitor, which also guards {@code closed}. */
   private final Map<IncarnationId, TaskAgent> agents = new ConcurrentHashMap<>();
@@ -139,7 +142,11 @@ public final class BackupAgent implements AutoCloseable {
   }
 
   BindableService createService() {
-    return new AgentService(this::getTaskAgent, this::probeStorage, environment.storeFactory());
+    return new AgentService(
+        this::getTaskAgent,
+        forwardedTasks::recordTask,
+        this::probeStorage,
+        environment.storeFactory());
   }
 
   /** Starts, updates and stops task agents to match the cached registry. Does not block. */
@@ -147,9 +154,9 @@ public final class BackupAgent implements AutoCloseable {
     if (closed) {
       return;
     }
-    RegistryState state = cachedRegistry.get();
-    liveTaskCount = state.listLiveTasks().size();
-    for (TaskRecord task : state.listLiveTasks()) {
+    List<TaskRecord> liveTasks = forwardedTasks.listLiveTasks(cachedRegistry.get());
+    liveTaskCount = liveTasks.size();
+    for (TaskRecord task : liveTasks) {
       TaskAgent agent = agents.get(task.getIncarnation());
       if (agent != null && !agent.canRunTask(task)) {
         // The new agent starts a new run from the groups' cursors, as after a restart.
@@ -157,8 +164,9 @@ public final class BackupAgent implements AutoCloseable {
       }
       agents.computeIfAbsent(task.getIncarnation(), _ -> startTask(task)).updateTask(task);
     }
-    for (IncarnationId ended :
-        Sets.difference(agents.keySet(), state.listLiveIncarnations()).immutableCopy()) {
+    Set<IncarnationId> liveIncarnations =
+        Set.copyOf(Lists.transform(liveTasks, TaskRecord::getIncarnation));
+    for (IncarnationId ended : Sets.difference(agents.keySet(), liveIncarnations).immutableCopy()) {
       logger.info("Stopping incarnation {}", ended);
       Thread.startVirtualThread(requireNonNull(agents.remove(ended))::close);
     }

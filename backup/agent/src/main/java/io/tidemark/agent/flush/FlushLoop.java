@@ -55,6 +55,7 @@ import org.slf4j.LoggerFactory;
 public final class FlushLoop implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(FlushLoop.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  private static final Duration FEEDBACK_TIMEOUT = Duration.ofSeconds(30);
   private static final int MAX_PARALLEL_UPLOADS = 4;
   private static final int MAX_PARALLEL_FLUSHES = 2;
 
@@ -85,6 +86,9 @@ public final class FlushLoop implements AutoCloseable {
   private final PeriodicTask runTask;
   private volatile UploadLedger ledger;
   private volatile @Nullable String runError;
+
+  /** Until then, an owner is taken to be present. */
+  private volatile long ownerDeadlineNanos = System.nanoTime();
 
   /**
    * Starts to flush. {@code uploadConsumer} receives each new state in order, and must not block.
@@ -133,6 +137,7 @@ public final class FlushLoop implements AutoCloseable {
 
   /** Commits the offsets that the owner has recorded, and ends a run that it rejects. */
   public void applyFeedback(UploadFeedback feedback) {
+    ownerDeadlineNanos = System.nanoTime() + FEEDBACK_TIMEOUT.toNanos();
     uploader.getOwnerLocation().recordFeedback(feedback);
     cursorCommitter.raiseCursors(
         feedback.getRecordedOffsetsMap().entrySet().stream()
@@ -174,7 +179,7 @@ public final class FlushLoop implements AutoCloseable {
     // Loading the compression library takes as long, and would delay the node's first leadership.
     var _ = uploader.createWriter().sealSegment(SegmentFooter.getDefaultInstance());
     try (var uploads = new PendingUploads(run, executor, this::recordProgress)) {
-      while (!Thread.currentThread().isInterrupted() && ledger.acceptsFlush()) {
+      while (!Thread.currentThread().isInterrupted() && awaitLedgerSpace(uploads)) {
         flushAndAwaitNextFlush(run, uploads);
       }
     } catch (RuntimeException | ExecutionException e) {
@@ -182,6 +187,23 @@ public final class FlushLoop implements AutoCloseable {
       runError = Throwables.getRootCause(e).getMessage();
       throw e;
     }
+  }
+
+  /**
+   * Returns false if the run must end. One flush of a backlog can fill the ledger, and a new run
+   * would upload it all again unless the owner has had the time to record it.
+   */
+  private boolean awaitLedgerSpace(PendingUploads uploads)
+      throws InterruptedException, ExecutionException {
+    if (!ledger.acceptsFlush() && !ledger.isRejected()) {
+      uploads.awaitUploads(0);
+    }
+    while (!ledger.acceptsFlush()
+        && !ledger.isRejected()
+        && System.nanoTime() - ownerDeadlineNanos < 0) {
+      Thread.sleep(RETRY_DELAY);
+    }
+    return ledger.acceptsFlush();
   }
 
   /** Flushes every led group, and retries those that fail, until a flush is due or requested. */

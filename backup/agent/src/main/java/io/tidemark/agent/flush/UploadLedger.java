@@ -131,7 +131,10 @@ public final class UploadLedger {
 
   /** Returns whether the run may begin another flush. */
   public synchronized boolean acceptsFlush() {
-    return !isRejected && storedSegments.size() < MAX_SEGMENT_COUNT;
+    // Recorded segments stay listed only until the next full report.
+    return !isRejected
+        && (storedSegments.size() < MAX_SEGMENT_COUNT
+            || storedSegments.stream().dropWhile(this::isRecorded).count() < MAX_SEGMENT_COUNT);
   }
 
   private boolean isRecorded(SegmentReference segment) {

@@ -3,6 +3,7 @@ package io.tidemark.coordinator.owner;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.RateLimiter;
+import com.google.protobuf.ByteString;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.AgentGrpc;
@@ -22,8 +23,10 @@ import io.tidemark.coordinator.snapshot.BaseSnapshotDriver;
 import io.tidemark.coordinator.snapshot.SnapshotProgress;
 import io.tidemark.metadata.election.Term;
 import io.tidemark.metadata.task.TaskIntent;
+import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.metadata.zookeeper.DocumentCodec;
 import io.tidemark.runtime.LatencyHistograms;
 import java.time.Duration;
 import java.util.Optional;
@@ -52,6 +55,7 @@ final class EffectExecutor implements AutoCloseable {
 
   private final CoordinatorContext context;
   private final Term term;
+  private final Supplier<TaskRecord> currentTask;
   private final TaskSpec spec;
   private final TaskCoverage coverage;
   private final Consumer<TaskEvent> eventConsumer;
@@ -65,12 +69,13 @@ final class EffectExecutor implements AutoCloseable {
   EffectExecutor(
       CoordinatorContext context,
       Term term,
-      TaskSpec spec,
+      Supplier<TaskRecord> currentTask,
       TaskCoverage coverage,
       Consumer<TaskEvent> eventConsumer) {
     this.context = context;
     this.term = term;
-    this.spec = spec;
+    this.currentTask = currentTask;
+    this.spec = currentTask.get().spec();
     this.coverage = coverage;
     this.eventConsumer = eventConsumer;
     // Opening can fail, which must stall this task only and be retried like a failed write.
@@ -208,6 +213,8 @@ final class EffectExecutor implements AutoCloseable {
 
   /** A failed call needs no handling, because the next feedback replaces this one. */
   private void sendFeedback(String node, UploadFeedback feedback) {
+    ByteString taskRecord =
+        ByteString.copyFrom(DocumentCodec.encodeDocument("task_record", currentTask.get()));
     context
         .metadata()
         .getMembership()
@@ -219,7 +226,7 @@ final class EffectExecutor implements AutoCloseable {
                           context.channels().getChannel(member.name(), member.address()))
                       .withExecutor(MoreExecutors.directExecutor())
                       .withDeadlineAfter(FEEDBACK_TIMEOUT)
-                      .acknowledgeUploads(feedback);
+                      .acknowledgeUploads(feedback.toBuilder().setTaskRecord(taskRecord).build());
             });
   }
 

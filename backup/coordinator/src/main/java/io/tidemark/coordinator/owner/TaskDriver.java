@@ -101,7 +101,9 @@ final class TaskDriver implements AutoCloseable {
             context.metadata().getClusterId(),
             isSuspended,
             System.nanoTime());
-    executor = new EffectExecutor(context, term, spec, machine.getCoverage(), this::handleEvent);
+    executor =
+        new EffectExecutor(
+            context, term, () -> this.task, machine.getCoverage(), this::handleEvent);
     subscriptions =
         new SubscriptionSet(
             context.channels(),
