@@ -54,6 +54,7 @@ import org.slf4j.LoggerFactory;
  * objects.
  */
 final class FileObjectStore implements ObjectStore {
+  private static final String CREATION_PREFIX = ".create-";
   private static final Logger logger = LoggerFactory.getLogger(FileObjectStore.class);
 
   /** The prefix of every temporary file of release 0.4.0. */
@@ -150,7 +151,7 @@ final class FileObjectStore implements ObjectStore {
         content,
         (root, file) -> {
           root.createDirectories(getDirectory(file));
-          Path temporary = file.resolveSibling(".create-" + UUID.randomUUID());
+          Path temporary = file.resolveSibling(CREATION_PREFIX + UUID.randomUUID());
           try {
             writeDurably(root, temporary, content);
             return root.createLink(temporary, file);
@@ -313,6 +314,22 @@ final class FileObjectStore implements ObjectStore {
             deleteEmptyParents(root, file);
             return file;
           });
+    }
+  }
+
+  @Override
+  public void deleteTemporaryFiles(String directory, String endName) {
+    for (String child : listDirectories(directory)) {
+      if ((directory + child).compareTo(endName) < 0) {
+        deleteTemporaryFiles(directory + child + "/", endName);
+      }
+    }
+    if ((directory + Character.MAX_VALUE).compareTo(endName) <= 0) {
+      deleteObjects(
+          runOperation("list", directory, RootDirectory::listNames).stream()
+              .filter(name -> name.startsWith(CREATION_PREFIX))
+              .map(name -> directory + name)
+              .toList());
     }
   }
 
