@@ -21,6 +21,9 @@ owner publish or undo a removal. A live task therefore fails, and must be starte
 A proof is not independent of the checkpoint: it takes each stream's first offset from there, and relies on the owner never
 having published a time that mixes both sides of a fork. `LogSurvey` derives both limits from all footers first.
 
+The first version took a child's parent from any pin that named it. After a truncation, a pin that had not been released yet would
+have made the child's own first snapshot count as inherited. Only a manifest without files has a parent now.
+
 ## Rejected
 
 | Option | Why not |

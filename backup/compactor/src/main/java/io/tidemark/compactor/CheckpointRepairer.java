@@ -12,7 +12,9 @@ import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.manifest.StoredManifest;
 import io.tidemark.archive.proto.Pin;
+import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectSummary;
 import io.tidemark.archive.storage.WriteResult;
@@ -109,14 +111,14 @@ public final class CheckpointRepairer {
                             .formatted(layout.getCheckpointName())));
     // After a truncation this is later than the task's start, and its snapshot may be gone.
     long startTs = first.afterTs();
-    Optional<ParentLink> parent = findParent();
     Backup base =
         StoredDirectory.listByPrefix(store, layout.getManifestName(startTs))
             .map(ObjectSummary::name)
-            .map(name -> createBase(startTs, parent, name))
+            .map(name -> createBase(startTs, Optional.empty(), name))
             .filter(CheckpointRepairer::hasIntactSnapshot)
             .findFirst()
-            .orElseGet(() -> createBase(startTs, parent, ""));
+            .map(this::addParent)
+            .orElseGet(() -> createBase(startTs, Optional.empty(), ""));
     var view = new CheckpointOverlay(store, layout, base.checkpoint(), Optional.empty());
     try {
       return Backup.open(view, layout, encryption);
@@ -153,8 +155,20 @@ public final class CheckpointRepairer {
     }
   }
 
-  /** A parent keeps its pin while the child reads its base from there. */
-  private Optional<ParentLink> findParent() {
+  /** A first snapshot with files has replaced the inherited one, even if the pin remains. */
+  private Backup addParent(Backup base) {
+    SnapshotEntry snapshot = base.window().getSnapshots(0);
+    StoredManifest manifest = base.readSnapshotManifest(snapshot);
+    return manifest.hasFiles()
+        ? base
+        : createBase(
+            snapshot.getSnapshotTs(),
+            manifest.findParent().or(this::findPinnedParent),
+            snapshot.getManifestName());
+  }
+
+  /** The manifest of release 0.5.0 names no parent, but that parent has a pin for the child. */
+  private Optional<ParentLink> findPinnedParent() {
     for (BackupLayout other : new BackupCatalog(store).listIncarnations(layout.task())) {
       for (Pin pin : listPins(other)) {
         if (pin.getChild().equals(layout.incarnation().value())) {

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.archive.checkpoint.Transition;
 import io.tidemark.archive.checkpoint.TransitionResult;
+import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.BackupLocation;
 import java.time.Duration;
@@ -48,6 +50,47 @@ class CheckpointRepairTest extends MaintenanceFixture {
     assertThat(source.openBackup().getEarliestTs()).isEqualTo(expected.getEarliestTs());
     source.assertWindowIsExact();
     assertThat(createRepairer().planRepair()).isEmpty();
+  }
+
+  @Test
+  void childThatHasItsOwnFirstSnapshotIgnoresARemainingPin() {
+    source.runWorkload(3, 2);
+    AgentWrittenBackup parent = source;
+    source = parent.continueBackup(getTimestamp(2));
+    byte[] pinnedWindow = readObject(parent.layout.getWindowName());
+    source.runWorkload(18, 2);
+    Backup compacted = createMaintainer().compactLog(source.openBackup());
+    createMaintainer()
+        .collectGarbage(createMaintainer().truncateWindow(compacted, compacted.getCompactedTs()));
+    source.runWorkload(6, 2);
+    compacted = createMaintainer().compactLog(source.openBackup());
+    createMaintainer()
+        .collectGarbage(createMaintainer().truncateWindow(compacted, compacted.getCompactedTs()));
+    overwriteObject(parent.layout.getWindowName(), pinnedWindow);
+    overwriteObject(source.layout.getCheckpointName(), null);
+
+    repairCheckpoint();
+
+    assertThat(source.openBackup().checkpoint().task().parent()).isEmpty();
+    source.assertWindowIsExact();
+  }
+
+  @Test
+  void childOfRelease050FindsItsParentByThePin() {
+    source.runWorkload(3, 2);
+    source = source.continueBackup(getTimestamp(2));
+    source.runWorkload(2, 2);
+    long startTs = source.openBackup().getEarliestTs();
+    overwriteObject(
+        source.layout.getManifestName(startTs),
+        new BlockFileWriter(source.layout.incarnation(), source.encryption)
+            .sealManifest(startTs, KeyRanges.ALL, List.of())
+            .content());
+    overwriteObject(source.layout.getCheckpointName(), null);
+
+    repairCheckpoint();
+
+    source.assertWindowIsExact();
   }
 
   @Test
