@@ -66,12 +66,19 @@ final class Fingerprints {
     }
   }
 
-  /** Compares the deletes only if both fingerprints were read before a compaction dropped them. */
+  /** Compares all events if no compaction had dropped any, and otherwise the surviving puts. */
   static boolean areEqual(Fingerprint first, Fingerprint second) {
-    return first.getPutHash().equals(second.getPutHash())
-        && (!first.hasDeleteHash()
-            || !second.hasDeleteHash()
-            || first.getDeleteHash().equals(second.getDeleteHash()));
+    if (first.hasDeleteHash() && second.hasDeleteHash()) {
+      return first.getPutHash().equals(second.getPutHash())
+          && first.getDeleteHash().equals(second.getDeleteHash());
+    }
+    return getSurvivingPutHash(first).equals(getSurvivingPutHash(second));
+  }
+
+  private static ByteString getSurvivingPutHash(Fingerprint fingerprint) {
+    return fingerprint.hasSurvivingPutHash()
+        ? fingerprint.getSurvivingPutHash()
+        : fingerprint.getPutHash();
   }
 
   private static Fingerprint loadFingerprint(EtcdClient member, CacheKey key) {
@@ -102,10 +109,16 @@ final class Fingerprints {
   }
 
   private static Fingerprint hashRevision(Revision revision) {
-    return Fingerprint.newBuilder()
-        .setPutHash(hashPairs(revision.listPairs(Event.Type.PUT)))
-        .setDeleteHash(hashPairs(revision.listPairs(Event.Type.DELETE)))
-        .build();
+    List<KeyValue> puts = revision.listPairs(Event.Type.PUT);
+    var fingerprint =
+        Fingerprint.newBuilder()
+            .setPutHash(hashPairs(puts))
+            .setDeleteHash(hashPairs(revision.listPairs(Event.Type.DELETE)));
+    List<KeyValue> survivingPuts = revision.listSurvivingPuts();
+    if (survivingPuts.size() < puts.size()) {
+      fingerprint.setSurvivingPutHash(hashPairs(survivingPuts));
+    }
+    return fingerprint.build();
   }
 
   /** A compaction at {@code revision} keeps its puts, but a watch cannot show that it has none. */

@@ -16,6 +16,13 @@ record Revision(long number, List<Event> events) {
     return events.stream().filter(event -> event.getType() == type).map(Event::getKv).toList();
   }
 
+  /** Returns the puts that are the last event of their key, which a read at the revision sees. */
+  List<KeyValue> listSurvivingPuts() {
+    Map<ByteString, Event> lastEventsByKey = new HashMap<>();
+    events.forEach(event -> lastEventsByKey.put(event.getKv().getKey(), event));
+    return new Revision(number, List.copyOf(lastEventsByKey.values())).listPairs(Event.Type.PUT);
+  }
+
   /** Returns the number of created keys minus the number of deleted keys. */
   long computeKeyCountChange() {
     return listPairs(Event.Type.PUT).stream().filter(pair -> pair.getVersion() == 1).count()

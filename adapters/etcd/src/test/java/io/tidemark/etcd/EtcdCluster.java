@@ -181,8 +181,13 @@ final class EtcdCluster implements AutoCloseable {
                 .setDeleteRange(DeleteRangeRequest.newBuilder().setKey(key.toByteString()));
           }
         });
+    return commitTransaction(request.build());
+  }
+
+  /** Returns the revision of {@code request}. */
+  long commitTransaction(TxnRequest request) {
     return client
-        .callMember(EtcdClient.LONG_TIMEOUT, stub -> stub.txn(request.build()))
+        .callMember(EtcdClient.LONG_TIMEOUT, stub -> stub.txn(request))
         .getHeader()
         .getRevision();
   }

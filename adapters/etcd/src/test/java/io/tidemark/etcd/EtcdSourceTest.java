@@ -11,6 +11,7 @@ import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.source.ChangeSource;
 import io.tidemark.api.source.CommitReader;
 import io.tidemark.api.source.SourceWatermark;
+import io.tidemark.etcd.proto.TxnRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Base64;
@@ -93,6 +94,28 @@ class EtcdSourceTest {
 
     assertThat(source.isContinuation(earlier, readWatermark())).isTrue();
     writeKeys("deleted");
+    assertThat(source.isContinuation(earlier, readWatermark())).isTrue();
+  }
+
+  /** etcd accepts a delete of a key that the same transaction puts if its range is open-ended. */
+  @Test
+  void continuesAfterCompactionAtRevisionThatDeletesItsOwnPut() {
+    var request = TxnRequest.newBuilder();
+    for (String key : List.of("kept", "removed")) {
+      request.addSuccessBuilder().getPutBuilder().setKey(ByteString.copyFromUtf8(key));
+    }
+    request
+        .addSuccessBuilder()
+        .getDeleteRangeBuilder()
+        .setKey(ByteString.copyFromUtf8("r"))
+        .setRangeEnd(ByteString.fromHex("00"));
+    etcd.commitTransaction(request.build());
+    SourceWatermark earlier = readWatermark();
+
+    etcd.compactHistory(earlier.version());
+    etcd.restartMembers();
+    etcd.readRevision();
+
     assertThat(source.isContinuation(earlier, readWatermark())).isTrue();
   }
 

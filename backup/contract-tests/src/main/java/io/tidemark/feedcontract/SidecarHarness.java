@@ -8,6 +8,11 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.feed.ChangeFeed;
 import io.tidemark.api.source.ChangeSource;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.checkpoint.TaskDescriptor;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskRegistry;
@@ -16,6 +21,7 @@ import io.tidemark.metadata.timeline.Timeline;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.sidecar.SourceFeed;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +39,7 @@ final class SidecarHarness implements StoreHarness, AutoCloseable {
   private final TestingServer server;
   private final MetadataClient metadata;
   private final Timeline timeline;
+  private final String storageUrl;
   private volatile SourceFeed feed;
 
   /** {@code committer} commits one transaction, and returns its version. */
@@ -41,6 +48,7 @@ final class SidecarHarness implements StoreHarness, AutoCloseable {
       throws Exception {
     this.source = source;
     this.committer = committer;
+    storageUrl = Files.createDirectories(directory.resolve("storage")).toUri().toString();
     Map<String, Object> properties =
         Map.of("clientPortAddress", "127.0.0.1", "admin.enableServer", "false");
     server =
@@ -83,10 +91,21 @@ final class SidecarHarness implements StoreHarness, AutoCloseable {
         new TaskSpec(
             new TaskName(incarnation.value()),
             incarnation,
-            "file:///unused",
+            storageUrl,
             timeline.beginSnapshot(),
             KeyRanges.ALL,
             TaskSpec.DEFAULT_FLUSH_INTERVAL);
+    try (ObjectStore store = ObjectStores.open(storageUrl)) {
+      new CheckpointStore(store, new BackupLayout(spec.name(), incarnation))
+          .createCheckpoint(
+              new TaskDescriptor(
+                  spec.name(),
+                  incarnation,
+                  "contract",
+                  spec.startTs(),
+                  Optional.empty(),
+                  /* encrypted= */ false));
+    }
     TaskRecord task =
         TaskRegistry.of(metadata).registerTask(spec).findTask(incarnation).orElseThrow();
     return new Task(incarnation, task.registryVersion(), spec.startTs());

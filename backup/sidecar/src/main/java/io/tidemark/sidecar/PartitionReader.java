@@ -56,6 +56,7 @@ final class PartitionReader implements AutoCloseable {
 
   /** Returns whole commits from the start of {@code offsets}, up to about {@code maxBytes}. */
   ChangeBatch readBatch(OffsetRange offsets, int maxBytes) {
+    timeline.checkMapped(offsets.first());
     List<Change> changes = new ArrayList<>();
     long byteCount = 0;
     boolean wasConnected = hasReturnedCommit;

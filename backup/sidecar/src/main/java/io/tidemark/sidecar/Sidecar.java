@@ -4,7 +4,6 @@ import com.google.common.io.Closer;
 import io.tidemark.agent.BackupAgent;
 import io.tidemark.api.source.ChangeSource;
 import io.tidemark.metadata.MetadataClient;
-import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.concurrent.PeriodicTask;
@@ -30,14 +29,10 @@ public final class Sidecar implements Closeable {
         MetadataClient.connectServer(context.getConfig(), MetadataClient.ELECTION_SESSION_TIMEOUT);
     parts.register(metadata::close);
     parts.register(metadata.registerServer(context, MemberRole.NODE)::close);
-    TaskRegistry registry = TaskRegistry.of(metadata);
     var feed = new SourceFeed(metadata, source, context.getName());
     parts.register(feed::close);
     parts.register(BackupAgent.start(context, metadata, feed, feed));
-    startTask(
-        "advance-timeline",
-        ADVANCE_INTERVAL,
-        () -> feed.advanceTimeline(!registry.getCachedState().listLiveTasks().isEmpty()));
+    startTask("advance-timeline", ADVANCE_INTERVAL, feed::advanceTimeline);
     startTask("check-history", CHECK_INTERVAL, feed::checkTasks);
     startTask("release-history", RELEASE_INTERVAL, feed::releaseHistory);
   }

@@ -37,6 +37,7 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
   private final Timeline timeline;
   private final SourceStreams streams;
   private final PartitionAssignment assignment;
+  private final StoredStreamReader storedStreams = new StoredStreamReader();
   private final ReaderPool readers = new ReaderPool();
 
   /** Confined to the thread that calls {@link #advanceTimeline}. */
@@ -49,7 +50,7 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
   public SourceFeed(MetadataClient metadata, ChangeSource source, String processName) {
     this.source = source;
     timeline = new Timeline(metadata, source);
-    streams = new SourceStreams(metadata, source, timeline);
+    streams = new SourceStreams(metadata, source, timeline, storedStreams);
     assignment = new PartitionAssignment(metadata, processName, source.listPartitions().size());
   }
 
@@ -65,7 +66,7 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
 
   @Override
   public void monitorUploads(Supplier<Map<String, Duration>> uploadAges) {
-    assignment.monitorUploads(uploadAges);
+    assignment.monitorUploads(() -> storedStreams.addReadAges(uploadAges.get()));
   }
 
   @Override
@@ -185,10 +186,10 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
     return ranges.get(partition);
   }
 
-  /** Gives commits their times also while a task is paused, idle or unable to upload. */
-  void advanceTimeline(boolean hasLiveTasks) {
+  /** Gives commits their times also while no task uploads, because one can start in the past. */
+  void advanceTimeline() {
     assignment.resignIfStalled(sourceOutage.elapsed());
-    if (hasLiveTasks && !assignment.listGroups().isEmpty()) {
+    if (!assignment.listGroups().isEmpty()) {
       timeline.advanceTimeline();
     }
     sourceOutage.reset().start();

@@ -1,7 +1,9 @@
 package io.tidemark.sidecar;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.HistoryUnavailableException;
@@ -15,6 +17,7 @@ import io.tidemark.metadata.timeline.Timeline;
 import io.tidemark.metadata.zookeeper.Document;
 import java.time.Duration;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The cursors of all tasks, and the history that they need. Thread-safe. */
 final class SourceStreams {
@@ -23,10 +26,16 @@ final class SourceStreams {
 
   private final ChangeSource source;
   private final Timeline timeline;
+  private final StoredStreamReader storedStreams;
   private final TaskRegistry registry;
   private final Document<StreamCursors> cursors;
 
-  SourceStreams(MetadataClient metadata, ChangeSource source, Timeline timeline) {
+  SourceStreams(
+      MetadataClient metadata,
+      ChangeSource source,
+      Timeline timeline,
+      StoredStreamReader storedStreams) {
+    this.storedStreams = storedStreams;
     this.source = source;
     this.timeline = timeline;
     registry = TaskRegistry.of(metadata);
@@ -35,8 +44,9 @@ final class SourceStreams {
 
   /**
    * Opens the stream unless it is open, and returns its stored offsets. Fails the task if the
-   * source cannot continue from the cursor.
+   * source cannot continue from them, or if the timeline contradicts the storage.
    */
+  @CanIgnoreReturnValue
   OffsetRange openStream(GroupId group, IncarnationId incarnation) {
     TaskRecord task =
         registry
@@ -46,18 +56,63 @@ final class SourceStreams {
             .orElseThrow(
                 () -> new UnavailableException("incarnation " + incarnation + " has ended"));
     try {
-      OffsetRange offsets =
-          cursors
-              .readValue()
-              .findStream(incarnation, group)
-              .orElseGet(() -> createStream(group, task));
-      int partition = PartitionAssignment.toPartition(group);
-      source.openReader(partition, timeline.readInterval(offsets.last()).start()).close();
+      OffsetRange offsets = synchronizeCursor(group, task);
+      try {
+        checkSourceHistory(group, offsets.last());
+      } catch (HistoryUnavailableException e) {
+        // The checkpoint may have advanced meanwhile, and so have permitted a compaction.
+        if (synchronizeCursor(group, task).last() > offsets.last()) {
+          throw new UnavailableException("the cursor of group " + group + " has advanced", e);
+        }
+        throw e;
+      }
       return offsets;
     } catch (HistoryUnavailableException e) {
       failTask(task, e);
       throw e;
     }
+  }
+
+  /**
+   * Raises the cursor to the offset in the checkpoint, which the owner's feedback trails.
+   *
+   * @throws HistoryUnavailableException if storage has a timestamp that the timeline has lost. The
+   *     versions since then would be uploaded again with other timestamps.
+   */
+  private OffsetRange synchronizeCursor(GroupId group, TaskRecord task) {
+    StoredStreamReader.StoredStream stored = storedStreams.readStream(task.spec(), group);
+    timeline.invalidatePages();
+    OffsetRange offsets = readOrCreateStream(group, task);
+    long storedOffset = Math.max(offsets.last(), stored.recordedOffset().orElse(0));
+    try {
+      Stream.concat(stored.uploadedOffsets().stream(), Stream.of(storedOffset))
+          .filter(offset -> offset > offsets.last())
+          .forEach(timeline::checkMapped);
+      if (stored.checkpointTs().orElse(0) > storedOffset) {
+        timeline.checkClosed(storedOffset, stored.checkpointTs().getAsLong());
+      }
+    } catch (HistoryUnavailableException e) {
+      // A paused process can find its pages deleted, because another has advanced the cursor.
+      if (readOrCreateStream(group, task).last() > offsets.last()) {
+        throw new UnavailableException("the cursor of group " + group + " has advanced", e);
+      }
+      throw e;
+    }
+    raiseCursor(group, task.getIncarnation(), storedOffset);
+    return new OffsetRange(offsets.first(), storedOffset);
+  }
+
+  private void checkSourceHistory(GroupId group, long offset) {
+    source
+        .openReader(PartitionAssignment.toPartition(group), timeline.readInterval(offset).start())
+        .close();
+  }
+
+  private OffsetRange readOrCreateStream(GroupId group, TaskRecord task) {
+    return cursors
+        .readValue()
+        .findStream(task.getIncarnation(), group)
+        .orElseGet(() -> createStream(group, task));
   }
 
   /** Starts at an entry, so that the offset of no later watermark is below the first offset. */
@@ -81,8 +136,22 @@ final class SourceStreams {
           .findStream(task.getIncarnation(), group)
           .filter(stored -> stored.last() <= offset)
           .isPresent()) {
+        failTaskThatNeeds(task, group, offset, cause);
+      }
+    }
+  }
+
+  private void failTaskThatNeeds(
+      TaskRecord task, GroupId group, long offset, HistoryUnavailableException cause) {
+    try {
+      if (synchronizeCursor(group, task).last() <= offset) {
         failTask(task, cause);
       }
+    } catch (HistoryUnavailableException e) {
+      failTask(task, e);
+    } catch (TidemarkException e) {
+      // The task's next run opens its stream and decides then. Other tasks must not wait for that.
+      cause.addSuppressed(e);
     }
   }
 
@@ -98,8 +167,17 @@ final class SourceStreams {
     long originTs = timeline.getCachedPage().originTs();
     for (TaskRecord task : registry.getCachedState().listLiveTasks()) {
       if (task.intent() == TaskIntent.PAUSE || task.spec().startTs() < originTs) {
-        groups.forEach(group -> openStream(group, task.getIncarnation()));
+        groups.forEach(group -> checkTask(group, task));
       }
+    }
+  }
+
+  /** Reads storage only if the source cannot continue from the cursor. */
+  private void checkTask(GroupId group, TaskRecord task) {
+    try {
+      checkSourceHistory(group, readOrCreateStream(group, task).last());
+    } catch (HistoryUnavailableException _) {
+      openStream(group, task.getIncarnation());
     }
   }
 

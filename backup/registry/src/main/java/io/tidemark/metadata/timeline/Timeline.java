@@ -178,6 +178,41 @@ public final class Timeline {
                         + Timestamps.format(timestamp)));
   }
 
+  /**
+   * Throws {@link HistoryUnavailableException} unless {@code timestamp} is that of a version, or
+   * directly precedes one. A timestamp that this timeline once gave to a version fails only if
+   * ZooKeeper has lost writes.
+   */
+  public void checkMapped(long timestamp) {
+    Interval interval = readInterval(timestamp);
+    if (timestamp != interval.startTs()
+        && timestamp != interval.getTimestamp(interval.getVersion(timestamp))) {
+      throw createLossException(timestamp);
+    }
+  }
+
+  /**
+   * Throws {@link HistoryUnavailableException} unless {@code closedTs} is closed, and no version
+   * lies above {@code offset} and at or below it.
+   */
+  public void checkClosed(long offset, long closedTs) {
+    if ((readClosedTs() < closedTs && advanceTimeline().closedTs() < closedTs)
+        || readInterval(closedTs).getVersion(closedTs) > readInterval(offset).getVersion(offset)) {
+      throw createLossException(closedTs);
+    }
+  }
+
+  /** Makes later calls read the pages again, which differ if ZooKeeper has lost writes. */
+  public void invalidatePages() {
+    pageCache.invalidateAll();
+  }
+
+  private static HistoryUnavailableException createLossException(long timestamp) {
+    return new HistoryUnavailableException(
+        "the metadata servers have lost the source's version for %s, which the backup has used: they have returned with an old disk"
+            .formatted(Timestamps.format(timestamp)));
+  }
+
   /** Throws {@link HistoryUnavailableException} if {@code timestamp} precedes the history. */
   public static void checkOrigin(TimelinePage page, long timestamp) {
     if (timestamp < page.originTs()) {

@@ -1,0 +1,245 @@
+package io.tidemark.etcd;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.Closer;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.TaskName;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.HistoryUnavailableException;
+import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.api.source.ChangeSource;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.checkpoint.Publication;
+import io.tidemark.archive.checkpoint.TaskDescriptor;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.format.BlockFileWriter;
+import io.tidemark.archive.proto.SegmentFooter;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.metadata.timeline.Timeline;
+import io.tidemark.metadata.timeline.TimelinePage;
+import io.tidemark.runtime.ServerContext;
+import io.tidemark.runtime.ServerSettings;
+import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.sidecar.Sidecar;
+import io.tidemark.sidecar.SourceFeed;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.curator.test.InstanceSpec;
+import org.apache.curator.test.TestingServer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A sidecar whose metadata is behind the task's storage. */
+class SidecarRecoveryTest {
+  private static final GroupId GROUP = new GroupId(1);
+  private static final TaskName TASK = new TaskName("task");
+  private static final IncarnationId INCARNATION = IncarnationId.generate();
+  private static final BackupLayout LAYOUT = new BackupLayout(TASK, INCARNATION);
+
+  private final Closer resources = Closer.create();
+  private Path directory;
+  private EtcdCluster etcd;
+  private ClusterConfig config;
+  private MetadataClient metadata;
+  private ChangeSource source;
+  private Timeline timeline;
+  private SourceFeed feed;
+  private ObjectStore store;
+  private TimelinePage startPage;
+
+  @BeforeEach
+  void startServers(@TempDir Path temporaryDirectory) throws Exception {
+    directory = temporaryDirectory;
+    etcd = new EtcdCluster(directory, 1);
+    resources.register(etcd::close);
+    Map<String, Object> properties =
+        Map.of("clientPortAddress", "127.0.0.1", "admin.enableServer", "false");
+    var instance =
+        new InstanceSpec(
+            Files.createDirectory(directory.resolve("metadata")).toFile(),
+            -1,
+            -1,
+            -1,
+            false,
+            -1,
+            -1,
+            -1,
+            properties,
+            "127.0.0.1");
+    TestingServer server = resources.register(new TestingServer(instance, /* start= */ true));
+    config = ClusterConfig.create("test", List.of(server.getConnectString()), List.of(), List.of());
+    metadata = MetadataClient.connectServer(config, Duration.ofSeconds(30));
+    resources.register(metadata::close);
+    source = new EtcdAdapter().openSource(etcd.getUrl());
+    resources.register(source::close);
+    timeline = new Timeline(metadata, source);
+    startPage = timeline.advanceTimeline();
+  }
+
+  @AfterEach
+  void stopServers() throws IOException {
+    resources.close();
+  }
+
+  @Test
+  void continuesFromTheCheckpointAfterACompactionAtItsVersion() throws IOException {
+    startTask();
+    long offset = commitRevisions();
+    publishCheckpoint(offset);
+    etcd.compactHistory(etcd.readRevision());
+
+    var staleOffsets = new OffsetRange(startPage.originTs(), offset);
+    assertThatThrownBy(() -> feed.readChanges(GROUP, staleOffsets, 1 << 20))
+        .isInstanceOf(HistoryUnavailableException.class);
+
+    assertThat(readTask().hasFailed()).isFalse();
+    assertThat(openStream().last()).isEqualTo(offset);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsTheTaskIfStorageHasATimestampThatTheTimelineHasLost(boolean isPublished)
+      throws IOException {
+    startTask();
+    long offset = commitRevisions();
+    if (isPublished) {
+      publishCheckpoint(offset);
+    } else {
+      uploadSegment(offset);
+    }
+    revertTimeline();
+
+    assertThatThrownBy(this::openStream).hasMessageContaining("old disk");
+    assertThat(readTask().hasFailed()).isTrue();
+  }
+
+  @Test
+  void resumesFromTheCursorBelowASegmentThatNoOwnerHasFound() throws IOException {
+    startTask();
+    uploadSegment(commitRevisions());
+
+    assertThat(openStream().last()).isEqualTo(startPage.originTs());
+  }
+
+  @Test
+  void openStreamReadsNothingFromALostTimestamp() throws IOException {
+    startTask();
+    long lostOffset = commitRevisions();
+    revertTimeline();
+
+    var offsets = new OffsetRange(lostOffset, commitRevisions());
+    assertThatThrownBy(() -> feed.readChanges(GROUP, offsets, 1 << 20))
+        .hasMessageContaining("old disk");
+    assertThat(readTask().hasFailed()).isTrue();
+  }
+
+  @Test
+  void sidecarMapsRevisionsWithoutATask() throws IOException {
+    ServerContext context =
+        ServerContext.open(
+            ServerSettings.onLoopback("sidecar", config, directory.resolve("sidecar")));
+    resources.register(context::close);
+    resources.register(new Sidecar(context, new EtcdAdapter().openSource(etcd.getUrl())));
+
+    long revision = etcd.commitWrites(Map.of(Key.ofUtf8("key"), Optional.of(ByteString.EMPTY)));
+
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> timeline.readInterval(Long.MAX_VALUE).end().version() == revision);
+  }
+
+  private void startTask() throws IOException {
+    String storageUrl = Files.createDirectory(directory.resolve("storage")).toUri().toString();
+    store = ObjectStores.open(storageUrl);
+    resources.register(store::close);
+    new CheckpointStore(store, LAYOUT)
+        .createCheckpoint(
+            new TaskDescriptor(
+                TASK,
+                INCARNATION,
+                "test",
+                startPage.originTs(),
+                Optional.empty(),
+                /* encrypted= */ false));
+    var _ =
+        TaskRegistry.of(metadata)
+            .registerTask(
+                new TaskSpec(
+                    TASK,
+                    INCARNATION,
+                    storageUrl,
+                    startPage.originTs(),
+                    KeyRanges.ALL,
+                    TaskSpec.DEFAULT_FLUSH_INTERVAL));
+    feed = new SourceFeed(metadata, source, "sidecar");
+    resources.register(feed::close);
+    assertThat(openStream().last()).isEqualTo(startPage.originTs());
+  }
+
+  private OffsetRange openStream() {
+    return feed.openStream(GROUP, INCARNATION, readTask().registryVersion(), startPage.originTs());
+  }
+
+  private TaskRecord readTask() {
+    return TaskRegistry.of(metadata).readState().findTask(INCARNATION).orElseThrow();
+  }
+
+  /** Returns the offset of the last revision. */
+  private long commitRevisions() {
+    for (int index = 0; index < 3; index++) {
+      etcd.commitWrites(Map.of(Key.ofUtf8("key"), Optional.of(ByteString.EMPTY)));
+    }
+    return feed.closeTimestamp(GROUP).offset();
+  }
+
+  private void publishCheckpoint(long offset) {
+    var publication =
+        new Publication(
+            offset, "snapshot", Map.of(GROUP, new OffsetRange(startPage.originTs(), offset)));
+    new CheckpointStore(store, LAYOUT)
+        .updateCheckpoint(current -> Checkpoint.createSynthetic(current.task(), publication));
+  }
+
+  private void uploadSegment(long offset) {
+    var footer = SegmentFooter.newBuilder();
+    footer
+        .addIntervalsBuilder()
+        .setGroup(GROUP.value())
+        .setFirstOffset(startPage.originTs())
+        .setLastOffset(offset);
+    store.putImmutable(
+        LAYOUT.getSegmentName(Timestamps.toInstant(offset), "sidecar", 1, 0),
+        new BlockFileWriter(INCARNATION, Encryption.NONE).sealSegment(footer.build()).content());
+  }
+
+  /** Stores the first page again, as an old disk has it, and maps the later revisions anew. */
+  private void revertTimeline() {
+    long lostTs = timeline.readClosedTs();
+    await().until(() -> Timestamps.fromInstant(metadata.readServerTime()) > lostTs);
+    metadata.openDocument("timeline", TimelinePage.class, startPage).updateValue(_ -> startPage);
+    timeline.advanceTimeline();
+  }
+}

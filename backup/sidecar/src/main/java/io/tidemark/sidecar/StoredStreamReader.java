@@ -1,0 +1,118 @@
+package io.tidemark.sidecar;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Comparators;
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.api.proto.StreamFlushMessage;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.format.LogObjects;
+import io.tidemark.archive.proto.SegmentFooter;
+import io.tidemark.archive.proto.StreamInterval;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.archive.storage.ObjectSummary;
+import io.tidemark.metadata.task.TaskSpec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/** Reads how far a task's stream has come in its storage. Thread-safe. */
+final class StoredStreamReader {
+  /** Longer than a storage request with its retries. */
+  private static final Duration READ_AGE_RETENTION = Duration.ofMinutes(2);
+
+  /**
+   * What storage has of one stream.
+   *
+   * @param recordedOffset the end of the offsets that an owner has found
+   * @param uploadedOffsets the offsets in the last segment of each run since the checkpoint
+   */
+  record StoredStream(
+      OptionalLong recordedOffset, OptionalLong checkpointTs, List<Long> uploadedOffsets) {}
+
+  /** By task name, the time since the first of the reads that have not succeeded. */
+  private final Cache<String, Stopwatch> readAges =
+      CacheBuilder.newBuilder().expireAfterAccess(READ_AGE_RETENTION).build();
+
+  StoredStream readStream(TaskSpec spec, GroupId group) {
+    readAges.asMap().computeIfAbsent(spec.name().value(), _ -> Stopwatch.createStarted());
+    var layout = new BackupLayout(spec.name(), spec.incarnation());
+    try (ObjectStore store = ObjectStores.open(spec.storageUrl())) {
+      Checkpoint checkpoint = new CheckpointStore(store, layout).readCheckpoint();
+      Encryption encryption = Encryption.load(spec.findKeysetFile().orElse(null));
+      List<Long> uploadedOffsets = new ArrayList<>();
+      for (ObjectSummary object : listLastSegments(store, layout, checkpoint.getFloorTs())) {
+        for (SegmentFooter footer : readFooters(store, object, encryption)) {
+          uploadedOffsets.addAll(listEndOffsets(footer, group));
+        }
+      }
+      readAges.invalidate(spec.name().value());
+      OffsetRange recorded = checkpoint.streams().get(group);
+      return new StoredStream(
+          recorded == null ? OptionalLong.empty() : OptionalLong.of(recorded.last()),
+          checkpoint.findCheckpointTs(),
+          uploadedOffsets);
+    }
+  }
+
+  /** Counts a pending read as a pending upload, because no upload can begin before it ends. */
+  Map<String, Duration> addReadAges(Map<String, Duration> uploadAges) {
+    Map<String, Duration> ages = new HashMap<>(uploadAges);
+    readAges
+        .asMap()
+        .forEach(
+            (task, age) ->
+                ages.computeIfPresent(
+                    task, (_, uploadAge) -> Comparators.max(uploadAge, age.elapsed())));
+    return ages;
+  }
+
+  private static Collection<ObjectSummary> listLastSegments(
+      ObjectStore store, BackupLayout layout, long floorTs) {
+    Map<String, ObjectSummary> segmentsByRun = new HashMap<>();
+    try (Stream<ObjectSummary> objects =
+        store.listObjects(
+            layout.getLogDirectory(), layout.getLogPosition(Timestamps.toInstant(floorTs)))) {
+      objects.forEachOrdered(
+          object ->
+              BackupLayout.findSegmentRun(object.name())
+                  .ifPresent(run -> segmentsByRun.put(run, object)));
+    }
+    return segmentsByRun.values();
+  }
+
+  private static List<SegmentFooter> readFooters(
+      ObjectStore store, ObjectSummary object, Encryption encryption) {
+    try {
+      return LogObjects.openSegments(store, object.name(), object.sizeBytes(), encryption).stream()
+          .map(reader -> reader.getFooter().getSegment())
+          .toList();
+    } catch (DamagedBackupException _) {
+      return List.of(); // No restore uses the records of this object.
+    }
+  }
+
+  private static List<Long> listEndOffsets(SegmentFooter footer, GroupId group) {
+    return Stream.concat(
+            footer.getIntervalsList().stream()
+                .filter(interval -> interval.getGroup() == group.value())
+                .map(StreamInterval::getLastOffset),
+            footer.getReport().getStreamsList().stream()
+                .filter(stream -> stream.getGroup() == group.value())
+                .map(StreamFlushMessage::getOffset))
+        .toList();
+  }
+}
