@@ -121,7 +121,8 @@ final class SnapshotBuilder {
     // The new snapshot claims all of the task's ranges, which must not hide a hole in its input.
     Backup root = state.getRootPeriod().backup();
     SnapshotEntry base = root.findSnapshot(state.getRootPeriod().fromTs());
-    SnapshotParts.checkCoverage(root, base.getManifestName(), root.readSnapshotManifest(base));
+    SnapshotParts.checkCoverage(
+        root, base.getManifestName(), root.readSnapshotManifest(base), backup.readTaskRanges());
     SnapshotEntry entry = parts.storeSnapshot();
     logger.info(
         "Built {} of the {} slices of the snapshot of task {} at {}",

@@ -48,12 +48,14 @@ final class SnapshotParts {
     missingRanges = taskRanges;
   }
 
-  /** Throws unless the footers of the files of {@code manifest} cover the ranges that it claims. */
-  static void checkCoverage(Backup backup, String manifestName, StoredManifest manifest) {
+  /** Throws unless the footers of the files of {@code manifest} cover {@code ranges}. */
+  static void checkCoverage(
+      Backup backup, String manifestName, StoredManifest manifest, KeyRanges ranges) {
     KeyRanges covered =
         KeyRanges.fromMessages(
             manifest
                 .streamFiles()
+                .filter(file -> FileRanges.mayCoverAny(file, ranges))
                 .gather(
                     Gatherers.mapConcurrent(
                         PARALLEL_FOOTER_READS,
@@ -61,7 +63,7 @@ final class SnapshotParts {
                 .filter(footer -> footer.getSnapshotTs() == manifest.getSnapshotTs())
                 .flatMap(footer -> footer.getCoveredRangesList().stream())
                 .toList());
-    KeyRanges uncovered = manifest.getTaskRanges().subtract(covered);
+    KeyRanges uncovered = ranges.subtract(covered);
     if (!uncovered.isEmpty()) {
       throw new DamagedObjectException(
           manifestName,
@@ -137,7 +139,7 @@ final class SnapshotParts {
   private Optional<StoredManifest> readPart(String name) {
     try {
       StoredManifest part = backup.readSnapshotPart(name, snapshotTs);
-      checkCoverage(backup, name, part);
+      checkCoverage(backup, name, part, part.getTaskRanges());
       return Optional.of(part);
     } catch (DamagedObjectException e) {
       // Normal if another builder has finished the snapshot and deleted its parts.

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
+import io.tidemark.api.Change;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointCodec;
@@ -15,6 +17,8 @@ import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.Keysets;
+import io.tidemark.archive.proto.FileReference;
+import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.BackupCatalog;
@@ -25,13 +29,17 @@ import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.restore.verify.BackupVerifier;
 import io.tidemark.restore.verify.VerificationRequest;
+import io.tidemark.restore.window.BackupWrites;
 import io.tidemark.restore.window.IncarnationEnd;
 import io.tidemark.restore.window.Pins;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -357,6 +365,55 @@ class ContinuedBackupTest extends MaintenanceFixture {
     forgeParent(snapshotTs, parent);
 
     assertReadsAreRefused();
+  }
+
+  @Test
+  void childOfSomeRangesNeedsNoFileOfOtherRanges() {
+    source.runWorkload(4, 2);
+    Backup parent = createMaintainer().compactLog(source.openBackup());
+    long restoredTs = parent.getCheckpointTs();
+    KeyRanges childRanges = KeyRanges.of(KeyRange.ofUtf8("x", ""));
+    List<FileReference> files =
+        Stream.of(KeyRanges.ALL.subtract(childRanges), childRanges)
+            .map(
+                ranges ->
+                    BackupWrites.uploadFile(
+                        parent,
+                        parent.layout().generateSnapshotFileName(restoredTs),
+                        BackupWrites.createWriter(parent).sealSnapshotFile(restoredTs, ranges)))
+            .toList();
+    String manifestName = parent.layout().generateManifestName(restoredTs);
+    store.putImmutable(
+        manifestName,
+        BackupWrites.createWriter(parent).sealManifest(restoredTs, KeyRanges.ALL, files).content());
+    var _ =
+        BackupWrites.addSnapshot(
+            parent,
+            SnapshotEntry.newBuilder()
+                .setSnapshotTs(restoredTs)
+                .setManifestName(manifestName)
+                .build());
+    source = source.continueBackup(restoredTs);
+    source.highGroup.commitWrite("y", ByteString.copyFromUtf8("paid"));
+    source.runWorkload(1, 0);
+    Backup child = source.openBackup();
+    long startTs = child.checkpoint().task().startTs();
+    overwriteObject(
+        child.layout().getManifestName(startTs),
+        BackupWrites.createWriter(child).sealManifest(startTs, childRanges, List.of()).content());
+    overwriteObject(files.getFirst().getName(), null);
+    var resources = new SortResources(directory, 1 << 20, 1);
+
+    new BackupVerifier(
+            VerificationRequest.FULL.withDepth(VerificationRequest.Depth.STRUCTURE), resources)
+        .verifyBackup(child);
+    Backup truncated = createMaintainer().truncateWindow(child, child.getCheckpointTs());
+
+    assertThat(truncated.dependsOnParent()).isFalse();
+    List<Change> state = new ArrayList<>();
+    new BackupReader(truncated, resources)
+        .exportState(child.getCheckpointTs(), KeyRanges.ALL, state::add);
+    assertThat(state).containsExactly(source.history.getLast());
   }
 
   private void startEncryptedTask() {

@@ -34,4 +34,11 @@ public final class FileRanges {
             ? file.getCoveredRanges(0).getStartKey()
             : file.getRecords().getFirstKey());
   }
+
+  /**
+   * Returns whether {@code file} may cover a key of {@code ranges}, also without a record there.
+   */
+  public static boolean mayCoverAny(FileReference file, KeyRanges ranges) {
+    return file.getCoveredRangesCount() == 0 || ranges.overlaps(getRanges(file));
+  }
 }

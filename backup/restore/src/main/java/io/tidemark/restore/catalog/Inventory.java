@@ -1,7 +1,9 @@
 package io.tidemark.restore.catalog;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.manifest.FileRanges;
 import io.tidemark.archive.manifest.StoredManifest;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.CompactedManifest;
@@ -32,9 +34,27 @@ public final class Inventory {
         Stream.concat(manifest.listPages().stream(), manifest.streamFiles()).toList());
   }
 
+  /** Checks only the files of {@code ranges}, as a child of some of its parent's ranges needs. */
+  public static void checkSnapshot(Backup backup, SnapshotEntry snapshot, KeyRanges ranges) {
+    StoredManifest manifest = backup.readSnapshotManifest(snapshot);
+    var _ =
+        checkFiles(
+            backup,
+            snapshot.getManifestName(),
+            Stream.concat(manifest.listPages().stream(), manifest.streamFiles())
+                .filter(file -> FileRanges.mayCoverAny(file, ranges))
+                .toList());
+  }
+
   public static void checkLog(Backup backup, CompactedLogEntry log) {
+    checkLog(backup, log, KeyRanges.ALL);
+  }
+
+  /** Checks only the files that have a record in {@code ranges}, and the replay state. */
+  public static void checkLog(Backup backup, CompactedLogEntry log, KeyRanges ranges) {
     CompactedManifest manifest = backup.readCompactedManifest(log);
     List<FileReference> files = new ArrayList<>(manifest.getFilesList());
+    files.removeIf(file -> !ranges.overlaps(FileRanges.getRanges(file)));
     if (manifest.hasReplayStateFile()) {
       files.add(manifest.getReplayStateFile());
     }

@@ -165,7 +165,7 @@ final class VerificationPass {
             step,
             () -> {
               if (!isFull()) {
-                Inventory.checkLog(backup, log.entry());
+                Inventory.checkLog(backup, log.entry(), request.ranges());
               }
               return ScanTotals.EMPTY;
             },
@@ -239,7 +239,7 @@ final class VerificationPass {
       new BackupScan(backup, ranges, scanner.selectFooters(), ScanObserver.NONE)
           .scanSnapshot(entry);
     } else {
-      Inventory.checkSnapshot(backup, entry);
+      Inventory.checkSnapshot(backup, entry, request.ranges());
     }
     return ScanTotals.EMPTY;
   }

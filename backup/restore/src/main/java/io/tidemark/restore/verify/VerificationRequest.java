@@ -14,7 +14,7 @@ public record VerificationRequest(
     OptionalLong fromTs, OptionalLong toTs, KeyRanges ranges, Depth depth, Shard shard) {
   /** How much of each object a verification reads. */
   public enum Depth {
-    /** Manifests, listings of their files, and the footers of segments. It ignores the ranges. */
+    /** Manifests, listings of their files, and the footers of segments. */
     STRUCTURE,
     /** Every block. */
     FULL
