@@ -52,7 +52,8 @@ final class LossOverride {
       return;
     }
     OverridePlan plan = newPlan.get();
-    if (plan.resetsVoters() && plan.newestLogId().getIndex() == 0) {
+    boolean replacesQuorum = plan.resetsVoters() || plan.lostVoters().contains(node.getName());
+    if (replacesQuorum && plan.newestLogId().getIndex() == 0) {
       throw new InvalidInputException(
           "cannot continue group %s without %s: the replica on %s is empty"
               .formatted(group, plan.lostVoters(), node.getName()));

@@ -1,5 +1,6 @@
 package io.tidemark.replication;
 
+import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNullElseGet;
 
 import com.alipay.sofa.jraft.Closure;
@@ -11,6 +12,7 @@ import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.NodeId;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
@@ -50,6 +52,13 @@ import org.jspecify.annotations.Nullable;
 final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
   private static final int SEGMENTS_PER_SNAPSHOT = 4;
 
+  /** The {@code idx} of the peer IDs in a configuration. */
+  private static final int MEMBER_PEER_INDEX = 0;
+
+  /** The {@code idx} of this node's own peer ID until {@link #enableElections}. */
+  private static final int REJOINING_PEER_INDEX = 1;
+
+  private final NodeId nodeId;
   private final HostContext host;
   private final ReplicaDirectory directory;
   private final RejoinGate gate;
@@ -75,6 +84,8 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
       RejoinGate gate,
       Supplier<LogId> snapshotLogId) {
     super("group-" + group, PeerIds.toPeerId(host.localNode()));
+    nodeId = new NodeId(getGroupId(), PeerIds.toPeerId(host.localNode()));
+    setPeerIndex(REJOINING_PEER_INDEX);
     this.host = host;
     this.directory = directory;
     this.gate = gate;
@@ -236,13 +247,19 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
 
   /** Replaces the configuration in memory, without the consent of a quorum. */
   void resetVoters(List<String> voters) {
-    // SOFAJRaft keeps a joint configuration whose new voters equal the argument.
-    for (List<String> nodes : List.of(List.of(getName()), voters)) {
-      Status status = resetPeers(PeerIds.toConfiguration(nodes));
-      if (!status.isOk()) {
-        throw new UnavailableException(
-            "cannot reset the voters of %s to %s: %s".formatted(getGroupId(), voters, status));
+    // The lock hides the intermediate configuration, in which this node could elect itself.
+    writeLock.lock();
+    try {
+      // SOFAJRaft keeps a joint configuration whose new voters equal the argument.
+      for (List<String> nodes : List.of(List.of(getName()), voters)) {
+        Status status = resetPeers(PeerIds.toConfiguration(nodes));
+        if (!status.isOk()) {
+          throw new UnavailableException(
+              "cannot reset the voters of %s to %s: %s".formatted(getGroupId(), voters, status));
+        }
       }
+    } finally {
+      writeLock.unlock();
     }
   }
 
@@ -252,7 +269,7 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
   }
 
   boolean isVoter() {
-    return getCurrentConf().contains(getServerId());
+    return getCurrentConf().contains(nodeId.getPeerId());
   }
 
   /** Returns the term in which this node is the elected leader. It takes no lock. */
@@ -318,6 +335,38 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
   }
 
   @Override
+  public void enableElections() {
+    boolean isSoleVoter;
+    long term;
+    writeLock.lock();
+    try {
+      setPeerIndex(MEMBER_PEER_INDEX);
+      isSoleVoter = isVoter() && getCurrentConf().size() == 1;
+      term = termStorage.getTerm();
+    } finally {
+      writeLock.unlock();
+    }
+    if (isSoleVoter) {
+      startElection(term);
+    }
+  }
+
+  /**
+   * SOFAJRaft elects a sole voter without any message, even during {@link #init}, so the gate
+   * cannot stop that election. But it never lets a node campaign whose ID is not in the
+   * configuration.
+   */
+  private void setPeerIndex(int index) {
+    verify(getServerId().parse(getServerId().getEndpoint() + ":" + index));
+  }
+
+  /** SOFAJRaft uses the ID as a map key, so it must not follow {@link #setPeerIndex}. */
+  @Override
+  public NodeId getNodeId() {
+    return nodeId;
+  }
+
+  @Override
   public void startElection(long term) {
     handleTimeoutNowRequest(createElectionRequest(getName(), term), new ResponseClosure(_ -> {}));
   }
@@ -328,7 +377,7 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
   TimeoutNowRequest createElectionRequest(String candidate, long term) {
     return TimeoutNowRequest.newBuilder()
         .setGroupId(getGroupId())
-        .setServerId(getServerId().toString())
+        .setServerId(nodeId.getPeerId().toString())
         .setPeerId(PeerIds.toPeerId(candidate).toString())
         .setTerm(term)
         .build();

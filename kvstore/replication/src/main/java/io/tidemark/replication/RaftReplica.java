@@ -72,7 +72,7 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
     this.group = group;
     this.members = List.copyOf(members);
     this.closeListener = closeListener;
-    gate = new RejoinGate(host.localNode(), records, listener::prepareLeaderlessRejoin);
+    gate = new RejoinGate(host.localNode(), members, records, listener::prepareLeaderlessRejoin);
     var attachments =
         new AttachmentFiles(
             directory.getLogPath(), stateMachine::locateAttachment, listener::onFailure);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * How one survivor lets its group continue after a {@link LossDeclaration}. It has no threads,
@@ -18,7 +19,8 @@ import java.util.TreeMap;
  * <p>Every survivor decides from the newest log among all survivors. Its own configuration can be
  * stale, as a learner's always is, and two survivors that each reset theirs could both lead.
  *
- * @param lostVoters the voters of the newest log that are lost
+ * @param lostVoters the voters of the newest log that are lost, and the nodes that block a sole
+ *     voter
  * @param newestLogId the last entry of that log
  * @param resetsVoters whether this replica must make the survivors its voters, because it has the
  *     newest log and the remaining voters are no quorum
@@ -46,10 +48,7 @@ public record OverridePlan(
     boolean hasQuorum =
         listVoterSets(newestState).stream()
             .allMatch(voters -> 2 * countSurvivors(voters, loss) > voters.size());
-    List<String> lostVoters =
-        newestState.getMembersList().stream()
-            .filter(voter -> !loss.survivors().contains(voter))
-            .toList();
+    List<String> lostVoters = listLostVoters(loss, states, newestState, awaitedMembers);
     // A replica may still await a node that another survivor has just removed from the voters.
     boolean awaitsOnlyLostMembers =
         !awaitedMembers.isEmpty() && lostVoters.containsAll(awaitedMembers);
@@ -63,6 +62,25 @@ public record OverridePlan(
             MemberStates.getLastLogId(newestState),
             !hasQuorum && newest.getKey().equals(localNode),
             findLossRisk(loss, states, newestState)));
+  }
+
+  /** With one voter, the gate also awaits the other replicas, and any that has lost entries. */
+  private static List<String> listLostVoters(
+      LossDeclaration loss,
+      Map<String, MemberState> states,
+      MemberState newest,
+      List<String> awaitedMembers) {
+    Stream<String> lostVoters =
+        newest.getMembersList().stream().filter(voter -> !loss.survivors().contains(voter));
+    if (newest.getMembersCount() > 1) {
+      return lostVoters.toList();
+    }
+    Map<String, MemberState> intactStates =
+        Maps.filterValues(states, state -> !MemberStates.showsLoss(state, newest));
+    return Stream.concat(
+            lostVoters, awaitedMembers.stream().filter(node -> !intactStates.containsKey(node)))
+        .distinct()
+        .toList();
   }
 
   /** Recorded indexes lag behind commits, so they can show a loss but cannot rule one out. */

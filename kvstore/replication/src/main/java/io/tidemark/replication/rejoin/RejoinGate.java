@@ -42,6 +42,10 @@ import org.jspecify.annotations.Nullable;
  * <p>The replica's own shutdown record replaces the poll, because it bounds every vote and
  * acknowledgement of the previous run.
  *
+ * <p>A configuration with one voter has no other voter to contradict it, although the group may
+ * have grown since. While the newest reported log ends in one, every replica of the group table
+ * must answer, and that log must hold every recorded entry.
+ *
  * <p>The argument needs a majority of intact disks. While a majority is known to have lost entries,
  * no poll completes without an operator's override.
  */
@@ -53,6 +57,7 @@ public final class RejoinGate {
   }
 
   private final String localNode;
+  private final List<String> replicas;
   private final long recordedIndex;
   private final long expectedLogIndex;
   private final @Nullable MemberState shutdownState;
@@ -68,10 +73,16 @@ public final class RejoinGate {
   /**
    * Creates a gate that is polling.
    *
+   * @param replicas the nodes that the group table assigns to the group
    * @param leaderlessRejoinListener runs before the gate relies on logs that no confirmed leader
    *     shows to be complete. If it throws, the poll has no effect.
    */
-  public RejoinGate(String localNode, RejoinRecords records, Runnable leaderlessRejoinListener) {
+  public RejoinGate(
+      String localNode,
+      List<String> replicas,
+      RejoinRecords records,
+      Runnable leaderlessRejoinListener) {
+    this.replicas = List.copyOf(replicas);
     this.localNode = localNode;
     recordedIndex = records.recordedIndex();
     shutdownState = records.shutdownState();
@@ -102,7 +113,11 @@ public final class RejoinGate {
     List<String> members = newest.getMembersList();
     hasDetectedLoss = hasDetectedLoss || showsLoss(localState, newest);
     List<String> unrecoverableMembers = findUnrecoverableMembers(newest, states);
-    List<String> missingMembers = listMissingMembers(members, unrecoverableMembers, states);
+    List<String> requiredNodes =
+        members.size() == 1
+            ? Stream.concat(members.stream(), replicas.stream()).distinct().toList()
+            : members;
+    List<String> missingMembers = listMissingMembers(requiredNodes, unrecoverableMembers, states);
     boolean hasLeader = hasConfirmedLeader(members, answers, highestTerm);
     // A node that is no voter has no promise that still counts, and may be replacing a lost member.
     boolean isComplete = missingMembers.isEmpty() || (!members.contains(localNode) && hasLeader);
@@ -113,8 +128,9 @@ public final class RejoinGate {
     if (isComplete) {
       sufficientLogIds.add(getLastLogId(newest));
     }
-    // Until a peer answers, the group would seem leaderless, and the replica has no use for a vote.
-    if (shutdownState != null && (isComplete || !answers.isEmpty())) {
+    // Until a peer answers, the group would seem leaderless, and only a sole voter can use a vote.
+    if (shutdownState != null
+        && (isComplete || !answers.isEmpty() || shutdownState.getMembersCount() == 1)) {
       sufficientLogIds.add(getLastLogId(shutdownState));
       highestTerm = Math.max(highestTerm, shutdownState.getTerm());
     }
@@ -128,7 +144,7 @@ public final class RejoinGate {
     if (!hasPolled()) {
       awaitedMembers = missingMembers;
     } else if (getLastLogId(findNewestState(localState, answers)).compareTo(requiredLogId) < 0) {
-      awaitedMembers = listMissingMembers(members, unrecoverableMembers, answers);
+      awaitedMembers = listMissingMembers(requiredNodes, unrecoverableMembers, answers);
     } else {
       awaitedMembers = List.of();
     }
@@ -224,6 +240,16 @@ public final class RejoinGate {
    */
   private List<String> findUnrecoverableMembers(
       MemberState newest, Map<String, MemberState> allStates) {
+    if (newest.getMembersCount() == 1) {
+      return allStates.entrySet().stream()
+          .filter(
+              node ->
+                  node.getKey().equals(newest.getMembers(0))
+                      ? showsLoss(node.getValue(), newest)
+                      : showsMissingEntry(node.getValue(), newest))
+          .map(Map.Entry::getKey)
+          .toList();
+    }
     Map<String, MemberState> states = new TreeMap<>(allStates);
     states.keySet().retainAll(newest.getMembersList());
     Map<String, MemberState> lost = Maps.filterValues(states, state -> showsLoss(state, newest));
@@ -233,9 +259,12 @@ public final class RejoinGate {
     if (states.size() < newest.getMembersCount()) {
       return List.of();
     }
-    return List.copyOf(
-        Maps.filterValues(lost, state -> state.getRecordedIndex() > newest.getLastLogIndex())
-            .keySet());
+    return List.copyOf(Maps.filterValues(lost, state -> showsMissingEntry(state, newest)).keySet());
+  }
+
+  /** Returns whether the node of {@code state} has lost an entry that {@code newest} lacks too. */
+  private static boolean showsMissingEntry(MemberState state, MemberState newest) {
+    return showsLoss(state, newest) && state.getRecordedIndex() > newest.getLastLogIndex();
   }
 
   private static boolean hasConfirmedLeader(

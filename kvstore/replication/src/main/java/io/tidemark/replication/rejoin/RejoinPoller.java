@@ -32,6 +32,9 @@ public final class RejoinPoller implements Runnable {
     /** Raises the current term to at least {@code term}. */
     void adoptTerm(long term);
 
+    /** Lets the node campaign. Until this call it cannot, even as the only voter. */
+    void enableElections();
+
     /** Starts an election now, unless the current term is no longer {@code term}. */
     void startElection(long term);
   }
@@ -92,6 +95,9 @@ public final class RejoinPoller implements Runnable {
       MemberState localState = localMember.getMemberState();
       List<String> previouslyAwaited = gate.listAwaitedMembers();
       gate.recordPoll(localState, answers, earlierStoppedStates, localMember::adoptTerm);
+      if (gate.hasRejoined()) {
+        localMember.enableElections();
+      }
       List<String> awaited = gate.listAwaitedMembers();
       knownNodes.addAll(awaited);
       readShutdownRecords(awaited);

@@ -14,11 +14,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class RejoinGateTest {
+  private static final List<String> REPLICAS = List.of("a", "b", "c");
   private static final MemberState EMPTY = createState(0, 0, "abc");
 
   private final AtomicInteger leaderlessRejoinCount = new AtomicInteger();
   private RejoinGate gate =
-      new RejoinGate("a", RejoinRecords.NONE, leaderlessRejoinCount::incrementAndGet);
+      new RejoinGate("a", REPLICAS, RejoinRecords.NONE, leaderlessRejoinCount::incrementAndGet);
   private final List<Long> adoptedTerms = new ArrayList<>();
 
   /** The unheard member may have been elected with the vote that this replica has forgotten. */
@@ -147,6 +148,7 @@ class RejoinGateTest {
     gate =
         new RejoinGate(
             "a",
+            REPLICAS,
             RejoinRecords.NONE,
             () -> {
               throw new UnavailableException("ZooKeeper is down");
@@ -198,7 +200,7 @@ class RejoinGateTest {
 
   private void startWithRecord(MemberState shutdownState) {
     var records = new RejoinRecords(0, shutdownState, _ -> Optional.empty());
-    gate = new RejoinGate("a", records, leaderlessRejoinCount::incrementAndGet);
+    gate = new RejoinGate("a", REPLICAS, records, leaderlessRejoinCount::incrementAndGet);
   }
 
   private void recordPoll(MemberState localState, Map<String, MemberState> answers) {
