@@ -1,6 +1,5 @@
 package io.tidemark.replication;
 
-import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.Status;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.UnavailableException;
@@ -11,10 +10,10 @@ import java.util.function.BooleanSupplier;
 
 /** Hands the leadership of one replica to a follower. */
 record LeadershipTransfer(
-    Replica<?> replica, Node node, FollowerTracker followers, Duration electionTimeout) {
+    Replica<?> replica, RaftNode node, FollowerTracker followers, Duration electionTimeout) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
-  /** Blocks until {@code targetNode} leads, for at most three election timeouts. */
+  /** Blocks until {@code targetNode} leads, for at most six election timeouts. */
   void transferTo(String targetNode) {
     if (isLeader(targetNode)) {
       return;
@@ -30,6 +29,10 @@ record LeadershipTransfer(
     // The group refuses proposals from the start of a transfer until the target has applied all.
     if (!waitUntil(() -> followers.isCaughtUp(targetNode), electionTimeout)) {
       throw createFailure(targetNode, "it is unreachable or still catching up");
+    }
+    // SOFAJRaft refuses a transfer during a change, whose catch-up may take hours or never end.
+    if (!waitUntil(node::tryEndVoterChange, electionTimeout.multipliedBy(3))) {
+      throw createFailure(targetNode, "the group is changing its voters");
     }
     Status status = node.transferLeadershipTo(PeerIds.toPeerId(targetNode));
     if (!status.isOk()) {

@@ -16,6 +16,8 @@ import com.alipay.sofa.jraft.entity.NodeId;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
@@ -26,6 +28,7 @@ import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
 import com.google.protobuf.Message;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.UnavailableException;
@@ -44,7 +47,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +75,9 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
 
   /** Incomplete while {@link #changePeers} runs. */
   private volatile CompletableFuture<?> changeStart = CompletableFuture.completedFuture(null);
+
+  /** The change of voters that is in progress, if any. */
+  private final AtomicReference<@Nullable VoterChange> voterChange = new AtomicReference<>();
 
   /** The term in which the node stopped. Empty while it runs, and if it had failed. */
   private volatile OptionalLong finalTerm = OptionalLong.empty();
@@ -106,7 +114,11 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
         driver.createSnapshotStorage(directory.getSnapshotPath(), caller);
     snapshotStorage = snapshots;
     openStorage(snapshots);
-    NodeOptions options = new TransportNodeOptions(deferResponses(caller), host.executor());
+    NodeOptions options =
+        new TransportNodeOptions(
+            deferResponses(blockCanceledCatchUp(caller)),
+            host.executor(),
+            this::computeCatchUpMargin);
     RaftSettings.configureNode(options, host.config());
     options.setRaftOptions(protocolOptions);
     options.setInitialConf(PeerIds.toConfiguration(members));
@@ -224,13 +236,72 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
 
   @Override
   public void changePeers(Configuration voters, Closure done) {
+    var change =
+        new VoterChange(
+            Sets.difference(
+                Set.copyOf(PeerIds.toNodes(voters.getPeers())),
+                Set.copyOf(PeerIds.toNodes(getCurrentConf().getPeers()))),
+            getLastStoredLogId().getIndex());
+    if (!voterChange.compareAndSet(null, change)) {
+      done.run(new Status(RaftError.EBUSY, "another change of the voters is in progress"));
+      return;
+    }
     var start = new CompletableFuture<Void>();
     changeStart = start;
     try {
-      super.changePeers(voters, done);
+      super.changePeers(
+          voters,
+          status -> {
+            voterChange.compareAndSet(change, null);
+            done.run(status);
+          });
+    } catch (RuntimeException e) {
+      voterChange.compareAndSet(change, null);
+      throw e;
     } finally {
       start.complete(null);
     }
+  }
+
+  /** Returns whether no change of voters is in progress. Otherwise it cancels its catch-up. */
+  boolean tryEndVoterChange() {
+    VoterChange change = voterChange.get();
+    if (change != null) {
+      change.cancelCatchUp();
+    }
+    return change == null;
+  }
+
+  private int computeCatchUpMargin() {
+    VoterChange change = voterChange.get();
+    return change == null ? 0 : change.computeCatchUpMargin(getLastStoredLogId().getIndex());
+  }
+
+  private PeerCaller blockCanceledCatchUp(PeerCaller caller) {
+    return (peer, request, timeout) -> {
+      VoterChange change = voterChange.get();
+      return change != null && change.blocksRequestsTo(peer)
+          ? CompletableFuture.failedFuture(
+              new UnavailableException("the catch-up of %s is canceled".formatted(peer)))
+          : caller.callPeer(peer, request, timeout);
+    };
+  }
+
+  /**
+   * SOFAJRaft rejects an append that starts before the log, and its leader then only lowers the
+   * index. A leader that probed this node during a snapshot load would never reach the log.
+   */
+  @Override
+  public @Nullable Message handleAppendEntriesRequest(
+      AppendEntriesRequest request, RpcRequestClosure done) {
+    LogId snapshot = snapshotLogId.get();
+    long index = request.getPrevLogIndex();
+    boolean startsBeforeLog =
+        index > 0
+            && index < snapshot.getIndex()
+            && (index < log.getFirstLogIndex() || index > log.getLastLogIndex());
+    return super.handleAppendEntriesRequest(
+        startsBeforeLog ? AppendRequests.skipSnapshotEntries(request, snapshot) : request, done);
   }
 
   /**

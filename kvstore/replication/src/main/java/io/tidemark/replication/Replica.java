@@ -94,7 +94,10 @@ public interface Replica<R> extends AutoCloseable {
   /** Throws {@link UnavailableException} if the replica has failed or is closed. */
   ReplicaStatus getStatus();
 
-  /** Hands leadership to {@code targetNode}, and completes once that node is seen to lead. */
+  /**
+   * Hands leadership to {@code targetNode}, and completes once that node is seen to lead. A {@link
+   * #changeMembers} call that still waits for an added node fails.
+   */
   CompletableFuture<Void> transferLeadership(String targetNode);
 
   /**

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 
 /** Appends each entry to a list and returns the list's size. Also records the role changes. */
 final class ListStateMachine implements ReplicatedStateMachine<Integer>, ReplicaListener {
@@ -15,6 +16,20 @@ final class ListStateMachine implements ReplicatedStateMachine<Integer>, Replica
 
   private final List<String> values = new ArrayList<>();
   private final List<String> events = new CopyOnWriteArrayList<>();
+  private final Semaphore loadPermit = new Semaphore(1);
+
+  /** Blocks {@link #loadSnapshot} until {@link #resumeLoads}. */
+  void pauseLoads() {
+    loadPermit.acquireUninterruptibly();
+  }
+
+  boolean hasPausedLoad() {
+    return loadPermit.hasQueuedThreads();
+  }
+
+  void resumeLoads() {
+    loadPermit.release();
+  }
 
   synchronized List<String> getValues() {
     return List.copyOf(values);
@@ -44,6 +59,8 @@ final class ListStateMachine implements ReplicatedStateMachine<Integer>, Replica
 
   @Override
   public synchronized void loadSnapshot(Path directory) throws IOException {
+    loadPermit.acquireUninterruptibly();
+    loadPermit.release();
     values.clear();
     values.addAll(Files.readAllLines(directory.resolve(SNAPSHOT_FILE)));
     events.add("loaded");
