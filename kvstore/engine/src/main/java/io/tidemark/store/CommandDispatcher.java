@@ -38,6 +38,8 @@ final class CommandDispatcher {
             state.incomingMoves.importPage(command.getImportMovePage(), sstFile);
         case FINISH_MOVE -> state.outgoingMoves.finishMove(command.getFinishMove());
         case ABORT_MOVE -> state.outgoingMoves.abortMove(command.getAbortMove());
+        case LIST_REGION_CLAIMS -> result.setRegionClaims(state.regionRepairs.listClaims());
+        case REPAIR_REGIONS -> state.regionRepairs.repairRegions(command.getRepairRegions());
         case BEGIN_RESTORE -> state.restoreIngester.beginRestore(command.getBeginRestore());
         case INGEST_FILE -> state.restoreIngester.ingestFile(command.getIngestFile(), sstFile);
         case END_RESTORE -> state.restoreIngester.endRestore(command.getEndRestore());

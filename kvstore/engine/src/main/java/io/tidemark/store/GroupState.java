@@ -13,6 +13,7 @@ import io.tidemark.store.maintenance.SplitKeyFinder;
 import io.tidemark.store.move.IncomingMoves;
 import io.tidemark.store.move.OutgoingMoves;
 import io.tidemark.store.move.RegionData;
+import io.tidemark.store.move.RegionRepairs;
 import io.tidemark.store.mvcc.GroupTimestamps;
 import io.tidemark.store.mvcc.VersionStore;
 import io.tidemark.store.proto.AdvanceRetention;
@@ -51,6 +52,7 @@ final class GroupState {
   final OutgoingMoves outgoingMoves;
   final IncomingMoves incomingMoves;
   final RegionEditor regionEditor;
+  final RegionRepairs regionRepairs;
   final RestoreFences fences;
   final RestoreIngester restoreIngester;
   final RollbackWriter rollbackWriter;
@@ -83,6 +85,7 @@ final class GroupState {
     var data = new RegionData(storage, versions, locks, outcomes);
     outgoingMoves = new OutgoingMoves(regions, fences, changelog, watermarks, data, snapshot);
     incomingMoves = new IncomingMoves(regions, fences, watermarks, outgoingMoves, data, snapshot);
+    regionRepairs = new RegionRepairs(regions, watermarks, outgoingMoves, incomingMoves, data);
     regionEditor = new RegionEditor(regions, outgoingMoves);
     restoreIngester = new RestoreIngester(storage, regions, fences, versions, locks, outgoingMoves);
     rollbackWriter =

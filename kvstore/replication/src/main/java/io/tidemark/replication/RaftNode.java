@@ -339,6 +339,10 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
     this.hasRebuildReservation = hasRebuildReservation;
   }
 
+  boolean hasTerm() {
+    return termStorage.getTerm() > 0;
+  }
+
   boolean isVoter() {
     return getCurrentConf().contains(nodeId.getPeerId());
   }

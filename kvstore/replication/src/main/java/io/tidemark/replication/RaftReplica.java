@@ -182,6 +182,11 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   }
 
   @Override
+  public boolean hasTerm() {
+    return node.hasTerm();
+  }
+
+  @Override
   public long getDurableIndex() {
     return Math.min(driver.getAppliedIndex(), node.getSyncedIndex());
   }

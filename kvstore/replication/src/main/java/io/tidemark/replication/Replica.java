@@ -88,6 +88,9 @@ public interface Replica<R> extends AutoCloseable {
    */
   boolean isCaughtUp();
 
+  /** Returns whether the replica has ever voted or followed a leader. Never blocks. */
+  boolean hasTerm();
+
   /** Returns a committed entry that this replica has synced. An intact disk never loses it. */
   long getDurableIndex();
 

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
+import io.tidemark.api.proto.NodeStatus;
+import io.tidemark.client.admin.FleetAdmin;
 import io.tidemark.node.group.HostedGroups;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.CommandBatch;
@@ -97,6 +99,15 @@ class ReplicaRepairTest {
         .failFast(() -> Files.notExists(firstMarker) || Files.notExists(secondMarker))
         .until(() -> reportsDamage("node-1") && reportsDamage("node-2"));
     assertThat(cluster.scanPrefix("a/")).isEqualTo(VALUES);
+    try (var fleet = new FleetAdmin(cluster.getConfig())) {
+      waitUpToTimeout()
+          .untilAsserted(
+              () ->
+                  assertThat(fleet.describeFleet().getNodesList())
+                      .filteredOn(node -> node.getReplicaFailure().contains("damaged"))
+                      .map(NodeStatus::getName)
+                      .containsExactlyInAnyOrder("node-1", "node-2"));
+    }
 
     cluster.startNode("node-3");
 

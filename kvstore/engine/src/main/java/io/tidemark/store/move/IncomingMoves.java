@@ -105,6 +105,10 @@ public final class IncomingMoves {
     return movesById.values().stream().filter(move -> !isInstalled(move)).toList();
   }
 
+  void dropIncompleteImports(KeyRange range) {
+    findIncompleteImports(range).forEach(this::dropMove);
+  }
+
   public void saveState(GroupSnapshot.Builder snapshot) {
     snapshot
         .addAllIncomingMoves(movesById.values())
@@ -149,10 +153,7 @@ public final class IncomingMoves {
    */
   private void reserveRange(Region region) {
     List<OutgoingMove> exports = outgoingMoves.findOverlapping(region.range());
-    List<IncomingMove> imports =
-        movesById.values().stream()
-            .filter(move -> !isInstalled(move) && getRange(move).overlaps(region.range()))
-            .toList();
+    List<IncomingMove> imports = findIncompleteImports(region.range());
     if (!regions.findOverlapping(region.range()).isEmpty()
         || exports.stream().anyMatch(move -> move.getRegion().getEpoch() >= region.epoch())
         || imports.stream().anyMatch(move -> move.getRegion().getEpoch() >= region.epoch())) {
@@ -164,6 +165,10 @@ public final class IncomingMoves {
     }
     exports.forEach(move -> outgoingMoves.finishMove(move.getSequence()));
     imports.forEach(this::dropMove);
+  }
+
+  private List<IncomingMove> findIncompleteImports(KeyRange range) {
+    return listIncompleteImports().stream().filter(move -> getRange(move).overlaps(range)).toList();
   }
 
   private void recordProgress(MovePage page) {

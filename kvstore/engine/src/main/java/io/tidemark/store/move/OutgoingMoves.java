@@ -76,6 +76,7 @@ public final class OutgoingMoves {
       throw new CommandRejectedException(
           Rejection.Reason.CONFLICT, "region %s is being restored", region.range());
     }
+    nextSequence = Math.max(nextSequence, command.getMinSequence());
     var move =
         OutgoingMove.newBuilder()
             .setSequence(nextSequence++)
@@ -115,6 +116,26 @@ public final class OutgoingMoves {
           Rejection.Reason.CONFLICT, "move %d has been released", sequence);
     }
     movesBySequence.remove(sequence);
+  }
+
+  /**
+   * Aborts the copying moves, whose targets may have pages from lost entries. A released region
+   * that overlaps {@code staleRanges} has been installed already, and is held again instead.
+   */
+  void cancelMovesAfterLoss(KeyRanges staleRanges, long minSequence) {
+    for (OutgoingMove move : List.copyOf(movesBySequence.values())) {
+      if (!move.hasHandoff()) {
+        movesBySequence.remove(move.getSequence());
+      } else if (staleRanges.overlaps(getRange(move))) {
+        movesBySequence.remove(move.getSequence());
+        regions.addRegions(List.of(Region.fromMessage(move.getRegion())));
+      }
+    }
+    nextSequence = Math.max(nextSequence + 1, minSequence);
+  }
+
+  long getNextSequence() {
+    return nextSequence;
   }
 
   /** Prepares to read the page at {@code start}, in the phase that {@code move} describes. */

@@ -199,6 +199,11 @@ public final class WatermarkTracker {
     timestamps.raiseGcTs(handoff.getGcTs());
   }
 
+  /** Forgets the predecessors of {@code range}, which the group erases without a release. */
+  public void dropPredecessors(KeyRange range) {
+    extractPredecessors(range);
+  }
+
   public void saveState(GroupSnapshot.Builder snapshot) {
     snapshot.addAllPredecessors(Lists.transform(predecessors, Predecessor::toMessage));
     for (ReleasedRegion released : releasedRegions) {

@@ -108,7 +108,7 @@ public final class GroupAdministrator {
   PingNodeResponse describeNode(PingNodeRequest request) {
     var response = PingNodeResponse.newBuilder().putAllRelays(channels.listRelayedAddresses());
     groups.findReplicaFailure().ifPresent(response::setReplicaFailure);
-    response.setMaxStoredGroup(groups.getMaxStoredGroup());
+    response.setMaxStoredGroup(groups.getMaxUsedGroupId());
     groups.listStoppedGroups().forEach(group -> response.addStoppedGroups(group.value()));
     groups.findDiskFailure().ifPresent(response::setDiskFailure);
     eligibility.findDescription().ifPresent(response::setIneligibilityReason);
@@ -122,6 +122,7 @@ public final class GroupAdministrator {
             WaitingReplica.newBuilder()
                 .addAllVoters(replica.getMembers())
                 .addAllAwaitedMembers(awaitedMembers)
+                .setHasNoTerm(!replica.hasTerm())
                 .build());
       }
     }

@@ -2,6 +2,7 @@ package io.tidemark.node.group;
 
 import com.google.common.base.Stopwatch;
 import io.tidemark.api.GroupId;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.zookeeper.Document;
@@ -35,6 +36,7 @@ public final class AssignmentReconciler implements AutoCloseable {
 
   private final String nodeName;
   private final HostedGroups groups;
+  private final MetadataClient metadata;
   private final Document<GroupTable> groupTable;
   private final Consumer<String> taskFailureHandler;
   private final Duration leaderReturnDelay;
@@ -56,6 +58,7 @@ public final class AssignmentReconciler implements AutoCloseable {
       Consumer<String> taskFailureHandler) {
     this.nodeName = nodeName;
     this.groups = groups;
+    this.metadata = metadata;
     this.groupTable = StoreMetadata.of(metadata).getGroupTable();
     this.taskFailureHandler = taskFailureHandler;
     this.leaderReturnDelay = config.leaderReturnDelay();
@@ -150,7 +153,22 @@ public final class AssignmentReconciler implements AutoCloseable {
             assignment.replicas(),
             evidence.stream().mapToLong(LossEvidence::recordedIndex).findFirst(),
             evidence.filter(LossEvidence::hasIntactDisks).isPresent()),
-        lossRisk -> failTasks(assignment, lossRisk));
+        lossRisk -> {
+          failTasks(assignment, lossRisk);
+          recordLossyOverride(assignment);
+        });
+  }
+
+  /** A node of an earlier release would ignore the record, and could not apply the repair. */
+  private void recordLossyOverride(GroupAssignment assignment) {
+    if (metadata.getClusterVersion().getActiveVersion().isAtLeast(ProtocolVersion.V3)) {
+      long nowMillis = System.currentTimeMillis();
+      StoreMetadata.of(metadata)
+          .getLossyOverrides()
+          .updateValue(
+              overrides ->
+                  overrides.withOverride(assignment.group(), assignment.replicas(), nowMillis));
+    }
   }
 
   /**

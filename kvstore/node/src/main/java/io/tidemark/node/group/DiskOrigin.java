@@ -18,12 +18,14 @@ public final class DiskOrigin {
   /** The ID is empty until a node first uses the group table. */
   private record Initialization(String id) {}
 
+  private final Path dataDirectory;
   private final Path file;
   private final ReplicaHost replicaHost;
   private final Document<Initialization> initialization;
   private volatile boolean isVerified;
 
   public DiskOrigin(Path dataDirectory, ReplicaHost replicaHost, MetadataClient metadata) {
+    this.dataDirectory = dataDirectory;
     file = dataDirectory.resolve("initialization-id");
     this.replicaHost = replicaHost;
     initialization =
@@ -45,12 +47,16 @@ public final class DiskOrigin {
       throw new InvalidInputException(
           ("%s has replicas from initialization %s, but the cluster has since been initialized again, as %s;"
                   + " keep the directory for 'metadata rebuild', or start the node on an empty one")
-              .formatted(file.getParent(), diskId, clusterId));
+              .formatted(dataDirectory, diskId, clusterId));
     }
     if (diskId.isEmpty()) {
       TextFiles.writeText(file, clusterId + "\n");
     }
     isVerified = true;
+  }
+
+  Path getDataDirectory() {
+    return dataDirectory;
   }
 
   /** Returns the initialization of the stored replicas, or an empty string. */

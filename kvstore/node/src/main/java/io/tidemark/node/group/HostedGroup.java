@@ -52,6 +52,9 @@ public final class HostedGroup {
   private final CommandBatcher barrierBatcher;
   private final ConcurrencyLimit concurrencyLimit;
 
+  /** Whether the group waits for the repair of its regions after an override. */
+  private volatile boolean isFenced;
+
   HostedGroup(
       GroupStateMachine store,
       StateMachineAdapter adapter,
@@ -106,13 +109,26 @@ public final class HostedGroup {
     return loadMeter;
   }
 
+  /** Returns whether this node leads the group, and the group may serve. */
   public boolean isLeader() {
-    return replica.isLeader();
+    return !isFenced && replica.isLeader();
+  }
+
+  void setFenced(boolean isFenced) {
+    this.isFenced = isFenced;
   }
 
   /** Throws {@link NotLeaderException} unless this node believes that it leads the group. */
   public void checkLeader() {
-    if (!isLeader()) {
+    if (isFenced) {
+      throw new NotLeaderException(
+          "group %s waits for the repair of its regions after an override".formatted(getId()));
+    }
+    checkRaftLeader();
+  }
+
+  private void checkRaftLeader() {
+    if (!replica.isLeader()) {
       throw new NotLeaderException(getId(), replica.findLeader().orElse(null));
     }
   }
@@ -137,7 +153,18 @@ public final class HostedGroup {
    */
   @CanIgnoreReturnValue
   public CommandResult executeCommand(Command.Builder command, ProposalPriority priority) {
-    CommandResult result = executeCommands(List.of(command.build()), priority).getFirst();
+    return checkAccepted(executeCommands(List.of(command.build()), priority).getFirst());
+  }
+
+  /** As {@link #executeCommand}, but also while the group waits for the repair of its regions. */
+  @CanIgnoreReturnValue
+  public CommandResult executeRepairCommand(Command.Builder command) {
+    checkRaftLeader();
+    return checkAccepted(
+        replicateCommands(List.of(command.build()), ProposalPriority.IMMEDIATE).getFirst());
+  }
+
+  private static CommandResult checkAccepted(CommandResult result) {
     if (result.hasRejection()) {
       throw toException(result.getRejection());
     }
@@ -173,6 +200,10 @@ public final class HostedGroup {
   @CanIgnoreReturnValue
   public List<CommandResult> executeCommands(List<Command> commands, ProposalPriority priority) {
     checkLeader();
+    return replicateCommands(commands, priority);
+  }
+
+  private List<CommandResult> replicateCommands(List<Command> commands, ProposalPriority priority) {
     return Futures.awaitResult(
         batcher.submitCommands(commands, priority),
         COMMAND_TIMEOUT,

@@ -7,7 +7,6 @@ import io.tidemark.replication.NotLeaderException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -23,7 +22,8 @@ public final class HostedGroups {
   private final Map<GroupId, String> failures = new ConcurrentHashMap<>();
   private final DiskHealth diskHealth = new DiskHealth(Ticker.systemTicker());
   private final List<Runnable> leadershipListeners = new CopyOnWriteArrayList<>();
-  private volatile int maxStoredGroup;
+  private volatile int maxUsedGroupId;
+  private List<GroupId> fencedGroups = List.of();
 
   public Optional<HostedGroup> findGroup(GroupId id) {
     return Optional.ofNullable(groups.get(id));
@@ -93,16 +93,26 @@ public final class HostedGroups {
     leadershipListeners.forEach(Runnable::run);
   }
 
-  /** Returns the highest group ID on the node's disk, without I/O. The replica need not run. */
-  public int getMaxStoredGroup() {
-    return maxStoredGroup;
+  /** Returns the highest group ID that the node has stored or seen in the table, without I/O. */
+  public int getMaxUsedGroupId() {
+    return maxUsedGroupId;
   }
 
-  void recordStoredGroups(Set<GroupId> ids) {
-    maxStoredGroup = ids.stream().mapToInt(GroupId::value).max().orElse(0);
+  void setMaxUsedGroupId(int id) {
+    maxUsedGroupId = id;
   }
 
-  void addGroup(HostedGroup group) {
+  /** Keeps exactly the groups {@code ids} from serving. */
+  synchronized void setFencedGroups(List<GroupId> ids) {
+    fencedGroups = ids;
+    groups.values().forEach(group -> group.setFenced(ids.contains(group.getId())));
+    if (!listLedGroups().isEmpty()) {
+      notifyLeadershipGained();
+    }
+  }
+
+  synchronized void addGroup(HostedGroup group) {
+    group.setFenced(fencedGroups.contains(group.getId()));
     groups.put(group.getId(), group);
     // A replica can win an election before it is listed here.
     if (group.isLeader()) {

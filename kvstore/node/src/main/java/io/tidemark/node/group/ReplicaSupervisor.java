@@ -59,6 +59,8 @@ public final class ReplicaSupervisor implements AutoCloseable {
   private final Set<GroupId> failedGroups = ConcurrentHashMap.newKeySet();
   private final RejoinMarker rejoinMarker;
   private final ProgressRecorder progress;
+  private final UsedGroupIds usedGroupIds;
+  private final OverrideGuard overrideGuard;
   private final ShutdownRecorder shutdownRecorder;
   private final PeriodicTask reconcileTask;
   private final PeriodicTask progressTask;
@@ -85,9 +87,18 @@ public final class ReplicaSupervisor implements AutoCloseable {
     factory =
         new ReplicaFactory(
             replicaHost, storeDirectory, config, metadata.getClusterVersion()::getActiveVersion);
-    groups.recordStoredGroups(replicaHost.listStoredGroups());
+    usedGroupIds = new UsedGroupIds(origin.getDataDirectory(), replicaHost.listStoredGroups());
+    groups.setMaxUsedGroupId(usedGroupIds.getMaxId());
     rejoinMarker = StoreMetadata.of(metadata).getRejoinMarker();
     progress = new ProgressRecorder(nodeName, StoreMetadata.of(metadata), PROGRESS_INTERVAL);
+    overrideGuard =
+        new OverrideGuard(
+            nodeName,
+            StoreMetadata.of(metadata).getLossyOverrides(),
+            origin.getDataDirectory(),
+            replicaHost,
+            groups,
+            progress);
     shutdownRecorder = new ShutdownRecorder(nodeName, metadata);
     repairer = new ReplicaRepairer(nodeName, replicaHost, groups, this::stopReplica);
     // A virtual thread that waits for a stalled disk would occupy its carrier.
@@ -156,6 +167,8 @@ public final class ReplicaSupervisor implements AutoCloseable {
     GroupTable table = groupTable.getCachedValue();
     if (!table.groups().isEmpty()) {
       origin.verifyDisk();
+      usedGroupIds.recordTable(table);
+      groups.setMaxUsedGroupId(usedGroupIds.getMaxId());
     }
     for (GroupAssignment assignment : table.listGroupsOn(nodeName)) {
       maintainReplica(assignment);
@@ -166,9 +179,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
             .filter(assignment -> !isHealthy(assignment))
             .map(GroupAssignment::group)
             .toList());
-    Set<GroupId> storedGroups = replicaHost.listStoredGroups();
-    groups.recordStoredGroups(storedGroups);
-    for (GroupId id : storedGroups) {
+    for (GroupId id : replicaHost.listStoredGroups()) {
       if (findForeignAssignment(table, id).isPresent()) {
         removeReplica(id);
       }
@@ -213,6 +224,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
         repairer.repairReplica(assignment, progress.readRecordedIndex(id));
       }
       if (groups.findGroup(id).isEmpty()) {
+        overrideGuard.prepareStart(id);
         groups.addGroup(
             factory.startReplica(
                 assignment,

@@ -2,7 +2,9 @@ package io.tidemark.node.maintenance;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
+import io.grpc.Channel;
 import io.tidemark.api.Key;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.node.batch.ProposalPriority;
@@ -10,6 +12,8 @@ import io.tidemark.node.feed.LockPusher;
 import io.tidemark.node.feed.TimestampCloser;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
+import io.tidemark.node.move.RegionRepairer;
+import io.tidemark.node.peer.PeerLeaderCaller;
 import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.concurrent.Deadlines;
@@ -51,8 +55,16 @@ public final class NodeMaintenance implements AutoCloseable {
     var pusher = new LockPusher(client);
     var commitRecords = new CommitRecordCollector(client, metadata);
     var abortedImports = new AbortedImportCollector(client.getAdmin());
+    StoreMetadata storeMetadata = StoreMetadata.of(metadata);
+    var caller =
+        new PeerLeaderCaller(storeMetadata.getGroupTable(), node -> getChannel(context, node));
+    var repairer = new RegionRepairer(groups, storeMetadata, caller, client::fetchTimestamp);
+    PeriodicTask repairTask =
+        PeriodicTask.start("region-repair", SHORT_INTERVAL, repairer::repairNextGroup);
+    storeMetadata.getLossyOverrides().addListener(repairTask::requestRun);
     tasks =
         List.of(
+            repairTask,
             PeriodicTask.start(
                 "split-by-size",
                 SHORT_INTERVAL,
@@ -89,6 +101,13 @@ public final class NodeMaintenance implements AutoCloseable {
     tasks.forEach(PeriodicTask::close);
   }
 
+  private Channel getChannel(ServerContext context, String node) {
+    return metadata
+        .getMembership()
+        .findChannel(node, context.getChannelPool())
+        .orElseThrow(() -> new UnavailableException(node + " has no registered address"));
+  }
+
   private void splitLargeRegions(HostedGroup group) {
     List<Key> splitKeys = group.getStore().findSplitKeys(maxRegionBytes);
     if (!splitKeys.isEmpty()) {
@@ -117,5 +136,6 @@ public final class NodeMaintenance implements AutoCloseable {
   /** Watches are hints. A read also updates the cached value, in case a notification was lost. */
   private void refreshMetadata() {
     StoreMetadata.of(metadata).getGroupTable().readValue();
+    StoreMetadata.of(metadata).getLossyOverrides().readValue();
   }
 }

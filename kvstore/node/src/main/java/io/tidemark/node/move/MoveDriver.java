@@ -7,6 +7,7 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.runtime.LatencyHistograms;
@@ -78,7 +79,7 @@ final class MoveDriver {
    */
   void completeMove(OutgoingMove move, Runnable installListener) {
     if (move.hasHandoff()) {
-      installRegion(move, MoveCommandIterator.getPhaseStart(move));
+      resumeInstall(move);
     } else {
       precopyAndInstall(move);
     }
@@ -86,6 +87,19 @@ final class MoveDriver {
     source.executeCommand(
         Command.newBuilder().setFinishMove(move.getSequence()), ProposalPriority.DEFERRED);
     MOVES.labelValues("completed").inc();
+  }
+
+  /** A target that is reachable and still fails may have lost the pre-copy in an override. */
+  private void resumeInstall(OutgoingMove move) {
+    try {
+      installRegion(move, MoveCommandIterator.getPhaseStart(move));
+    } catch (UnavailableException e) {
+      if (!move.hasPrecopyOffset()) {
+        throw e;
+      }
+      targetClient.checkReachable(new GroupId(move.getTargetGroup()));
+      installRegion(move, MovePosition.getDefaultInstance());
+    }
   }
 
   private void installRegion(OutgoingMove move, MovePosition start) {

@@ -9,8 +9,11 @@ import io.tidemark.node.group.HostedGroups;
 import io.tidemark.node.ingest.FileReplicator;
 import io.tidemark.node.peer.Redirects;
 import io.tidemark.node.proto.ImportPageRequest;
+import io.tidemark.node.proto.ListClaimsRequest;
+import io.tidemark.node.proto.ListClaimsResponse;
 import io.tidemark.node.proto.MoveTargetGrpc;
 import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.CommandResult;
 import io.tidemark.store.proto.MovePage;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,6 +44,22 @@ public final class MoveTargetService extends MoveTargetGrpc.MoveTargetImplBase {
           }
           return GroupAdminResponse.getDefaultInstance();
         });
+  }
+
+  @Override
+  public void listClaims(ListClaimsRequest request, StreamObserver<ListClaimsResponse> observer) {
+    Redirects.respondOrRedirect(
+        observer,
+        () -> {
+          CommandResult result =
+              groups
+                  .getGroup(new GroupId(request.getGroup()))
+                  .executeRepairCommand(Command.newBuilder().setListRegionClaims(true));
+          return ListClaimsResponse.newBuilder()
+              .setClaims(result.getRegionClaims().toByteString())
+              .build();
+        },
+        redirect -> ListClaimsResponse.newBuilder().setRedirect(redirect).build());
   }
 
   private void replicatePage(HostedGroup group, MovePage page) {

@@ -90,6 +90,10 @@ public final class RegionMover implements AutoCloseable {
     if (source.getStore().estimateBytes(range) < Math.min(PRECOPY_THRESHOLD_BYTES, fileMoveBytes)) {
       begin.setReleaseTs(timestampSource.getAsLong());
     }
+    if (versionSource.get().isAtLeast(ProtocolVersion.V3)) {
+      begin.setMinSequence(
+          begin.hasReleaseTs() ? begin.getReleaseTs() : timestampSource.getAsLong());
+    }
     OutgoingMove move =
         source
             .executeCommand(Command.newBuilder().setBeginMove(begin), ProposalPriority.PACED)

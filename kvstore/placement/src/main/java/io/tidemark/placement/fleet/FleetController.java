@@ -1,5 +1,6 @@
 package io.tidemark.placement.fleet;
 
+import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Names;
 import io.tidemark.api.ProtocolVersion;
@@ -18,6 +19,7 @@ import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.config.StoreConfig;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -83,10 +85,21 @@ public final class FleetController implements AutoCloseable {
     FleetView view = observer.readView();
     GroupTable table = groupTable.readValue();
     var report = new FleetReport(table, view);
-    return report.createStatus(
-        planStep(table, view),
-        probe.pingNodes(report.listUnconfirmedNodes()),
-        observer::describeFailingLinks);
+    FleetStatus.Builder status =
+        report
+            .createStatus(
+                planStep(table, view),
+                probe.pingNodes(view.listLiveNodes()),
+                observer::describeFailingLinks)
+            .toBuilder();
+    for (GroupId group :
+        StoreMetadata.of(metadata).getLossyOverrides().readValue().listUnrepairedGroups()) {
+      if (view.ledGroups().containsKey(group)) {
+        status.putUnsettledGroups(
+            group.value(), "repairing its regions after an override; every group needs a leader");
+      }
+    }
+    return status.build();
   }
 
   /** Returns a status that holds only the groups that would have no quorum without {@code node}. */
@@ -168,14 +181,11 @@ public final class FleetController implements AutoCloseable {
   private boolean applyNextStep() {
     GroupTable table = groupTable.readValue();
     FleetView view = observer.readView();
-    GroupTable step = planStep(table, view);
-    if (step.equals(table)) {
+    GroupTable planned =
+        dropMemberOfUnusedGroup(table, view).orElseGet(() -> planStepWithUnusedId(table, view));
+    if (planned.equals(table)) {
       return false;
     }
-    GroupTable planned =
-        step.nextGroupId() == table.nextGroupId()
-            ? step
-            : planStep(table.withUsedId(findMaxUsedGroupId(view)), view);
     if (groupTable
         .updateValue(current -> current.equals(table) ? planned : current)
         .equals(planned)) {
@@ -190,14 +200,72 @@ public final class FleetController implements AutoCloseable {
    * The table forgets its newest groups if metadata is lost. A second group with such an ID could
    * confirm the deletion of the first one's replicas. The generation covers an override even while
    * those replicas are down, and the nodes' answers cover a single metadata server's old disk.
+   *
+   * <p>A forgotten group got its regions from a known one, a majority of which has seen its ID. So
+   * no group is created unless every group has a leader and every live node answers.
    */
-  private int findMaxUsedGroupId(FleetView view) {
-    return probe.pingNodes(List.copyOf(view.nodes().values())).values().stream()
-        .flatMap(Optional::stream)
-        .map(PingNodeResponse::getMaxStoredGroup)
-        .reduce(
-            StoreMetadata.of(metadata).getShutdownRecords().readGeneration().getMaxEarlierGroupId(),
-            Math::max);
+  private GroupTable planStepWithUnusedId(GroupTable table, FleetView view) {
+    GroupTable step = planStep(table, view);
+    if (step.nextGroupId() == table.nextGroupId()) {
+      return step;
+    }
+    Collection<Optional<PingNodeResponse>> answers = probe.pingNodes(view.listLiveNodes()).values();
+    if (answers.stream().anyMatch(Optional::isEmpty)
+        || !table.groups().stream()
+            .allMatch(group -> view.ledGroups().containsKey(group.group()))) {
+      return table;
+    }
+    int maxUsedId =
+        answers.stream()
+            .flatMap(Optional::stream)
+            .map(PingNodeResponse::getMaxStoredGroup)
+            .reduce(
+                StoreMetadata.of(metadata)
+                    .getShutdownRecords()
+                    .readGeneration()
+                    .getMaxEarlierGroupId(),
+                Math::max);
+    return planStep(table.withUsedId(maxUsedId), view);
+  }
+
+  /**
+   * A new group needs every member for its first election, and only a leader can replace one. So a
+   * member that is down and due for replacement is dropped as by an override, which loses nothing.
+   */
+  private Optional<GroupTable> dropMemberOfUnusedGroup(GroupTable table, FleetView view) {
+    for (GroupAssignment group : table.groups()) {
+      if (!group.needsRegions()
+          || group.change() != null
+          || view.ledGroups().containsKey(group.group())) {
+        continue;
+      }
+      for (String node : group.replicas()) {
+        if (view.needsEvacuation(node) && hasMajorityWithoutTerm(group, node, view)) {
+          LossEvidence evidence = readLossEvidence(group, /* hasIntactDisks= */ false);
+          if (evidence != null && evidence.recordedIndex() == 0) {
+            return Optional.of(table.withAssignment(group.markLost(node, evidence)));
+          }
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean hasMajorityWithoutTerm(GroupAssignment group, String failedNode, FleetView view) {
+    List<String> otherNodes = group.listReplicasWithout(failedNode);
+    long count =
+        probe
+            .pingNodes(
+                view.listLiveNodes().stream()
+                    .filter(node -> otherNodes.contains(node.name()))
+                    .toList())
+            .values()
+            .stream()
+            .flatMap(Optional::stream)
+            .map(answer -> answer.getWaitingReplicasMap().get(group.group().value()))
+            .filter(replica -> replica != null && replica.getHasNoTerm())
+            .count();
+    return 2 * count > group.replicas().size();
   }
 
   private GroupTable planStep(GroupTable table, FleetView view) {

@@ -19,14 +19,6 @@ import java.util.stream.Stream;
 
 /** Describes the nodes and groups to an operator. */
 record FleetReport(GroupTable table, FleetView view) {
-  /** Returns the nodes with a session that may be unhealthy: they lead no group or are behind. */
-  List<Member> listUnconfirmedNodes() {
-    return view.nodes().values().stream()
-        .filter(node -> view.liveNodes().contains(node.name()))
-        .filter(node -> listLedGroups(node).isEmpty() || !isCaughtUp(node.name()))
-        .toList();
-  }
-
   /** {@code plannedTable} includes the next change, so that the gap before it is not "settled". */
   FleetStatus createStatus(
       GroupTable plannedTable,
@@ -34,8 +26,7 @@ record FleetReport(GroupTable table, FleetView view) {
       Function<String, List<String>> failingLinks) {
     var status = FleetStatus.newBuilder();
     for (Member node : view.nodes().values()) {
-      Optional<PingNodeResponse> answer =
-          answers.getOrDefault(node.name(), Optional.of(PingNodeResponse.getDefaultInstance()));
+      Optional<PingNodeResponse> answer = answers.getOrDefault(node.name(), Optional.empty());
       status.addNodes(
           describeNode(node)
               .setState(classifyNode(node.name(), answer.isPresent()))

@@ -26,6 +26,11 @@ record FleetView(
     Set<String> drainingNodes,
     Map<GroupId, GroupRoute> ledGroups) {
 
+  /** Returns the registered nodes that have a session. */
+  List<Member> listLiveNodes() {
+    return nodes.values().stream().filter(node -> liveNodes.contains(node.name())).toList();
+  }
+
   /** Returns the nodes that may receive a replica, in name order. */
   List<String> listEligibleNodes() {
     return nodes.keySet().stream().filter(this::isEligible).sorted().toList();

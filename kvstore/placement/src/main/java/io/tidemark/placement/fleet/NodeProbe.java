@@ -78,10 +78,9 @@ record NodeProbe(ChannelPool channels) {
   private static Optional<PingNodeResponse> awaitAnswer(Future<PingNodeResponse> response) {
     try {
       return Optional.of(requireNonNull(Futures.getUnchecked(response)));
-    } catch (UncheckedExecutionException e) {
-      return RpcErrors.fromThrowable(e) instanceof UnavailableException
-          ? Optional.empty()
-          : Optional.of(PingNodeResponse.getDefaultInstance());
+    } catch (UncheckedExecutionException _) {
+      // A starting node accepts calls before it has the service, and says nothing about its disk.
+      return Optional.empty();
     }
   }
 }

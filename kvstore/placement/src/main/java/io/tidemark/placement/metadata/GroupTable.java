@@ -1,6 +1,7 @@
 package io.tidemark.placement.metadata;
 
 import io.tidemark.api.GroupId;
+import io.tidemark.metadata.zookeeper.MetadataGeneration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +27,19 @@ public record GroupTable(int nextGroupId, List<GroupAssignment> groups) {
   /** Returns the groups of which {@code node} should hold a replica. */
   public List<GroupAssignment> listGroupsOn(String node) {
     return groups.stream().filter(assignment -> assignment.replicas().contains(node)).toList();
+  }
+
+  /** Returns whether an ID below {@code nextGroupId} is absent, other than between generations. */
+  public boolean hasMissingGroup() {
+    int expectedId = 1;
+    for (GroupAssignment assignment : groups) {
+      int id = assignment.group().value();
+      if (id != expectedId && (expectedId == 1 || !MetadataGeneration.isFirstGroupId(id))) {
+        return true;
+      }
+      expectedId = id + 1;
+    }
+    return nextGroupId != expectedId;
   }
 
   /** Returns this table with a {@code nextGroupId} above {@code usedGroupId}. */

@@ -10,12 +10,15 @@ import java.util.Map;
 public final class StoreMetadata {
   private final ZooKeeperSession session;
   private final Document<GroupTable> groupTable;
+  private final Document<LossyOverrides> lossyOverrides;
   private final ShutdownRecords shutdownRecords;
   private final DocumentDirectory<ReplicaProgress> replicaProgress;
 
   private StoreMetadata(MetadataClient metadata) {
     session = metadata.getSession();
     groupTable = new Document<>(session, "/groups", GroupTable.class, GroupTable.EMPTY);
+    lossyOverrides =
+        new Document<>(session, "/lossy-overrides", LossyOverrides.class, LossyOverrides.EMPTY);
     shutdownRecords = new ShutdownRecords(session);
     replicaProgress = new DocumentDirectory<>(session, "/replica-progress", ReplicaProgress.class);
   }
@@ -26,6 +29,10 @@ public final class StoreMetadata {
 
   public Document<GroupTable> getGroupTable() {
     return groupTable;
+  }
+
+  public Document<LossyOverrides> getLossyOverrides() {
+    return lossyOverrides;
   }
 
   public ShutdownRecords getShutdownRecords() {

@@ -98,6 +98,10 @@ public record OverridePlan(
       return Optional.of(
           "no remaining log holds the committed entry " + loss.recordedIndex().getAsLong());
     }
+    // A majority without a term has never elected a leader, so the group has no entry to lose.
+    if (states.values().stream().allMatch(state -> state.getTerm() == 0)) {
+      return Optional.empty();
+    }
     for (Map.Entry<String, MemberState> voter :
         Maps.filterKeys(states, newest.getMembersList()::contains).entrySet()) {
       if (MemberStates.showsLoss(voter.getValue(), newest)) {

@@ -26,6 +26,7 @@ import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.runtime.rpc.RpcErrors;
 import io.tidemark.store.proto.BeginMove;
 import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.ReleaseRegion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -123,6 +124,32 @@ class RegionMoveTest {
     waitUpToTimeout().until(() -> source.getStore().listOutgoingMoves().isEmpty());
     assertThat(cluster.getAdmin().findRegion(regionKey).group()).isEqualTo(TARGET);
     assertThat(cluster.scanPrefix(prefix)).isEqualTo(values);
+  }
+
+  @Test
+  void resendsRegionWhoseTargetHasLostThePrecopy() {
+    Key regionKey = createRegion("c0/");
+    Map<Key, ByteString> values = createValues("c0/", 20, 10);
+    cluster.putValues(values);
+    long timestamp = cluster.getClient().fetchTimestamp();
+    var begin =
+        BeginMove.newBuilder()
+            .setKey(regionKey.toByteString())
+            .setTargetGroup(TARGET.value())
+            .setMinSequence(timestamp);
+    var release = ReleaseRegion.newBuilder().setSequence(timestamp).setReleaseTs(timestamp);
+    HostedGroup source = cluster.awaitLeaderReplica(SOURCE);
+
+    // One entry, so that no driver sends the pre-copy in between.
+    source.executeCommands(
+        List.of(
+            Command.newBuilder().setBeginMove(begin).build(),
+            Command.newBuilder().setReleaseRegion(release).build()),
+        ProposalPriority.IMMEDIATE);
+
+    waitUpToTimeout().until(() -> source.getStore().listOutgoingMoves().isEmpty());
+    assertThat(cluster.getAdmin().findRegion(regionKey).group()).isEqualTo(TARGET);
+    assertThat(cluster.scanPrefix("c0/")).isEqualTo(values);
   }
 
   @Test

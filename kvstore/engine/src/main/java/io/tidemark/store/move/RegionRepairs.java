@@ -1,0 +1,95 @@
+package io.tidemark.store.move;
+
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.store.error.CommandRejectedException;
+import io.tidemark.store.proto.OutgoingMove;
+import io.tidemark.store.proto.RegionClaim;
+import io.tidemark.store.proto.RegionClaims;
+import io.tidemark.store.proto.Rejection;
+import io.tidemark.store.proto.RepairRegions;
+import io.tidemark.store.region.Region;
+import io.tidemark.store.region.RegionTable;
+import io.tidemark.store.watermark.WatermarkTracker;
+import java.util.List;
+
+/** Brings the regions of a group that has lost entries in line with those of the other groups. */
+public final class RegionRepairs {
+  private final RegionTable regions;
+  private final WatermarkTracker watermarks;
+  private final OutgoingMoves outgoingMoves;
+  private final IncomingMoves incomingMoves;
+  private final RegionData data;
+
+  public RegionRepairs(
+      RegionTable regions,
+      WatermarkTracker watermarks,
+      OutgoingMoves outgoingMoves,
+      IncomingMoves incomingMoves,
+      RegionData data) {
+    this.regions = regions;
+    this.watermarks = watermarks;
+    this.outgoingMoves = outgoingMoves;
+    this.incomingMoves = incomingMoves;
+    this.data = data;
+  }
+
+  /** Returns the held and the released regions. */
+  public RegionClaims listClaims() {
+    var claims = RegionClaims.newBuilder().setNextMoveSequence(outgoingMoves.getNextSequence());
+    KeyRanges movingRanges = outgoingMoves.getMovingRanges();
+    for (Region region : regions.findOverlapping(KeyRange.ALL)) {
+      if (!movingRanges.overlaps(region.range())) {
+        claims.addClaimsBuilder().setRegion(region.toMessage()).setPhase(RegionClaim.Phase.HELD);
+      }
+    }
+    for (OutgoingMove move : outgoingMoves.findOverlapping(KeyRange.ALL)) {
+      claims
+          .addClaimsBuilder()
+          .setRegion(move.getRegion())
+          .setPhase(move.hasHandoff() ? RegionClaim.Phase.RELEASED : RegionClaim.Phase.COPYING);
+    }
+    return claims.build();
+  }
+
+  public void repairRegions(RepairRegions command) {
+    if (command.getExpectedNextMoveSequence() != outgoingMoves.getNextSequence()) {
+      throw new CommandRejectedException(
+          Rejection.Reason.CONFLICT,
+          "expected_next_move_sequence is %d, but the group is at %d",
+          command.getExpectedNextMoveSequence(),
+          outgoingMoves.getNextSequence());
+    }
+    KeyRanges staleRanges = KeyRanges.fromMessages(command.getStaleRangesList());
+    KeyRanges missingRanges = KeyRanges.fromMessages(command.getMissingRangesList());
+    missingRanges.forEach(this::checkUnclaimed);
+
+    outgoingMoves.cancelMovesAfterLoss(staleRanges, command.getTimestamp());
+    for (KeyRange range : staleRanges) {
+      List.copyOf(regions.findOverlapping(range)).forEach(region -> eraseOverlap(region, range));
+    }
+    for (KeyRange range : missingRanges) {
+      incomingMoves.dropIncompleteImports(range);
+      regions.addRegions(List.of(new Region(range, command.getTimestamp())));
+    }
+  }
+
+  private void checkUnclaimed(KeyRange range) {
+    outgoingMoves.checkNotMoving(range);
+    if (!regions.findOverlapping(range).isEmpty()) {
+      throw new CommandRejectedException(
+          Rejection.Reason.CONFLICT, "the group holds a part of the missing range %s", range);
+    }
+  }
+
+  /** Leaves no final watermark, because the group's history says nothing about these keys. */
+  private void eraseOverlap(Region region, KeyRange staleRange) {
+    KeyRange overlap = region.range().intersect(staleRange).orElseThrow();
+    regions.removeRegion(region);
+    for (KeyRange remainder : KeyRanges.of(region.range()).subtract(KeyRanges.of(overlap))) {
+      regions.addRegions(List.of(new Region(remainder, region.epoch())));
+    }
+    watermarks.dropPredecessors(overlap);
+    data.eraseRange(overlap);
+  }
+}

@@ -1,0 +1,99 @@
+package io.tidemark.store;
+
+import static io.tidemark.store.TestCommands.createBeginMove;
+import static io.tidemark.store.TestCommands.createFinishMove;
+import static io.tidemark.store.TestCommands.createRange;
+import static io.tidemark.store.TestCommands.createRelease;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.OutgoingMove;
+import io.tidemark.store.proto.Rejection;
+import io.tidemark.store.proto.RepairRegions;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A source group that continues from a replica without its latest moves. */
+class LostMoveTest extends GroupTestBase {
+  private TestGroup source;
+  private TestGroup target;
+
+  @BeforeEach
+  void openGroups() throws IOException {
+    source = openGroup(1, createRange("", "m"), createRange("m", "y"));
+    target = openGroup(2);
+    source.commitWrite("a=1", 10);
+    source.commitWrite("b=1", 12);
+    source.commitWrite("x=1", 14);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newMoveIsNotTakenForALostOne(boolean isInstalled) throws IOException {
+    TestGroup survivor = copyReplica(source);
+    if (isInstalled) {
+      source.moveRegion("x", target, 50);
+    } else {
+      target.applyCommands(source.readPages(beginMove(source, "x", 0)));
+    }
+
+    OutgoingMove move = beginMove(survivor, "a", 60);
+    target.applyCommands(survivor.readPages(move));
+    target.applyCommands(
+        survivor.readPages(survivor.applyCommands(createRelease(move, 70)).getMove()));
+    survivor.applyCommands(createFinishMove(move));
+
+    assertThat(target.readValue("a", 80)).isEqualTo("1");
+    assertThat(target.readValue("b", 80)).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairErasesOnlyTheStalePartOfAMovingRegion(boolean isReleased) {
+    OutgoingMove move = beginMove(source, "a", 20);
+    if (isReleased) {
+      source.applyCommands(createRelease(move, 30));
+    }
+
+    source.applyCommands(
+        toCommand(createRepair().addStaleRanges(createRange("b", "m").toMessage())));
+
+    assertThat(source.machine().listOutgoingMoves()).isEmpty();
+    assertThat(source.readValue("a", 80)).isEqualTo("1");
+    assertThat(source.readValue("b", 80)).isEqualTo("WRONG_GROUP");
+    assertThat(source.readValue("x", 80)).isEqualTo("1");
+  }
+
+  @Test
+  void repairCreatesAMissingRangeAndCannotBeAppliedLate() {
+    Command repair = toCommand(createRepair().addMissingRanges(createRange("y", "").toMessage()));
+
+    source.applyCommands(repair);
+    source.commitWrite("z=1", 60);
+    source.moveRegion("z", target, 70);
+
+    source.assertRejection(repair, Rejection.Reason.CONFLICT);
+    assertThat(target.readValue("z", 80)).isEqualTo("1");
+  }
+
+  private OutgoingMove beginMove(TestGroup group, String key, long minSequence) {
+    Command.Builder command = createBeginMove(key, target.id()).toBuilder();
+    command.getBeginMoveBuilder().setMinSequence(minSequence);
+    return group.applyCommands(command.build()).getMove();
+  }
+
+  private RepairRegions.Builder createRepair() {
+    Command listClaims = Command.newBuilder().setListRegionClaims(true).build();
+    return RepairRegions.newBuilder()
+        .setExpectedNextMoveSequence(
+            source.applyCommands(listClaims).getRegionClaims().getNextMoveSequence())
+        .setTimestamp(40);
+  }
+
+  private static Command toCommand(RepairRegions.Builder repair) {
+    return Command.newBuilder().setRepairRegions(repair).build();
+  }
+}

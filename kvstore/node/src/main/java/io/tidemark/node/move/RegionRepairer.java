@@ -1,0 +1,134 @@
+package io.tidemark.node.move;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.grpc.Channel;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.GroupAdminResponse;
+import io.tidemark.node.group.HostedGroup;
+import io.tidemark.node.group.HostedGroups;
+import io.tidemark.node.peer.PeerLeaderCaller;
+import io.tidemark.node.proto.ListClaimsRequest;
+import io.tidemark.node.proto.ListClaimsResponse;
+import io.tidemark.node.proto.MoveTargetGrpc;
+import io.tidemark.placement.metadata.GroupAssignment;
+import io.tidemark.placement.metadata.GroupTable;
+import io.tidemark.placement.metadata.LossyOverride;
+import io.tidemark.placement.metadata.LossyOverrides;
+import io.tidemark.placement.metadata.StoreMetadata;
+import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.RegionClaims;
+import io.tidemark.store.proto.RepairRegions;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Repairs the regions of a group after a {@link LossyOverride}, and then lets it serve. The groups
+ * of a cluster are repaired one at a time, so that only one of them creates a missing range.
+ */
+public record RegionRepairer(
+    HostedGroups groups,
+    StoreMetadata metadata,
+    PeerLeaderCaller caller,
+    LongSupplier timestampSource) {
+  private static final Logger logger = LoggerFactory.getLogger(RegionRepairer.class);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Repairs the next group if this node leads it. Throws unless every group answers. */
+  public void repairNextGroup() {
+    if (metadata.getLossyOverrides().getCachedValue().listUnrepairedGroups().isEmpty()) {
+      return;
+    }
+    LossyOverrides overrides = metadata.getLossyOverrides().readValue();
+    overrides.listUnrepairedGroups().stream()
+        .findFirst()
+        .flatMap(groups::findGroup)
+        .filter(group -> group.getReplica().isLeader())
+        .ifPresent(
+            group -> repairGroup(group, overrides.findOverride(group.getId()).orElseThrow()));
+  }
+
+  private void repairGroup(HostedGroup group, LossyOverride override) {
+    Map<GroupId, RegionClaims> earlierClaims = fetchAllClaims(metadata.getGroupTable().readValue());
+    // Another leader may have repaired the group since the caller's read, and let it serve.
+    if (!metadata
+        .getLossyOverrides()
+        .readValue()
+        .findOverride(group.getId())
+        .equals(Optional.of(override))) {
+      return;
+    }
+    GroupTable table = metadata.getGroupTable().readValue();
+    Map<GroupId, RegionClaims> claims = fetchAllClaims(table);
+    if (!RegionRepairPlan.haveSameMoves(earlierClaims, claims)) {
+      throw new UnavailableException(
+          "regions moved during the repair of group %s".formatted(group.getId()));
+    }
+    RegionRepairPlan plan = RegionRepairPlan.createPlan(group.getId(), claims);
+    if (!plan.missingRanges().isEmpty()
+        && table.withUsedId(groups.getMaxUsedGroupId()).hasMissingGroup()) {
+      logger.error(
+          "No group holds {}, but the group table lacks a group that may; run 'metadata rebuild'",
+          plan.missingRanges());
+      plan = new RegionRepairPlan(plan.staleRanges(), KeyRanges.of());
+    }
+    var repair =
+        RepairRegions.newBuilder()
+            .setExpectedNextMoveSequence(
+                requireNonNull(claims.get(group.getId())).getNextMoveSequence())
+            .setTimestamp(timestampSource.getAsLong())
+            .addAllStaleRanges(plan.staleRanges().toMessages())
+            .addAllMissingRanges(plan.missingRanges().toMessages());
+    group.executeRepairCommand(Command.newBuilder().setRepairRegions(repair));
+    if (!plan.staleRanges().isEmpty()) {
+      logger.warn(
+          "Group {} erased its old copy of {}, which other groups hold",
+          group.getId(),
+          plan.staleRanges());
+    }
+    if (!plan.missingRanges().isEmpty()) {
+      logger.error(
+          "Only the removed nodes held the keys of {}. Group {} created these ranges empty; restore them from a backup",
+          plan.missingRanges(),
+          group.getId());
+    }
+    metadata.getLossyOverrides().updateValue(current -> current.withRepair(override));
+    logger.info("Group {} has repaired its regions", group.getId());
+  }
+
+  private Map<GroupId, RegionClaims> fetchAllClaims(GroupTable table) {
+    Map<GroupId, RegionClaims> claimsByGroup = new HashMap<>();
+    for (GroupAssignment assignment : table.groups()) {
+      GroupId group = assignment.group();
+      caller.callLeader(group, CALL_TIMEOUT, channel -> fetchClaims(channel, group, claimsByGroup));
+    }
+    return claimsByGroup;
+  }
+
+  /** Adds the claims to {@code claimsByGroup}, unless it returns a redirect. */
+  private static GroupAdminResponse fetchClaims(
+      Channel channel, GroupId group, Map<GroupId, RegionClaims> claimsByGroup) {
+    ListClaimsResponse response =
+        MoveTargetGrpc.newBlockingStub(channel)
+            .withDeadlineAfter(CALL_TIMEOUT)
+            .listClaims(ListClaimsRequest.newBuilder().setGroup(group.value()).build());
+    if (response.hasRedirect()) {
+      return GroupAdminResponse.newBuilder().setRedirect(response.getRedirect()).build();
+    }
+    try {
+      claimsByGroup.put(group, RegionClaims.parseFrom(response.getClaims()));
+    } catch (InvalidProtocolBufferException e) {
+      throw new TidemarkException("the claims of group %s are malformed".formatted(group), e);
+    }
+    return GroupAdminResponse.getDefaultInstance();
+  }
+}
