@@ -5,6 +5,7 @@ import static io.tidemark.placement.metadata.GroupAssignment.REPLICA_COUNT;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.api.proto.DescribeGroupResponse;
 import io.tidemark.api.proto.GetInventoryRequest;
 import io.tidemark.api.proto.MetadataRebuildGrpc;
 import io.tidemark.api.proto.NodeInventory;
@@ -21,7 +22,10 @@ import io.tidemark.placement.metadata.GroupTable;
 import io.tidemark.replication.ReplicaHost;
 import io.tidemark.runtime.rpc.RpcErrors;
 import io.tidemark.runtime.text.InputChecks;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Recreates a lost group table from the nodes' disks. Every step is idempotent. */
@@ -55,6 +59,7 @@ public final class MetadataRebuildService extends MetadataRebuildGrpc.MetadataRe
         () ->
             NodeInventory.newBuilder()
                 .setNode(local.nodeName())
+                .setPollsFormerMembers(true)
                 .setInitializationId(local.origin().readDiskId())
                 .addAllReplicas(
                     local.host().listStoredGroups().stream().map(this::describeReplica).toList())
@@ -77,7 +82,12 @@ public final class MetadataRebuildService extends MetadataRebuildGrpc.MetadataRe
     local
         .groups()
         .findGroup(id)
-        .ifPresent(group -> replica.addAllMembers(group.getReplica().getStatus().members()));
+        .map(group -> group.getReplica().getStatus())
+        .ifPresent(
+            status ->
+                replica
+                    .addAllMembers(status.members())
+                    .addAllAwaitedMembers(status.awaitedMembers()));
     return replica.build();
   }
 
@@ -98,12 +108,22 @@ public final class MetadataRebuildService extends MetadataRebuildGrpc.MetadataRe
     List<GroupAssignment> settledGroups =
         groupTable.readValue().groups().stream().filter(group -> group.change() == null).toList();
     List<NodeInventory> running = inventories.fetchInventories(nodes);
+    List<GroupId> leaderlessGroups = new ArrayList<>();
     for (GroupAssignment group : settledGroups) {
       if (group.replicas().size() < REPLICA_COUNT) {
         addLoggedMembers(group, running);
-      } else if (group.replicas().size() > REPLICA_COUNT) {
-        dropFormerMembers(group);
+        continue;
       }
+      Optional<DescribeGroupResponse> leader = committedMembers.fetchDescription(group);
+      if (leader.isEmpty()) {
+        addAwaitedMembers(group, running);
+        leaderlessGroups.add(group.group());
+      } else if (group.replicas().size() > REPLICA_COUNT) {
+        replaceReplicas(group, leader.get().getReplicasList());
+      }
+    }
+    if (!leaderlessGroups.isEmpty()) {
+      throw new UnavailableException("the groups %s have no leader".formatted(leaderlessGroups));
     }
     return initializer.awaitExistingGroups();
   }
@@ -111,26 +131,44 @@ public final class MetadataRebuildService extends MetadataRebuildGrpc.MetadataRe
   /** A member that has lost its disk must still answer before the others can elect a leader. */
   private void addLoggedMembers(GroupAssignment group, List<NodeInventory> running) {
     List<String> members =
-        running.stream()
-            .flatMap(node -> node.getReplicasList().stream())
-            .filter(replica -> replica.getGroup() == group.group().value())
+        listStoredReplicas(group, running).stream()
             .flatMap(replica -> replica.getMembersList().stream())
             .toList();
     if (members.isEmpty()) {
       throw new UnavailableException("no replica of group %s runs yet".formatted(group.group()));
     }
-    replaceReplicas(
-        group, Stream.concat(group.replicas().stream(), members.stream()).distinct().toList());
+    addReplicas(group, members);
   }
 
-  private void dropFormerMembers(GroupAssignment group) {
-    replaceReplicas(
+  /**
+   * A former member's disk can take the count to three while a member with a lost disk is missing.
+   * The former member's own log is outdated, so only a node that a majority awaits is added.
+   */
+  private void addAwaitedMembers(GroupAssignment group, List<NodeInventory> running) {
+    List<String> awaited =
+        listStoredReplicas(group, running).stream()
+            .flatMap(replica -> replica.getAwaitedMembersList().stream())
+            .toList();
+    addReplicas(
         group,
-        committedMembers
-            .fetchDescription(group)
-            .orElseThrow(
-                () -> new UnavailableException("group %s has no leader".formatted(group.group())))
-            .getReplicasList());
+        awaited.stream()
+            .filter(node -> 2 * Collections.frequency(awaited, node) > group.replicas().size())
+            .toList());
+  }
+
+  private static List<StoredReplica> listStoredReplicas(
+      GroupAssignment group, List<NodeInventory> inventories) {
+    return inventories.stream()
+        .flatMap(node -> node.getReplicasList().stream())
+        .filter(replica -> replica.getGroup() == group.group().value())
+        .toList();
+  }
+
+  private void addReplicas(GroupAssignment group, List<String> nodes) {
+    if (!group.replicas().containsAll(nodes)) {
+      replaceReplicas(
+          group, Stream.concat(group.replicas().stream(), nodes.stream()).distinct().toList());
+    }
   }
 
   private void replaceReplicas(GroupAssignment group, List<String> replicas) {

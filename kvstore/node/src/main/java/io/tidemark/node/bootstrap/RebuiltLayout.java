@@ -8,7 +8,6 @@ import com.google.common.collect.TreeMultimap;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.proto.NodeInventory;
-import io.tidemark.metadata.zookeeper.MetadataGeneration;
 import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.GroupTable;
 import java.util.ArrayList;
@@ -42,15 +41,10 @@ final class RebuiltLayout {
               .formatted(inventories.size()));
     }
     List<Integer> ids = table.groups().stream().map(group -> group.group().value()).toList();
-    for (int index = 0; index < ids.size(); index++) {
-      int id = ids.get(index);
-      if (index == 0
-          ? id != 1
-          : id != ids.get(index - 1) + 1 && !MetadataGeneration.isFirstGroupId(id)) {
-        throw new InvalidInputException(
-            "the nodes store only the groups %s of 1 to %d; start the other nodes"
-                .formatted(ids, ids.getLast()));
-      }
+    if (table.hasMissingGroup()) {
+      throw new InvalidInputException(
+          "the nodes store only the groups %s of 1 to %d; start the other nodes"
+              .formatted(ids, ids.getLast()));
     }
     return table;
   }
@@ -71,10 +65,11 @@ final class RebuiltLayout {
     for (int group : nodesByGroup.keySet()) {
       List<String> nodes = List.copyOf(nodesByGroup.get(group));
       // A membership change accounts for one more. Beyond that, former members could elect a
-      // leader.
-      if (nodes.size() > REPLICA_COUNT + 1) {
+      // leader, unless they poll every holder.
+      if (nodes.size() > REPLICA_COUNT + 1
+          && !inventories.stream().allMatch(NodeInventory::getPollsFormerMembers)) {
         throw new InvalidInputException(
-            "group %d is stored on %s; empty the disks of the nodes that were drained or removed"
+            "group %d is stored on %s; upgrade every node, or empty the disks of the nodes that were drained or removed"
                 .formatted(group, nodes));
       }
       String leader = Collections.min(nodes, Comparator.comparingInt(leaderCounts::count));

@@ -47,7 +47,8 @@ final class VoterReconciler {
     Optional<String> unresponsiveVoter = findVoterToDemote(replica);
     if (unresponsiveVoter.isPresent()) {
       demoteVoter(replica, unresponsiveVoter.get());
-    } else if (replica.isLeader()) {
+    } else if (replica.isLeader() && replica.getMembers().size() < GroupAssignment.REPLICA_COUNT) {
+      // Beside a full set of voters, a learner is a former member that a rebuilt table lists.
       listLearners(replica, cachedAssignment).stream()
           .filter(learner -> replica.probeMember(learner).join())
           .findFirst()

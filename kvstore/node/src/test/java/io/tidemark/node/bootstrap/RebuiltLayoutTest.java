@@ -37,6 +37,18 @@ class RebuiltLayoutTest {
   }
 
   @Test
+  void acceptsFormerMembersThatPollEveryHolder() {
+    List<String> names = List.of("a", "b", "c", "d", "e");
+    List<NodeInventory> holders =
+        names.stream()
+            .map(name -> createNode(name, 1).toBuilder().setPollsFormerMembers(true).build())
+            .toList();
+
+    assertThat(RebuiltLayout.assignReplicas(holders).groups().getFirst().replicas())
+        .isEqualTo(names);
+  }
+
+  @Test
   void refusesDisksOfTwoInitializations() {
     List<NodeInventory> nodes =
         Stream.of("a", "b")

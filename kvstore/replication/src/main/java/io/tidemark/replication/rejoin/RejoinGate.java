@@ -46,6 +46,9 @@ import org.jspecify.annotations.Nullable;
  * have grown since. While the newest reported log ends in one, every replica of the group table
  * must answer, and that log must hold every recorded entry.
  *
+ * <p>All replicas must also answer if a rebuilt table lists so many former members that these could
+ * form a quorum of their own.
+ *
  * <p>The argument needs a majority of intact disks. While a majority is known to have lost entries,
  * no poll completes without an operator's override.
  */
@@ -55,6 +58,9 @@ public final class RejoinGate {
     CATCHING_UP,
     REJOINED
   }
+
+  /** Three members and one that is joining. Only a rebuilt group table lists more. */
+  private static final int MAX_PLANNED_REPLICA_COUNT = 4;
 
   private final String localNode;
   private final List<String> replicas;
@@ -114,7 +120,7 @@ public final class RejoinGate {
     hasDetectedLoss = hasDetectedLoss || showsLoss(localState, newest);
     List<String> unrecoverableMembers = findUnrecoverableMembers(newest, states);
     List<String> requiredNodes =
-        members.size() == 1
+        members.size() == 1 || replicas.size() > MAX_PLANNED_REPLICA_COUNT
             ? Stream.concat(members.stream(), replicas.stream()).distinct().toList()
             : members;
     List<String> missingMembers = listMissingMembers(requiredNodes, unrecoverableMembers, states);

@@ -111,6 +111,17 @@ class RejoinGateTest {
   }
 
   @Test
+  void formerMembersWaitForEveryNodeOfARebuiltTable() {
+    gate = new RejoinGate("a", List.of("a", "b", "c", "d", "e"), RejoinRecords.NONE, () -> {});
+    MemberState outdated = createState(1, 5, "abc");
+
+    recordPoll(outdated, Map.of("b", outdated, "c", outdated));
+
+    assertThat(gate.hasPolled()).isFalse();
+    assertThat(gate.listAwaitedMembers()).containsExactly("d", "e");
+  }
+
+  @Test
   void bootstrapsWhenEveryMemberIsEmpty() {
     recordPoll(EMPTY, Map.of("b", EMPTY, "c", EMPTY));
 
