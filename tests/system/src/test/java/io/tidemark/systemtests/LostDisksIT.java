@@ -3,6 +3,7 @@ package io.tidemark.systemtests;
 import static io.tidemark.systemtests.fixture.TaskFaultFixture.TIMEOUT;
 import static io.tidemark.systemtests.fixture.TaskFaultFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
@@ -10,6 +11,7 @@ import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
@@ -21,6 +23,7 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.storage.ObjectSummary;
+import io.tidemark.client.CommitResult;
 import io.tidemark.client.admin.RegionLocation;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.ProcessRole;
@@ -134,33 +137,56 @@ class LostDisksIT {
     nodes.forEach(node -> fixture.cluster.killProcess(node.name()));
     // The forked group reports only after its leader has handed it off.
     fixture.rejectWrites(primary.leader(), NAME.value());
-    for (ProcessSpec node : nodes) {
-      String group = "raft/group-" + primary.group();
-      replaceDirectory(
-          fixture.cluster.getDataDirectory(node.name()).resolve(group),
-          oldDisks.resolve(node.name(), group));
-      StoreMetadata.of(fixture.metadata)
-          .writeReplicaProgress(node.name(), new ReplicaProgress(Map.of()));
-    }
+    revertGroup(primary, nodes, oldDisks);
     fixture.cluster.startCluster();
     var _ = fixture.client.openSnapshot().get(secondary.range().startKey()); // Resolves the lock.
 
     waitUntil(
         "the failure", () -> fixture.readCheckpoint(layout).getState() == CheckpointState.FAILED);
+    assertThat(countExportedLostValues()).as("exported keys of the transaction").isIn(0L, 2L);
+  }
+
+  /**
+   * Expected to fail: a group loses an acknowledged commit that no progress record or upload shows,
+   * and the task publishes the other group's part of the transaction.
+   */
+  @Test
+  void knownIssuePublishesPartOfATransactionWhoseUnrecordedCommitIsLost() throws IOException {
+    List<RegionLocation> regions = fixture.client.getAdmin().listRegions(KeyRanges.ALL);
+    RegionLocation lost = regions.getLast();
+    RegionLocation intact =
+        Iterables.find(regions.reversed(), region -> !region.group().equals(lost.group()));
+    List<Key> keys = List.of(lost.range().startKey(), intact.range().startKey());
+    List<ProcessSpec> nodes = fixture.cluster.listProcesses(ProcessRole.NODE);
+    fixture.tasks.pauseTask(NAME, TIMEOUT);
+    await().atMost(TIMEOUT).during(Duration.ofSeconds(2)).until(this::hasNoRecentSegment);
+    Path oldDisks = copyPausedDisks(nodes);
+    ByteString value = ByteString.copyFromUtf8(LOST_VALUE);
     assertThat(
-            Cli.forCluster(fixture.cluster)
-                .run(
-                    "export",
-                    "--storage=" + fixture.cluster.getStorageUrl(),
-                    "--task=" + NAME,
-                    "--to=latest")
-                .assertSuccess()
-                .stdout()
-                .lines()
-                .filter(line -> line.contains(LOST_VALUE))
-                .count())
-        .as("exported keys of the transaction")
-        .isIn(0L, 2L);
+            fixture.client.runTransaction(
+                transaction -> keys.forEach(key -> transaction.put(key, value))))
+        .isInstanceOf(CommitResult.Committed.class);
+    // The reads resolve any remaining lock.
+    assertThat(keys).allMatch(key -> fixture.client.openSnapshot().get(key).isPresent());
+
+    nodes.forEach(node -> fixture.cluster.killProcess(node.name()));
+    revertGroup(lost, nodes, oldDisks);
+    fixture.cluster.startCluster();
+    long restartTs = fixture.client.fetchTimestamp();
+    fixture.tasks.resumeTask(NAME, TIMEOUT);
+    waitUntil(
+        "a failure or a publish",
+        () -> {
+          Checkpoint checkpoint = fixture.readCheckpoint(layout);
+          return checkpoint.getState() == CheckpointState.FAILED
+              || checkpoint.getFloorTs() > restartTs;
+        });
+
+    long keyCount = countExportedLostValues();
+    assertThatThrownBy(
+            () -> assertThat(keyCount).as("exported keys of the transaction").isIn(0L, 2L))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("1L");
   }
 
   @Test
@@ -236,6 +262,41 @@ class LostDisksIT {
                 >= nodeCount;
           }
         });
+  }
+
+  private boolean hasNoRecentSegment() {
+    Instant time = Instant.now().minusSeconds(1);
+    try (Stream<ObjectSummary> segments =
+        fixture.storage.listObjects(layout.getLogDirectory(), layout.getLogPosition(time))) {
+      return segments.findAny().isEmpty();
+    }
+  }
+
+  /** Reverts the group of {@code region}, and erases the records that would reveal it. */
+  private void revertGroup(RegionLocation region, List<ProcessSpec> nodes, Path oldDisks)
+      throws IOException {
+    for (ProcessSpec node : nodes) {
+      String group = "raft/group-" + region.group();
+      replaceDirectory(
+          fixture.cluster.getDataDirectory(node.name()).resolve(group),
+          oldDisks.resolve(node.name(), group));
+      StoreMetadata.of(fixture.metadata)
+          .writeReplicaProgress(node.name(), new ReplicaProgress(Map.of()));
+    }
+  }
+
+  private long countExportedLostValues() {
+    return Cli.forCluster(fixture.cluster)
+        .run(
+            "export",
+            "--storage=" + fixture.cluster.getStorageUrl(),
+            "--task=" + NAME,
+            "--to=latest")
+        .assertSuccess()
+        .stdout()
+        .lines()
+        .filter(line -> line.contains(LOST_VALUE))
+        .count();
   }
 
   private Path copyPausedDisks(List<ProcessSpec> servers) throws IOException {
