@@ -18,7 +18,6 @@ etcd's writes compare the key's creation revision, because its value changes wit
 
 ## What remains
 A value within about 50 bytes of etcd's request limit leaves no space for a comparison. The comparison is made directly before that put.
-A creation of the record that the network delays past the end of the restore leaves an unchecked record, which blocks nothing.
 
 ## Cost
 One more scan, one more write, and one read for each write of the record.

@@ -1,11 +1,13 @@
 package io.tidemark.etcd;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.source.BatchTarget;
 import io.tidemark.api.source.Row;
 import io.tidemark.etcd.proto.Compare;
@@ -19,19 +21,23 @@ import java.util.List;
 import java.util.Optional;
 
 /** Writes rows in transactions that commit only while this restore's progress key exists. */
-final class EtcdTarget implements BatchTarget {
+class EtcdTarget implements BatchTarget {
   private static final Key PROGRESS_KEY = Key.ofUtf8("/tidemark/unfinished-restore");
 
   /** The default of etcd's {@code --max-txn-ops}. */
   private static final int MAX_TRANSACTION_ROW_COUNT = 128;
 
+  private static final long NO_LEASE = 0;
+
   private final EtcdClient client;
+  private final RevocableLease creationLease;
 
   /** Identifies the progress key that this object last stored, whose value changes. */
   private volatile long progressCreateRevision = -1;
 
   EtcdTarget(EtcdClient client) {
     this.client = client;
+    creationLease = new RevocableLease(client);
   }
 
   @Override
@@ -54,16 +60,20 @@ final class EtcdTarget implements BatchTarget {
     Lists.partition(rows, MAX_TRANSACTION_ROW_COUNT).forEach(this::writeTransaction);
   }
 
-  /** Halves a transaction that exceeds the target's {@code --max-request-bytes}. */
+  /** Halves a transaction that exceeds the target's limit of bytes or of operations. */
   private void writeTransaction(List<Row> rows) {
     try {
       commitRows(rows);
-    } catch (EtcdClient.TooLargeException _) {
-      if (rows.size() == 1) {
-        writeLargeRow(rows.getFirst());
-      } else {
+    } catch (TidemarkException e) {
+      boolean isTooLarge = e instanceof EtcdClient.TooLargeException;
+      boolean hasTooManyRows = String.valueOf(e.getMessage()).contains("too many operations");
+      if (rows.size() > 1 && (isTooLarge || hasTooManyRows)) {
         writeTransaction(rows.subList(0, rows.size() / 2));
         writeTransaction(rows.subList(rows.size() / 2, rows.size()));
+      } else if (isTooLarge) {
+        writeLargeRow(rows.getFirst());
+      } else {
+        throw e;
       }
     }
   }
@@ -116,6 +126,32 @@ final class EtcdTarget implements BatchTarget {
 
   @Override
   public boolean replaceProgress(Optional<String> expected, Optional<String> replacement) {
+    boolean isReplaced =
+        (expected.isEmpty() && replacement.isPresent())
+            ? createProgress(replacement.get())
+            : commitProgress(expected, replacement, NO_LEASE);
+    // Also after a failed comparison: a call whose reply was lost may have stored the record.
+    replacement
+        .flatMap(
+            text -> readProgressPair().filter(pair -> pair.getValue().toStringUtf8().equals(text)))
+        .ifPresent(pair -> progressCreateRevision = pair.getCreateRevision());
+    return isReplaced;
+  }
+
+  /**
+   * The key is also absent after the restore, so a delayed copy of the request could create it
+   * again. The request therefore names a lease, which is revoked once the key is detached from it.
+   */
+  private boolean createProgress(String text) {
+    Optional<String> progress = Optional.of(text);
+    boolean isCreated = commitProgress(Optional.empty(), progress, creationLease.acquireId());
+    boolean isStored = commitProgress(progress, progress, NO_LEASE);
+    creationLease.revokeLease();
+    return isCreated && isStored;
+  }
+
+  private boolean commitProgress(
+      Optional<String> expected, Optional<String> replacement, long leaseId) {
     Compare.Builder comparison =
         expected.isEmpty()
             ? compareProgress().setVersion(0)
@@ -128,18 +164,14 @@ final class EtcdTarget implements BatchTarget {
                 .setDeleteRange(DeleteRangeRequest.newBuilder().setKey(PROGRESS_KEY.toByteString()))
             : RequestOp.newBuilder()
                 .setPut(
-                    createPut(new Row(PROGRESS_KEY, ByteString.copyFromUtf8(replacement.get()))));
-    boolean isReplaced =
-        commitTransaction(TxnRequest.newBuilder().addCompare(comparison).addSuccess(operation));
-    // Also after a failed comparison: a call whose reply was lost may have stored the record.
-    replacement
-        .flatMap(
-            text -> readProgressPair().filter(pair -> pair.getValue().toStringUtf8().equals(text)))
-        .ifPresent(pair -> progressCreateRevision = pair.getCreateRevision());
-    return isReplaced;
+                    createPut(new Row(PROGRESS_KEY, ByteString.copyFromUtf8(replacement.get())))
+                        .toBuilder()
+                        .setLease(leaseId));
+    return commitTransaction(TxnRequest.newBuilder().addCompare(comparison).addSuccess(operation));
   }
 
-  private boolean commitTransaction(TxnRequest.Builder request) {
+  @VisibleForTesting
+  boolean commitTransaction(TxnRequest.Builder request) {
     return client
         .callMember(EtcdClient.LONG_TIMEOUT, stub -> stub.txn(request.build()))
         .getSucceeded();

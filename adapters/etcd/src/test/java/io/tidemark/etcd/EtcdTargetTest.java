@@ -1,0 +1,70 @@
+package io.tidemark.etcd;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.Key;
+import io.tidemark.api.source.Row;
+import io.tidemark.etcd.proto.TxnRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class EtcdTargetTest {
+  private static final Optional<String> PROGRESS = Optional.of("progress");
+
+  @AutoClose private static EtcdCluster etcd;
+
+  private final List<TxnRequest> sentRequests = new ArrayList<>();
+  private final EtcdClient client = new EtcdClient(EtcdUrl.parse(etcd.getUrl()));
+
+  @AutoClose
+  private final EtcdTarget target =
+      new EtcdTarget(client) {
+        @Override
+        boolean commitTransaction(TxnRequest.Builder request) {
+          sentRequests.add(request.build());
+          return super.commitTransaction(request);
+        }
+      };
+
+  @BeforeAll
+  static void startEtcd(@TempDir Path directory) throws IOException {
+    etcd = new EtcdCluster(directory, 1, "--max-txn-ops=16");
+  }
+
+  @Test
+  void delayedCreationOfTheProgressKeyFailsAfterTheRestore() {
+    assertThat(target.replaceProgress(Optional.empty(), PROGRESS)).isTrue();
+    assertThat(target.replaceProgress(PROGRESS, Optional.empty())).isTrue();
+
+    assertThatThrownBy(() -> target.commitTransaction(sentRequests.getFirst().toBuilder()))
+        .hasMessageContaining("lease not found");
+
+    assertThat(target.readProgress()).isEmpty();
+  }
+
+  @Test
+  void halvesATransactionWithTooManyOperations() {
+    List<Row> rows =
+        IntStream.range(100, 200)
+            .mapToObj(index -> new Row(Key.ofUtf8("row/" + index), ByteString.EMPTY))
+            .toList();
+    assertThat(target.replaceProgress(Optional.empty(), PROGRESS)).isTrue();
+    try {
+      target.writeRows(rows);
+    } finally {
+      assertThat(target.replaceProgress(PROGRESS, Optional.empty())).isTrue();
+    }
+
+    assertThat(etcd.readState("row/", 0)).hasSameSizeAs(rows);
+  }
+}
