@@ -98,7 +98,9 @@ public final class BackupReader {
 
   /** Returns the version that the source had at {@code timestamp}, if an adapter connected it. */
   public OptionalLong findSourceVersion(long timestamp) {
-    if (!backup.selectRanges(KeyRanges.ALL).encloses(VersionRecords.RANGE)) {
+    // A child backs up an embedded store, and only inherits the last record of its parent's source.
+    if (backup.checkpoint().task().parent().isPresent()
+        || !backup.selectRanges(KeyRanges.ALL).encloses(VersionRecords.RANGE)) {
       return OptionalLong.empty();
     }
     try (ExternalSorter sorter =
