@@ -117,7 +117,7 @@ final class ClusterRollbackTarget implements RollbackTarget {
               CONCURRENT_CALLS,
               entry -> tryFenceGroup(admin, entry.getKey(), new KeyRanges(entry.getValue())));
       if (!results.contains(false)) {
-        return new RollbackStaging(admin, routes);
+        return new RollbackStaging(admin::runStep, admin.timeout(), routes);
       }
       backoff.awaitRetry("the ranges of the rollback keep moving or still have locks");
     }

@@ -14,7 +14,6 @@ import io.tidemark.api.proto.RollbackProgress;
 import io.tidemark.api.proto.RollbackStep;
 import io.tidemark.api.proto.RollbackWrites;
 import io.tidemark.api.restore.RollbackTarget;
-import io.tidemark.client.admin.RollbackAdmin;
 import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.concurrent.Futures;
 import java.time.Duration;
@@ -25,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,7 +80,7 @@ final class RollbackStaging implements RollbackTarget.Staging {
     void sendBatch() {
       int byteCount = batchBytes + MUTATION_OVERHEAD_BYTES * batch.getMutationsCount();
       if (!Deadlines.tryAcquire(
-          queueSpace, byteCount, Deadlines.createDeadline(admin.timeout().multipliedBy(2)))) {
+          queueSpace, byteCount, Deadlines.createDeadline(timeout.multipliedBy(2)))) {
         throw new UnavailableException("the groups accept no more writes of the rollback");
       }
       if (lastCall.isCompletedExceptionally()) {
@@ -98,8 +98,9 @@ final class RollbackStaging implements RollbackTarget.Staging {
 
     private RollbackProgress stageBatch(RollbackStep.Builder step) {
       long startNanos = System.nanoTime();
-      RollbackProgress progress = admin.runStep(group, step);
-      batchNanos.add(System.nanoTime() - startNanos);
+      RollbackProgress progress = stepRunner.apply(group, step);
+      // Applying a chunk waits neither for a lagging follower nor for disk space.
+      batchNanos.add(Math.max(0, System.nanoTime() - startNanos - progress.getAdmissionNanos()));
       return progress;
     }
 
@@ -109,15 +110,20 @@ final class RollbackStaging implements RollbackTarget.Staging {
     }
   }
 
-  private final RollbackAdmin admin;
+  private final BiFunction<GroupId, RollbackStep.Builder, RollbackProgress> stepRunner;
+  private final Duration timeout;
   private final List<Route> routes;
   private final Map<GroupId, GroupQueue> queuesByGroup = new TreeMap<>();
   private final Semaphore queueSpace = new Semaphore(MAX_QUEUED_BYTES);
   private int routeIndex;
 
   /** {@code routes} are fenced, and in key order. */
-  RollbackStaging(RollbackAdmin admin, List<Route> routes) {
-    this.admin = admin;
+  RollbackStaging(
+      BiFunction<GroupId, RollbackStep.Builder, RollbackProgress> stepRunner,
+      Duration timeout,
+      List<Route> routes) {
+    this.stepRunner = stepRunner;
+    this.timeout = timeout;
     this.routes = routes;
     routes.forEach(route -> queuesByGroup.computeIfAbsent(route.group(), GroupQueue::new));
   }

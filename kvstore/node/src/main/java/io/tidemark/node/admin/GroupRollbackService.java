@@ -1,5 +1,6 @@
 package io.tidemark.node.admin;
 
+import com.google.common.base.Stopwatch;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.ProtocolVersion;
@@ -80,14 +81,7 @@ public final class GroupRollbackService extends GroupRollbackGrpc.GroupRollbackI
           HostedGroup group = groups.getLedGroup(new GroupId(request.getGroup()));
           RollbackStep step = request.getStep();
           RollbackProgress progress =
-              step.hasStage()
-                  ? fileReplicator
-                      .replicateCommand(
-                          group,
-                          Command.newBuilder().setRollbackStep(step),
-                          step.getSerializedSize())
-                      .getRollback()
-                  : replicateStep(group, step);
+              step.hasStage() ? stageWrites(group, step) : replicateStep(group, step);
           if (step.hasCommit()) {
             startDrivers(group);
           }
@@ -130,6 +124,19 @@ public final class GroupRollbackService extends GroupRollbackGrpc.GroupRollbackI
   public static long estimateCommitBytes(HostedGroups groups) {
     return DISK_BYTES_PER_STAGED_BYTE
         * groups.listGroups().stream().mapToLong(group -> group.getStore().getStagedBytes()).sum();
+  }
+
+  private RollbackProgress stageWrites(HostedGroup group, RollbackStep step) {
+    var admissionTime = Stopwatch.createStarted();
+    RollbackProgress progress =
+        fileReplicator
+            .replicateCommand(
+                group,
+                Command.newBuilder().setRollbackStep(step),
+                step.getSerializedSize(),
+                admissionTime::stop)
+            .getRollback();
+    return progress.toBuilder().setAdmissionNanos(admissionTime.elapsed().toNanos()).build();
   }
 
   private void startDrivers(HostedGroup group) {

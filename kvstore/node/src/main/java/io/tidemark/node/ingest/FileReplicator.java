@@ -46,11 +46,18 @@ public final class FileReplicator {
   @CanIgnoreReturnValue
   public CommandResult replicateCommand(
       HostedGroup ledGroup, Command.Builder command, int fileBytes) {
+    return replicateCommand(ledGroup, command, fileBytes, () -> {});
+  }
+
+  /** Also runs {@code beforeProposal} once the waits for followers and disk space have ended. */
+  public CommandResult replicateCommand(
+      HostedGroup ledGroup, Command.Builder command, int fileBytes, Runnable beforeProposal) {
     int permits = Math.min(fileBytes, MAX_REPLICATING_BYTES);
     replicatingBytes.acquireUninterruptibly(permits); // Every holder has a timeout.
     try {
       waitForFollowers(ledGroup, fileBytes);
       ledGroup.getReplica().listCaughtUpMembers().forEach(node -> leaseDiskSpace(node, fileBytes));
+      beforeProposal.run();
       return ledGroup.executeCommand(command, ProposalPriority.IMMEDIATE);
     } finally {
       replicatingBytes.release(permits);
