@@ -11,8 +11,10 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.proto.SnapshotRangesRequest;
 import io.tidemark.api.proto.SnapshotRangesResponse;
+import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.encryption.KeysetException;
-import io.tidemark.archive.format.BlockFileWriter;
+import io.tidemark.archive.keys.KeyRecordStore;
+import io.tidemark.archive.manifest.InheritedManifests;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coordinator.decision.TaskCoverage;
@@ -115,8 +117,9 @@ public final class BaseSnapshotDriver implements AutoCloseable {
   private void advanceSnapshot() throws InterruptedException {
     if (files == null) {
       checkKeyset();
-      if (storage.readCheckpoint().task().parent().isPresent()) {
-        finishSnapshot(writeInheritedManifest());
+      Optional<ParentLink> parent = storage.readCheckpoint().task().parent();
+      if (parent.isPresent()) {
+        finishSnapshot(writeInheritedManifest(parent.get()));
         return;
       }
       files = new SnapshotFileSet(storage, FileCatalog.Limits.DEFAULT);
@@ -153,14 +156,19 @@ public final class BaseSnapshotDriver implements AutoCloseable {
     }
   }
 
-  /** The base of a continued incarnation is in its parent, so its manifest has only the ranges. */
-  private String writeInheritedManifest() {
-    BlockFileWriter writer = storage.createKeySelector().createWriter();
+  /** The base of a continued incarnation is in its parent, so its manifest has no files. */
+  private String writeInheritedManifest(ParentLink parent) {
     return SnapshotFileSet.storeManifest(
         storage.store(),
         storage.getLayout(),
         spec.startTs(),
-        writer.sealManifest(spec.startTs(), spec.ranges(), List.of()));
+        InheritedManifests.sealManifest(
+            new KeyRecordStore(storage.store(), storage.getLayout()),
+            storage.loadEncryption(),
+            parent,
+            spec.startTs(),
+            spec.ranges(),
+            context.metadata().getClusterVersion().getActiveVersion()));
   }
 
   private void finishSnapshot(String manifestName) {
