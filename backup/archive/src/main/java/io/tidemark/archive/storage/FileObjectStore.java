@@ -26,7 +26,6 @@ import java.nio.channels.FileLock;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.ClosedDirectoryStreamException;
 import java.nio.file.DirectoryNotEmptyException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -70,6 +69,8 @@ final class FileObjectStore implements ObjectStore {
   private final Cache<String, String> syncedEtagsByName =
       CacheBuilder.newBuilder().maximumSize(1024).build();
 
+  private volatile boolean syncsCheckpointReads;
+
   /** Completed by the first call that finds the directory. */
   private final CompletableFuture<RootDirectory> openedRoot = new CompletableFuture<>();
 
@@ -90,12 +91,17 @@ final class FileObjectStore implements ObjectStore {
     calls = new BlockingFileCalls(rootPath);
   }
 
+  /** Makes a read of a checkpoint fail unless the version that it returns is durable. */
+  void enableCheckpointSync() {
+    syncsCheckpointReads = true;
+  }
+
   @Override
   public Optional<StoredObject> getObject(String name) {
     Optional<StoredObject> object =
         getRange(name, 0, Integer.MAX_VALUE)
             .map(content -> new StoredObject(content, computeEtag(content)));
-    if (object.isPresent() && name.endsWith(ObjectStores.CHECKPOINT_NAME)) {
+    if (syncsCheckpointReads && object.isPresent() && name.endsWith(ObjectStores.CHECKPOINT_NAME)) {
       syncCheckpoint(name, object.get().etag());
     }
     return object;
@@ -103,8 +109,7 @@ final class FileObjectStore implements ObjectStore {
 
   /**
    * A rename is visible before its writer has synced it, and commands are acknowledged from a read
-   * of the checkpoint. A process that cannot write there acknowledges nothing, and read-only media
-   * can refuse the sync.
+   * of the checkpoint.
    */
   private void syncCheckpoint(String name, String etag) {
     if (!etag.equals(syncedEtagsByName.getIfPresent(name))) {
@@ -112,9 +117,7 @@ final class FileObjectStore implements ObjectStore {
           "sync",
           name,
           (root, file) -> {
-            if (Files.isWritable(rootPath.resolve(getDirectory(file)))) {
-              directorySyncer.syncAncestors(root, file);
-            }
+            directorySyncer.syncAncestors(root, file);
             return file;
           });
       syncedEtagsByName.put(name, etag);

@@ -30,6 +30,18 @@ public final class ObjectStores {
     return openWithClient(url, () -> S3Clients.createClient(settings));
   }
 
+  /**
+   * As {@link #open(String)}, for a process that acknowledges commands from its reads of a
+   * checkpoint. Those return only durable versions.
+   */
+  public static ObjectStore openWithDurableReads(String url) {
+    ObjectStore store = open(url);
+    if (store instanceof FileObjectStore files) {
+      files.enableCheckpointSync();
+    }
+    return store;
+  }
+
   /** Opens {@code url} with the settings of the AWS profile {@code profileName}. */
   public static ObjectStore openWithProfile(String url, String profileName) {
     return openWithClient(url, () -> S3Clients.createProfileClient(profileName));

@@ -97,15 +97,33 @@ class FileObjectStoreTest extends ObjectStoreContract {
   }
 
   @Test
-  void readReturnsNoCheckpointVersionBeforeItIsDurable() {
+  void plainReadOfACheckpointNeedsNoDirectorySync() {
     String name = "task/" + ObjectStores.CHECKPOINT_NAME;
-    List<Byte> syncedVersions = new ArrayList<>();
-    try (ObjectStore unsyncedWriter = new FileObjectStore(directory, () -> {}, (_, _) -> {});
+    try (ObjectStore writer = new FileObjectStore(directory);
         ObjectStore reader =
             new FileObjectStore(
                 directory,
                 () -> {},
+                (_, _) -> {
+                  throw new IOException("No space left on device");
+                })) {
+      writer.putImmutable(name, new byte[] {1});
+
+      assertThat(reader.getObject(name).orElseThrow().content()).containsExactly(1);
+    }
+  }
+
+  @Test
+  void readReturnsNoCheckpointVersionBeforeItIsDurable() {
+    String name = "task/" + ObjectStores.CHECKPOINT_NAME;
+    List<Byte> syncedVersions = new ArrayList<>();
+    try (ObjectStore unsyncedWriter = new FileObjectStore(directory, () -> {}, (_, _) -> {});
+        var reader =
+            new FileObjectStore(
+                directory,
+                () -> {},
                 (_, file) -> syncedVersions.add(Files.readAllBytes(directory.resolve(file))[0]))) {
+      reader.enableCheckpointSync();
       unsyncedWriter.putImmutable(name, new byte[] {1});
       String etag = reader.getObject(name).orElseThrow().etag();
       var _ = unsyncedWriter.replaceObject(name, new byte[] {2}, etag);

@@ -15,7 +15,7 @@ final class CoordinatorServerCommand extends RoleCommand {
   @Override
   protected AutoCloseable startRole(ServerContext context) {
     StoragePreloader.startPreloading();
-    Coordinator coordinator = Coordinator.start(context, ObjectStores::open);
+    Coordinator coordinator = Coordinator.start(context, ObjectStores::openWithDurableReads);
     return () -> {
       // Stopping the server first makes callers retry elsewhere, instead of meeting closed clients.
       context.getRpcServer().close();
