@@ -5,6 +5,12 @@ import io.grpc.Deadline;
 import io.tidemark.api.Key;
 import io.tidemark.runtime.concurrent.RetryLoop;
 import io.tidemark.runtime.concurrent.RetryPolicy;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * {@link TidemarkClient#runTransaction}. Not thread-safe.
  *
  * <p>After a conflict, the next attempt waits until all older transactions that write that key have
- * run. It holds no lock and no timestamp meanwhile.
+ * run. It holds no lock and no timestamp meanwhile. It also reserves each other key that has caused
+ * two of its conflicts.
  *
  * {@snippet :
  * try (TransactionAttempts attempts = client.startAttempts()) {
@@ -27,9 +34,19 @@ import org.jspecify.annotations.Nullable;
  * }
  */
 public final class TransactionAttempts implements AutoCloseable {
+  /** Each reservation must outlast the wait for the later ones. */
+  private static final int MAX_RESERVED_KEYS = 8;
+
   private final ClientContext context;
   private final Deadline deadline;
   private final RetryLoop backoff;
+
+  private final Set<Key> conflictKeys = new HashSet<>();
+  private final Set<Key> repeatedConflictKeys = new HashSet<>();
+
+  /** The reservations that are held. They include {@link #reservedKey}, unless that is null. */
+  private final List<Key> heldKeys = new ArrayList<>();
+
   private long reservationId;
   private @Nullable Key reservedKey;
   private @Nullable Transaction lastAttempt;
@@ -59,17 +76,18 @@ public final class TransactionAttempts implements AutoCloseable {
    */
   @CheckReturnValue
   public boolean tryAwaitRetry(CommitResult result) {
-    Key nextKey =
+    Optional<Key> conflictKey =
         result instanceof CommitResult.Aborted(TransactionConflictException conflict)
-            ? conflict.findKey().map(this::chooseKeyToReserve).orElse(null)
-            : null;
+            ? conflict.findKey()
+            : Optional.empty();
+    conflictKey.ifPresent(this::recordConflict);
+    Key nextKey = conflictKey.map(this::chooseKeyToReserve).orElse(null);
     releaseReservation();
     if (!result.isRetryable() || !backoff.tryAwaitRetry()) {
       return false;
     }
-    if (nextKey != null && context.reservations().tryReserveKey(nextKey, reservationId, deadline)) {
+    if (nextKey != null && tryReserveKeys(nextKey)) {
       reservedKey = nextKey;
-      lastAttempt = null;
       return true;
     }
     return !deadline.isExpired();
@@ -79,6 +97,25 @@ public final class TransactionAttempts implements AutoCloseable {
   @Override
   public void close() {
     releaseReservation();
+  }
+
+  private void recordConflict(Key key) {
+    if (!conflictKeys.add(key) && repeatedConflictKeys.size() < MAX_RESERVED_KEYS - 1) {
+      repeatedConflictKeys.add(key);
+    }
+  }
+
+  /** Returns whether {@code nextKey} was granted. The order rules out a cycle of waits. */
+  private boolean tryReserveKeys(Key nextKey) {
+    lastAttempt = null;
+    var keys = new TreeSet<>(repeatedConflictKeys);
+    keys.add(nextKey);
+    for (Key key : keys) {
+      if (context.reservations().tryReserveKey(key, reservationId, deadline)) {
+        heldKeys.add(key);
+      }
+    }
+    return heldKeys.contains(nextKey);
   }
 
   /** A chance conflict on another key does not take a transaction out of a hot key's queue. */
@@ -92,11 +129,13 @@ public final class TransactionAttempts implements AutoCloseable {
   }
 
   private void releaseReservation() {
-    Key key = reservedKey;
     reservedKey = null;
-    // The commit of the reserved key as the primary has passed the reservation on.
-    if (key != null && (lastAttempt == null || !lastAttempt.hasCommittedPrimary(key))) {
-      context.reservations().releaseKey(key, reservationId, /* isCommitting= */ false);
+    for (Key key : heldKeys) {
+      // The commit of the reserved key as the primary has passed the reservation on.
+      if (lastAttempt == null || !lastAttempt.hasCommittedPrimary(key)) {
+        context.reservations().releaseKey(key, reservationId, /* isCommitting= */ false);
+      }
     }
+    heldKeys.clear();
   }
 }

@@ -46,10 +46,12 @@ class StaleRouteTest {
 
   @Test
   void readLeavesAGroupThatDoesNotAnswer() {
-    Key key = Key.ofUtf8("a");
+    Key key = Key.ofUtf8("c");
     try (var client = cluster.connectClient(Map.of("client.attempt_timeout", "200ms"))) {
       assertThat(client.openSnapshot().get(key)).isEmpty();
-      cluster.routes = List.of(FakeCluster.createRoute("", "", 2));
+      // A lookup of a group also returns the first route, so the key must be in another one.
+      cluster.routes =
+          List.of(FakeCluster.createRoute("", "b", 1), FakeCluster.createRoute("b", "", 2));
       cluster.handler = (_, operation) -> answerOnlyInGroup2(operation);
 
       assertThat(client.openSnapshot().get(key)).isEmpty();
