@@ -1,15 +1,11 @@
 package io.tidemark.etcd;
 
-import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
-import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
-import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.BlockingClientCall;
-import io.grpc.stub.MetadataUtils;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
@@ -57,36 +53,28 @@ final class EtcdClient implements AutoCloseable {
     }
   }
 
-  private record Member(
-      HostAndPort endpoint, ManagedChannel channel, ConnectionCounter connections) {}
+  /** A request has reached its deadline. */
+  private static final class DeadlineException extends UnavailableException {
+    DeadlineException(String message) {
+      super(message);
+    }
+  }
 
-  private final List<Member> members;
+  private final List<MemberChannel> members;
   private final AtomicInteger memberIndex = new AtomicInteger();
 
   /** etcd limits a page by rows, so the limit in bytes is met through the previous page's mean. */
   private volatile long meanRowBytes = 64 << 10;
 
+  /** Falls after a page that was too large or too slow, and doubles after each other one. */
+  private volatile long maxRowCount = MAX_PAGE_ROW_COUNT;
+
   EtcdClient(EtcdUrl url) {
-    this(url.endpoints().stream().map(endpoint -> connectMember(endpoint, url)).toList());
+    this(url.endpoints().stream().map(endpoint -> new MemberChannel(endpoint, url)).toList());
   }
 
-  private EtcdClient(List<Member> members) {
+  private EtcdClient(List<MemberChannel> members) {
     this.members = members;
-  }
-
-  private static Member connectMember(HostAndPort endpoint, EtcdUrl url) {
-    // A member that has no leader then refuses calls and cancels watches, instead of stalling.
-    var headers = new Metadata();
-    headers.put(Metadata.Key.of("hasleader", Metadata.ASCII_STRING_MARSHALLER), "true");
-    var connections = new ConnectionCounter();
-    return new Member(
-        endpoint,
-        Grpc.newChannelBuilderForAddress(
-                endpoint.getHost(), endpoint.getPort(), url.loadCredentials())
-            .maxInboundMessageSize(MAX_WATCH_RESPONSE_BYTES)
-            .intercept(MetadataUtils.newAttachHeadersInterceptor(headers), connections)
-            .build(),
-        connections);
   }
 
   /** Returns a client of only the member that answered last. The caller must not close it. */
@@ -112,6 +100,23 @@ final class EtcdClient implements AutoCloseable {
   void checkRetained(long revision) {
     var request = RangeRequest.newBuilder().setKey(ZERO_BYTE).setCountOnly(true);
     var _ = readRange(request.setSerializable(true), revision, LONG_TIMEOUT);
+  }
+
+  /** Throws {@link UnavailableException} unless the member applies {@code revision} in time. */
+  void awaitRevision(long revision) {
+    var request =
+        RangeRequest.newBuilder().setKey(ZERO_BYTE).setCountOnly(true).setSerializable(true);
+    long appliedRevision =
+        readRange(request, CURRENT_REVISION, LONG_TIMEOUT).getHeader().getRevision();
+    if (appliedRevision < revision) {
+      // A linearizable read waits for the member to catch up, until its timeout.
+      appliedRevision = readHeader(CURRENT_REVISION).getRevision();
+    }
+    if (appliedRevision < revision) {
+      throw new UnavailableException(
+          "etcd at %s has applied only revision %d; expected %d"
+              .formatted(members.get(memberIndex.get()).getEndpoint(), appliedRevision, revision));
+    }
   }
 
   boolean isCompacted(long revision) {
@@ -142,7 +147,7 @@ final class EtcdClient implements AutoCloseable {
 
   /** Returns the number of the latest connection to the member that answered last. */
   long getConnectionNumber() {
-    return members.get(memberIndex.get()).connections().getConnectionNumber();
+    return members.get(memberIndex.get()).getConnectionNumber();
   }
 
   List<Row> scanRows(long revision, KeyRange range, int maxBytes) {
@@ -161,19 +166,21 @@ final class EtcdClient implements AutoCloseable {
         RangeRequest.newBuilder()
             .setKey(range.startKey().size() == 0 ? ZERO_BYTE : range.startKey().toByteString())
             .setRangeEnd(endKey.isEmpty() ? ZERO_BYTE : endKey)
-            .setLimit(Math.clamp(maxBytes / meanRowBytes, 1, MAX_PAGE_ROW_COUNT));
+            .setLimit(Math.clamp(maxBytes / meanRowBytes, 1, maxRowCount));
     while (true) {
       try {
         RangeResponse response = readRange(request, revision, LONG_TIMEOUT);
         if (response.getKvsCount() > 0) {
           meanRowBytes = response.getSerializedSize() / response.getKvsCount();
         }
+        maxRowCount = Math.min(2 * maxRowCount, MAX_PAGE_ROW_COUNT);
         return response.getKvsList();
-      } catch (TooLargeException e) {
+      } catch (TooLargeException | DeadlineException e) {
         if (request.getLimit() == 1) {
           throw e;
         }
         request.setLimit(Math.ceilDiv(request.getLimit(), 16));
+        maxRowCount = request.getLimit();
       }
     }
   }
@@ -190,7 +197,7 @@ final class EtcdClient implements AutoCloseable {
   <T> T callMember(Duration timeout, Function<KVGrpc.KVBlockingStub, T> call) {
     for (int attempt = 1; ; attempt++) {
       int index = memberIndex.get();
-      ManagedChannel channel = members.get(index).channel();
+      ManagedChannel channel = members.get(index).getChannel();
       try {
         return call.apply(
             KVGrpc.newBlockingStub(channel)
@@ -201,7 +208,7 @@ final class EtcdClient implements AutoCloseable {
         if (!(failure instanceof UnavailableException) || Thread.currentThread().isInterrupted()) {
           throw failure;
         }
-        channel.resetConnectBackoff();
+        members.get(index).prepareReconnect();
         memberIndex.compareAndSet(index, (index + 1) % members.size());
         if (attempt == members.size()) {
           throw failure;
@@ -212,7 +219,7 @@ final class EtcdClient implements AutoCloseable {
 
   /** Opens a watch stream to the member that answered last. */
   BlockingClientCall<WatchRequest, WatchResponse> openWatch() {
-    return WatchGrpc.newBlockingV2Stub(members.get(memberIndex.get()).channel()).watch();
+    return WatchGrpc.newBlockingV2Stub(members.get(memberIndex.get()).getChannel()).watch();
   }
 
   private TidemarkException convertStatus(Status status, int index) {
@@ -220,7 +227,7 @@ final class EtcdClient implements AutoCloseable {
     String message =
         "etcd at %s: %s%s"
             .formatted(
-                members.get(index).endpoint(),
+                members.get(index).getEndpoint(),
                 description,
                 status.getCause() == null ? "" : ": " + status.getCause().getMessage());
     // etcd's clients also tell its errors apart by their text.
@@ -234,12 +241,13 @@ final class EtcdClient implements AutoCloseable {
     return switch (status.getCode()) {
       case INVALID_ARGUMENT, PERMISSION_DENIED, UNAUTHENTICATED ->
           new InvalidInputException(message);
+      case DEADLINE_EXCEEDED -> new DeadlineException(message);
       default -> new UnavailableException(message);
     };
   }
 
   @Override
   public void close() {
-    members.forEach(member -> member.channel().shutdownNow());
+    members.forEach(MemberChannel::close);
   }
 }

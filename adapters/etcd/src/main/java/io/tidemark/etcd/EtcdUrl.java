@@ -60,6 +60,11 @@ record EtcdUrl(List<HostAndPort> endpoints, Map<String, String> tlsFiles) {
     }
   }
 
+  /** Returns a value that changes when one of the TLS files is replaced. */
+  List<Long> readModificationTimes() {
+    return tlsFiles.values().stream().map(path -> new File(path).lastModified()).toList();
+  }
+
   private File getFile(String parameter) {
     return new File(tlsFiles.getOrDefault(parameter, ""));
   }

@@ -35,6 +35,8 @@ final class WatchReader implements CommitReader {
   public Optional<SourceCommit> readCommit(long untilVersion) {
     long lastRevision = watch.getReturnedRevision();
     if (revisions.isEmpty() && lastRevision < untilVersion) {
+      // A member that lags can keep its watch alive for ever. The next reader takes another one.
+      client.awaitRevision(untilVersion);
       receiveBatch(untilVersion);
       if (client.isCompacted(lastRevision)) {
         checkKeyCount(lastRevision);

@@ -151,7 +151,9 @@ final class EtcdCluster implements AutoCloseable {
   void restoreSnapshot(Path file) throws IOException {
     killMembers();
     for (int index = 0; index < peerUrls.size(); index++) {
-      Files.move(directory.resolve("member-" + index), directory.resolve("replaced-" + index));
+      Files.move(
+          directory.resolve("member-" + index),
+          Files.createTempDirectory(directory, "replaced").resolve("member"));
       Stream<String> command = Stream.of("etcdctl", "snapshot", "restore", file.toString());
       Programs.runCommand(Stream.concat(command, listMemberOptions(index)).toList()).checkSuccess();
       startMember(index);

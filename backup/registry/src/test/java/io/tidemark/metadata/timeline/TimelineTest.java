@@ -71,6 +71,27 @@ class TimelineTest {
     expected.forEach((timestamp, value) -> assertThat(readVersion(timestamp)).isEqualTo(value));
   }
 
+  /** Expected to fail: a closed timestamp is permanent, so later commits get times after it. */
+  @Test
+  void knownIssueWallTimeHasEarlierCommitsAfterAClockStepAheadAndBack() {
+    Instant correctTime = now;
+    timeline.advanceTimeline();
+    now = correctTime.plusSeconds(3600);
+    timeline.advanceTimeline();
+    now = correctTime.plusSeconds(10);
+    version++;
+    timeline.advanceTimeline();
+    long actualVersion = readVersion(Timestamps.fromInstant(now.plusSeconds(10)));
+
+    assertThatThrownBy(
+            () ->
+                assertThat(actualVersion)
+                    .as("the version 10 s after the commit")
+                    .isEqualTo(version))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("the version 10 s after the commit");
+  }
+
   @Test
   void deletesOnlyPagesBeforeTimestamp() {
     long firstTs = appendEntries(1);
