@@ -20,10 +20,13 @@ every failover, so the wall clock is compared with the monotonic one.
 
 A standby that cannot reach the metadata servers during that interval still lacks the bound.
 
+The first version failed the renewal if the bound could not be saved. A model that tested the fix showed that one full or hung
+disk then stopped all commits, and the server kept its term. The save now has a timeout of 0.9 s and only logs a failure, so such
+a server has no copy.
+
 ## Cost
 
-Timestamps pause for 0.9 s after a forward step. A placement server that cannot write its data directory when it is first elected
-issues none.
+Timestamps pause for 0.9 s after a forward step.
 
 ## Test
 

@@ -28,10 +28,15 @@ expired, so a check comes first.
 The checksum has no key, so a client can forge it. A client that forgets a transaction before it has resolved all keys, or that
 requests a commit below a secondary's `min_commit_ts`, is still believed.
 
+A model that tested the first version found two regressions. During an upgrade, a push from a primary of 0.5.0 has no checksum,
+and was refused if the writer had meanwhile removed its primary lock; the read failed. Such a push is now skipped. And the
+rollback of a 0.5.0 client left healthy keys locked while the primary's group was down. A rollback of named keys is now applied
+unconfirmed in that case, so a wrong one is not detected then.
+
 ## Cost
 
 One hash for each answer of a primary and each resolve. A status without the checksum, which includes the own rollback of a 0.5.0
-client, takes a read barrier and one or two entries in the primary's group, and waits if that group is down.
+client, takes a read barrier and one or two entries in the primary's group, or 2 s if that group is down.
 
 ## Test
 

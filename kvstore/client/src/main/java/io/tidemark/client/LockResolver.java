@@ -64,12 +64,40 @@ public final class LockResolver {
   }
 
   /**
-   * Confirms with the primary of {@code lock} that applying {@code stated} to the transaction's
-   * locks is correct. If that is ROLLED_BACK, it rolls back an undecided transaction.
+   * Asks the primary of {@code lock} whether {@code resolution} is correct. If that states
+   * ROLLED_BACK, it rolls back an undecided transaction.
    *
-   * @throws InvalidInputException if the primary's status contradicts {@code stated}
+   * @return false if {@code resolution} is an outdated push, which must be skipped
+   * @throws InvalidInputException if the primary's status contradicts {@code resolution}
    */
-  public void confirmStatus(LockInfo lock, TransactionStatus stated, Deadline deadline) {
+  public boolean confirmResolution(
+      LockInfo lock, ResolveLocksRequest resolution, Deadline deadline) {
+    TransactionStatus stated = resolution.getStatus();
+    TransactionStatus actual;
+    try {
+      actual = fetchStatus(lock, stated, deadline);
+    } catch (UnavailableException e) {
+      // Clients before release 0.6.0 unlock their own keys so, also while the primary is down.
+      if (stated.getState() == TransactionStatus.State.ROLLED_BACK
+          && resolution.getKeysCount() > 0) {
+        return true;
+      }
+      throw e;
+    }
+    if (stated.getState() == TransactionStatus.State.PENDING
+        && actual.getState() == TransactionStatus.State.ABSENT) {
+      return false; // A client's own rollback removes the primary lock without a record.
+    }
+    if (!isImpliedBy(stated, actual)) {
+      throw new InvalidInputException(
+          "the transaction with start_ts=%d has %s, but the request states %s"
+              .formatted(lock.getStartTs(), describeStatus(actual), describeStatus(stated)));
+    }
+    return true;
+  }
+
+  private TransactionStatus fetchStatus(
+      LockInfo lock, TransactionStatus stated, Deadline deadline) {
     // Nothing has expired at start_ts. Unlike a rollback, a check also answers below gc_ts.
     var request =
         new Request(
@@ -85,11 +113,7 @@ public final class LockResolver {
               .setPrimaryKey(lock.getPrimaryKey());
       actual = callPrimary(lock, () -> KvOperation.newBuilder().setRollback(rollback), deadline);
     }
-    if (!isImpliedBy(stated, actual)) {
-      throw new InvalidInputException(
-          "the transaction with start_ts=%d has %s, but the request states %s"
-              .formatted(lock.getStartTs(), describeStatus(actual), describeStatus(stated)));
-    }
+    return actual;
   }
 
   /**

@@ -10,9 +10,14 @@ import io.tidemark.api.proto.KvError;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.LockInfo;
+import io.tidemark.api.proto.ResolveLocksRequest;
+import io.tidemark.api.proto.TransactionStatus;
+import io.tidemark.runtime.concurrent.Deadlines;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -59,6 +64,28 @@ class BlockedReadTest {
       assertThatThrownBy(() -> client.openSnapshot().get(Key.ofUtf8("b")))
           .isInstanceOf(UnavailableException.class)
           .hasMessageContaining("LOCKED");
+    }
+  }
+
+  @Test
+  void onlyARollbackOfNamedKeysNeedsNoAnswerFromThePrimary() {
+    cluster.handler = (_, _) -> null;
+    LockInfo lock = LOCKED.getError().getLocks(0);
+    var resolution = ResolveLocksRequest.newBuilder();
+    resolution.getStatusBuilder().setState(TransactionStatus.State.ROLLED_BACK);
+
+    try (var client = cluster.connectClient(Map.of())) {
+      BooleanSupplier confirmation =
+          () ->
+              client
+                  .getLockResolver()
+                  .confirmResolution(
+                      lock, resolution.build(), Deadlines.createDeadline(Duration.ofMillis(200)));
+      assertThatThrownBy(confirmation::getAsBoolean).isInstanceOf(UnavailableException.class);
+      resolution.addKeys(ByteString.copyFromUtf8("x"));
+      assertThat(confirmation.getAsBoolean()).isTrue();
+      resolution.getStatusBuilder().setState(TransactionStatus.State.COMMITTED);
+      assertThatThrownBy(confirmation::getAsBoolean).isInstanceOf(UnavailableException.class);
     }
   }
 }

@@ -79,12 +79,16 @@ final class OperationValidator {
           session.flushResults();
           return;
         }
-        client
+        if (!client
             .getLockResolver()
-            .confirmStatus(
+            .confirmResolution(
                 preview.getError().getLocks(0),
-                operation.getResolveLocks().getStatus(),
-                Deadlines.createDeadline(VALIDATION_TIMEOUT));
+                operation.getResolveLocks(),
+                Deadlines.createDeadline(VALIDATION_TIMEOUT))) {
+          session.addResult(KvResult.newBuilder().setId(operation.getId()).build());
+          session.flushResults();
+          return;
+        }
       }
       dispatcher.dispatchOperations(List.of(operation), session);
     } catch (RuntimeException e) {

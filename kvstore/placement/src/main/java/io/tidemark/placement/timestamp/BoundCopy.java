@@ -1,5 +1,6 @@
 package io.tidemark.placement.timestamp;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.metadata.zookeeper.LocalCopy;
 import io.tidemark.runtime.concurrent.PeriodicTask;
@@ -7,15 +8,22 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.OptionalLong;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The highest timestamp bound that this server has seen, also in earlier runs. The bound in the
  * metadata falls if ZooKeeper loses writes. Thread-safe.
  */
 public final class BoundCopy implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(BoundCopy.class);
+
   /** Shorter than the lease, by which a bound leads the timestamps that are being issued. */
   private static final Duration READ_INTERVAL = Duration.ofMillis(900);
 
@@ -24,6 +32,7 @@ public final class BoundCopy implements AutoCloseable {
 
   private final LocalCopy<Long> copy;
   private final InstantSource clock;
+  private final Duration saveTimeout;
   private final LongSupplier boundReader;
   private final AtomicLong highestTs;
   private final PeriodicTask task;
@@ -32,10 +41,12 @@ public final class BoundCopy implements AutoCloseable {
   private OptionalLong clockOffsetMillis = OptionalLong.empty();
 
   public BoundCopy(Path dataDirectory, LongSupplier boundReader) {
-    this(dataDirectory, boundReader, InstantSource.system());
+    this(dataDirectory, boundReader, InstantSource.system(), READ_INTERVAL);
   }
 
-  BoundCopy(Path dataDirectory, LongSupplier boundReader, InstantSource clock) {
+  BoundCopy(
+      Path dataDirectory, LongSupplier boundReader, InstantSource clock, Duration saveTimeout) {
+    this.saveTimeout = saveTimeout;
     this.clock = clock;
     this.boundReader = boundReader;
     copy = new LocalCopy<>(dataDirectory.resolve("timestamp-bound"), Long.class);
@@ -56,12 +67,28 @@ public final class BoundCopy implements AutoCloseable {
   public synchronized void secureBound(long boundTs) {
     long offsetMillis = clock.millis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     if (clockOffsetMillis.isEmpty()) {
-      saveBound(boundTs);
+      trySaveBound(boundTs);
     } else if (offsetMillis - clockOffsetMillis.getAsLong() > MIN_CLOCK_STEP.toMillis()) {
-      saveBound(boundTs);
-      Uninterruptibles.sleepUninterruptibly(READ_INTERVAL);
+      var stopwatch = Stopwatch.createStarted();
+      trySaveBound(boundTs);
+      Uninterruptibles.sleepUninterruptibly(READ_INTERVAL.minus(stopwatch.elapsed()));
     }
     clockOffsetMillis = OptionalLong.of(offsetMillis);
+  }
+
+  /** ZooKeeper has the bound, so a full or hung local disk must not stop timestamps. */
+  private void trySaveBound(long boundTs) {
+    var write = new FutureTask<>(() -> saveBound(boundTs), true);
+    Thread.ofPlatform().name("timestamp-bound-save").daemon().start(write);
+    try {
+      var _ = Uninterruptibles.getUninterruptibly(write, saveTimeout);
+    } catch (ExecutionException | TimeoutException e) {
+      logger.warn(
+          "Using the timestamp bound {} without a copy in {}: {}",
+          boundTs,
+          copy.file(),
+          e.toString());
+    }
   }
 
   /** Locks only the file, so that a stalled periodic write does not delay a steady renewal. */

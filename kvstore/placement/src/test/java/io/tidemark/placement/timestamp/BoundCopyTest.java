@@ -1,8 +1,10 @@
 package io.tidemark.placement.timestamp;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
+import io.tidemark.api.UnavailableException;
 import io.tidemark.metadata.zookeeper.LocalCopy;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,13 +49,32 @@ class BoundCopyTest {
     var stepSeconds = new AtomicLong();
     var savedCopy = new LocalCopy<>(file, Long.class);
     try (var copy =
-        new BoundCopy(directory, () -> 100, () -> Instant.now().plusSeconds(stepSeconds.get()))) {
+        new BoundCopy(
+            directory,
+            () -> 100,
+            () -> Instant.now().plusSeconds(stepSeconds.get()),
+            Duration.ofSeconds(30))) {
       copy.secureBound(600);
       assertThat(savedCopy.readValue()).contains(600L);
 
       stepSeconds.set(60);
       copy.secureBound(700);
       assertThat(savedCopy.readValue()).contains(700L);
+    }
+  }
+
+  @Test
+  void boundIsUsedAlthoughItCannotBeSaved() throws IOException {
+    Files.delete(file);
+    try (var copy =
+        new BoundCopy(
+            directory,
+            () -> {
+              throw new UnavailableException("the periodic copy is disabled");
+            })) {
+      Files.createDirectories(file.resolve("obstacle"));
+
+      assertThatCode(() -> copy.secureBound(600)).doesNotThrowAnyException();
     }
   }
 }

@@ -221,6 +221,24 @@ class KvServiceTest {
   }
 
   @Test
+  void skipsAPushWhosePrimaryLockIsGone() {
+    long startTs = cluster.getClient().fetchTimestamp();
+    String key = "skipped";
+    assertThat(executeAtKey(key, createPrewrite(startTs, "absent", key)).hasError()).isFalse();
+    long pushTs = cluster.getClient().fetchTimestamp();
+    var pending =
+        TransactionStatus.newBuilder()
+            .setState(TransactionStatus.State.PENDING)
+            .setMinCommitTs(pushTs + 1);
+
+    assertThat(executeAtKey(key, createResolve(startTs, pending.build())).hasError()).isFalse();
+
+    assertThat(
+            executeAtKey(key, createPrewrite(startTs, "absent", key)).getStatus().getMinCommitTs())
+        .isLessThan(pushTs + 1);
+  }
+
+  @Test
   void refusesTimestampsInTheFuture() {
     String key = "future";
     long startTs = prewriteKeys(key);
