@@ -5,12 +5,16 @@ import static io.tidemark.store.TestCommands.createFinishMove;
 import static io.tidemark.store.TestCommands.createRange;
 import static io.tidemark.store.TestCommands.createRelease;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.store.move.PageLimits;
 import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.MovePosition;
 import io.tidemark.store.proto.OutgoingMove;
 import io.tidemark.store.proto.Rejection;
 import io.tidemark.store.proto.RepairRegions;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +81,39 @@ class LostMoveTest extends GroupTestBase {
 
     source.assertRejection(repair, Rejection.Reason.CONFLICT);
     assertThat(target.readValue("z", 80)).isEqualTo("1");
+  }
+
+  /**
+   * Expected to fail: the repair keeps a released move of which no group has a later copy. Its
+   * target has ended that move and ignores the pages, so the source erases the only copy.
+   */
+  @Test
+  void knownIssueErasesAReleasedRegionThatHadReturnedInTheLostEntries() throws IOException {
+    OutgoingMove released =
+        source.applyCommands(createRelease(beginMove(source, "x", 0), 20)).getMove();
+    TestGroup survivor = copyReplica(source);
+    MovePosition start = MovePosition.getDefaultInstance();
+    source
+        .machine()
+        .readMoveCommands(released, start, PageLimits.ofRows(1))
+        .forEachRemaining(target::applyCommands);
+    source.applyCommands(createFinishMove(released));
+    target.moveRegion("x", source, 30);
+    source = survivor;
+
+    survivor.applyCommands(toCommand(createRepair()));
+    for (OutgoingMove move : survivor.machine().listOutgoingMoves()) {
+      survivor
+          .machine()
+          .readMoveCommands(move, start, PageLimits.ofRows(1))
+          .forEachRemaining(target::applyCommands);
+      survivor.applyCommands(createFinishMove(move));
+    }
+
+    List<String> values = List.of(survivor.readValue("x", 80), target.readValue("x", 80));
+    assertThatThrownBy(() -> assertThat(values).containsOnlyOnce("1"))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("[\"WRONG_GROUP\", \"WRONG_GROUP\"]");
   }
 
   private OutgoingMove beginMove(TestGroup group, String key, long minSequence) {
