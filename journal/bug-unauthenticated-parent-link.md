@@ -12,6 +12,9 @@ With a keyset, `Backup.openParent` reads the base manifest. It must list no file
 authenticate the forgery. The restore has the keyset, so it encrypts the link into the child's `keys`, and the owner checks that. Passing the link through the registry was the
 first idea, but would have changed the task's record and its copies on the nodes. The check for parts now depends on the encrypted manifest's own form.
 
+The check first ran only with a keyset. A model that tested the change showed that a rebuilt checkpoint could make the same false claim in clear, so it now runs whenever the manifest is readable.
+That model also ran a build in which the restore and the owner did not yet write the link, and the unit tests passed because their fixture writes it.
+
 ## Limits and cost
 
 A child that release 0.5.0 created has no authenticated link, so its `parent` can still be edited until its first own snapshot replaces the base. Until protocol version 3 is active, the owner

@@ -352,9 +352,12 @@ class ContinuedBackupTest extends MaintenanceFixture {
     assertReadsAreRefused();
   }
 
-  @Test
-  void editCannotTurnAnEncryptedSnapshotIntoAnInheritedBase() {
-    startEncryptedTask();
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void checkpointCannotTurnASnapshotIntoAnInheritedBase(boolean isEncrypted) {
+    if (isEncrypted) {
+      startEncryptedTask();
+    }
     source.runWorkload(4, 2);
     IncarnationId parent = source.layout.incarnation();
     startChild();
@@ -448,9 +451,9 @@ class ContinuedBackupTest extends MaintenanceFixture {
     Backup backup = source.openBackup();
     var reader = new BackupReader(backup, new SortResources(directory, 1 << 20, 1));
     assertThatThrownBy(() -> reader.proveState(backup.getCheckpointTs(), KeyRanges.ALL))
-        .hasMessageContaining("contradicts the encrypted manifest");
+        .hasMessageContaining("contradicts the manifest");
     assertThatThrownBy(() -> createMaintainer().addSnapshot(createMaintainer().compactLog(backup)))
-        .hasMessageContaining("contradicts the encrypted manifest");
+        .hasMessageContaining("contradicts the manifest");
   }
 
   /** Replaces {@code source} with a published child of its checkpoint. */

@@ -19,8 +19,10 @@ import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.archive.storage.ObjectSummary;
 import io.tidemark.archive.window.DamageReports;
 import io.tidemark.cli.command.ExitCode;
 import io.tidemark.restore.catalog.Backup;
@@ -241,6 +243,13 @@ class BackupCommandsTest {
           new ParentLink(
               writeTwoSeconds(store, 0).incarnation(), getChainTs(1), /* hasAllRanges= */ true);
       BackupLayout child = writeTwoSeconds(store, 10);
+      store.deleteObjects(
+          store.listObjects(child.getSnapshotRootDirectory()).map(ObjectSummary::name).toList());
+      store.putImmutable(
+          child.getManifestName(getChainTs(10)),
+          new BlockFileWriter(child.incarnation(), Encryption.NONE)
+              .sealManifest(getChainTs(10), KeyRanges.ALL, List.of())
+              .content());
       new CheckpointStore(store, child)
           .updateCheckpoint(
               stored ->

@@ -228,14 +228,12 @@ public record Backup(
   /**
    * Opens the parent with its current window, unless a view of it is pinned.
    *
-   * @throws DamagedBackupException unless that window contains the restored time, and an encrypted
-   *     base manifest confirms the link
+   * @throws DamagedBackupException unless that window contains the restored time, and the base
+   *     manifest confirms the link
    */
   public Backup openParent() {
     ParentLink link = getParentLink();
-    if (encryption.isEnabled()) {
-      authenticateParentLink(link);
-    }
+    findBaseManifest().ifPresent(base -> checkParentLink(link, base));
     Backup parent =
         pinnedParent.orElseGet(
             () -> open(store, new BackupLayout(layout.task(), link.incarnation()), encryption));
@@ -253,16 +251,30 @@ public record Backup(
     return parent;
   }
 
-  /** The checkpoint is in clear, so only the base manifest can show that it has this parent. */
-  private void authenticateParentLink(ParentLink link) {
-    StoredManifest base = readSnapshotManifest(window.getSnapshots(0));
+  /** Only a reader with a keyset requires the manifest, because only it can authenticate it. */
+  private Optional<StoredManifest> findBaseManifest() {
+    if (checkpoint.task().encrypted() && !encryption.isEnabled()) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(readSnapshotManifest(window.getSnapshots(0)));
+    } catch (DamagedObjectException e) {
+      if (encryption.isEnabled()) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  /** The checkpoint may have been edited or rebuilt, so the base manifest has to agree with it. */
+  private void checkParentLink(ParentLink link, StoredManifest base) {
     ParentLink authentic = base.findParent().orElse(link);
     if (base.hasFiles()
         || !authentic.incarnation().equals(link.incarnation())
         || authentic.restoredTs() != link.restoredTs()) {
       throw new DamagedObjectException(
           layout.getCheckpointName(),
-          "names parent %s at %s, which contradicts the encrypted manifest %s"
+          "names parent %s at %s, which contradicts the manifest %s"
               .formatted(
                   link.incarnation(),
                   Timestamps.format(link.restoredTs()),
