@@ -16,9 +16,12 @@ that to the others. The loser completes the winner's outcome and fails. Completi
 otherwise leave a restore that can be neither aborted nor resumed.
 
 Returning the outcome from the Raft command was the obvious design, and would have needed a new protocol version. `ListRestores` of version 2
-already shows it, so no command changes, and the fix also holds on a cluster of 0.5.0. A group forgets an abort after 64 later ends, so a
-commit is proposed only while the lowest group still holds the restore. A command of 0.5.0 can still abort other groups first; the commit then
+already shows it, so no command changes, and the fix also holds on a cluster of 0.5.0. A command of 0.5.0 can still abort other groups first; the commit then
 reports that the data is partial.
+
+The first version aborted if the lowest group neither held the restore nor remembered a commit, because a group forgets an abort after 64
+later ends. It forgets a commit too. A model that tested the fix killed a restore after that group's commit and ran 64 others; the resumption
+erased the rest of the data. Now the command commits while the metadata still records its decision, and otherwise changes nothing and fails.
 
 Two related mistakes were in the same code. An abort that was "finished instead" closed the child of `--continue-backup`, although the ranges
 had its base. And the test for "nodes can list restores" asked whether the newest version was active, which stopped meaning version 2 when

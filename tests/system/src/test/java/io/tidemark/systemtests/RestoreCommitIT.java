@@ -1,6 +1,7 @@
 package io.tidemark.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
@@ -164,6 +165,20 @@ class RestoreCommitIT {
       try (var current = MetadataClient.connect(fixture.getCluster().loadConfig())) {
         assertThat(current.getClusterVersion().activateLatestVersion()).isEmpty();
       }
+    }
+  }
+
+  @Test
+  void restoreIgnoresAnotherThatEndsBetweenItsTwoReadsOfTheMetadata() {
+    KeyRanges ranges = KeyRanges.of(KeyRange.ofUtf8("a/j", "a/k"));
+    TaskRegistry tasks = TaskRegistry.of(metadata);
+    tasks.reserveRestore(
+        new RestoreReservation(
+            "ending", KeyRanges.of(KeyRange.ofUtf8("y", "z")), location.layout().incarnation(), 1));
+    try {
+      assertThatCode(() -> runRestore(ranges, RestoreListener.NONE)).doesNotThrowAnyException();
+    } finally {
+      tasks.finishRestore("ending", client.fetchTimestamp());
     }
   }
 

@@ -5,6 +5,7 @@ import io.tidemark.api.restore.RestoreTarget;
 import io.tidemark.api.restore.RestoreTarget.StoredRestores;
 import io.tidemark.runtime.concurrent.ConcurrentCalls;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Ends one restore with the same outcome in all groups, even if the metadata has lost its decision.
@@ -25,23 +26,26 @@ record RestoreDecision(
     ALREADY_COMMITTED,
     ABORTED,
     /** A command of an earlier release has erased some groups, and the others serve their data. */
-    PARTIAL
+    PARTIAL,
+    /** It has ended, no group remembers a commit, and this command has changed nothing. */
+    UNKNOWN
   }
 
-  Outcome proposeCommit() {
+  /**
+   * A group forgets old commits and aborts, so the absence of a restore proves neither. Every abort
+   * changes the metadata first, so a commit is still right while {@code isCommitRecorded}.
+   */
+  Outcome proposeCommit(BooleanSupplier isCommitRecorded) {
     if (!canListRestores) {
       commitGroups(groups);
       return Outcome.COMMITTED;
     }
-    return decideOutcome(
-        () -> {
-          // A group forgets old aborts, and would then accept the commit of an erased restore.
-          if (readDecidingGroup().rangesByUnfinishedId().containsKey(restoreId)) {
-            commitGroups(groups.subList(0, 1));
-          } else {
-            target.abortRestore(restoreId, groups.getFirst());
-          }
-        });
+    if (!readDecidingGroup().rangesByUnfinishedId().containsKey(restoreId)
+        && !isCommitRecorded.getAsBoolean()
+        && countCommittedGroups() == 0) {
+      return Outcome.UNKNOWN;
+    }
+    return decideOutcome(() -> commitGroups(groups.subList(0, 1)));
   }
 
   /** Runs {@code beforeErasing} unless a group has already committed. */

@@ -128,6 +128,12 @@ public final class RestoreDriver implements AutoCloseable {
         .anyMatch(restore -> restore.reservation().id().equals(restoreId));
   }
 
+  private boolean isCommitRecorded(String restoreId) {
+    return registry.listUnfinishedRestores().stream()
+        .anyMatch(
+            restore -> restore.reservation().id().equals(restoreId) && restore.isCommitting());
+  }
+
   private UnfinishedRestore loadPoint(
       RecoveryPoint point,
       RestoreRequest request,
@@ -282,6 +288,7 @@ public final class RestoreDriver implements AutoCloseable {
               "another command committed restore %s during the abort, so it was finished instead; its ranges have all of its data"
                   .formatted(restoreId));
       case PARTIAL -> throw createPartialFailure(restoreId);
+      case UNKNOWN -> throw new IllegalStateException("an abort always has an outcome");
     };
   }
 
@@ -303,7 +310,16 @@ public final class RestoreDriver implements AutoCloseable {
     listener.onProgress(Stage.COMMITTING, 0);
     Outcome outcome =
         RETRY_POLICY.callWithRetries(
-            () -> cluster.commitRestore(restore, startTs -> registerChild(loaded, startTs)));
+            () ->
+                cluster.commitRestore(
+                    restore,
+                    startTs -> registerChild(loaded, startTs),
+                    () -> isCommitRecorded(restore.id())));
+    if (outcome == Outcome.UNKNOWN) {
+      throw new TidemarkException(
+          "another command has aborted restore %s, or finished it too long ago for the groups to remember; run with --abort, and then again if its ranges are empty"
+              .formatted(restore.id()));
+    }
     RETRY_POLICY.runWithRetries(() -> recordOutcome(loaded, outcome));
     if (outcome == Outcome.ABORTED) {
       throw new TidemarkException(

@@ -49,9 +49,12 @@ final class RestoreRegistry {
   }
 
   List<UnfinishedRestore> listUnfinishedRestores() {
-    return tasks.readState().restores().stream()
-        .filter(RestoreReservation::isActive)
-        .map(restore -> new UnfinishedRestore(restore, readState(restore.id())))
+    List<RestoreReservation> reservations = tasks.readState().restores();
+    // A restore that has ended between the two reads has no state.
+    States current = states.readValue();
+    return reservations.stream()
+        .filter(restore -> restore.isActive() && current.restores().containsKey(restore.id()))
+        .map(restore -> new UnfinishedRestore(restore, current.getState(restore.id())))
         .toList();
   }
 

@@ -125,13 +125,14 @@ record TargetCluster(RestoreTarget target, MetadataClient metadata, ChannelPool 
   }
 
   /** Passes {@code beforeServing} a time after the restored one, and then proposes to commit. */
-  RestoreDecision.Outcome commitRestore(RestoreReservation restore, LongConsumer beforeServing) {
+  RestoreDecision.Outcome commitRestore(
+      RestoreReservation restore, LongConsumer beforeServing, BooleanSupplier isCommitRecorded) {
     // Otherwise a new write could get a lower timestamp than the restored version that it replaces.
     pollUntil(
         "the target's clock is behind the restored time",
         () -> target.fetchTimestamp() > restore.restoredTs());
     beforeServing.accept(target.fetchTimestamp());
-    return createDecision(restore.id()).proposeCommit();
+    return createDecision(restore.id()).proposeCommit(isCommitRecorded);
   }
 
   RestoreDecision createDecision(String restoreId) {

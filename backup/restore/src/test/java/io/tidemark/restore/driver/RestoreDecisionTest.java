@@ -8,8 +8,10 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.restore.RestoreTarget;
 import io.tidemark.api.restore.RestoreTarget.StoredRestores;
 import io.tidemark.restore.driver.RestoreDecision.Outcome;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +23,9 @@ class RestoreDecisionTest {
   /** True for a commit. As in the store, a group keeps the first outcome that reaches it. */
   private final Map<GroupId, Boolean> outcomesByGroup = new ConcurrentHashMap<>();
 
+  /** The groups that have ended the restore, and evicted its ID. */
+  private final Set<GroupId> groupsWithoutRecord = new HashSet<>();
+
   private final RestoreDecision decision =
       new RestoreDecision(createTarget(), GROUPS, ID, /* canListRestores= */ true);
 
@@ -28,7 +33,7 @@ class RestoreDecisionTest {
   void commitCompletesAnAbortThatReachedTheLowestGroup() {
     outcomesByGroup.put(GROUPS.getFirst(), false);
 
-    assertThat(decision.proposeCommit()).isEqualTo(Outcome.ABORTED);
+    assertThat(decision.proposeCommit(() -> true)).isEqualTo(Outcome.ABORTED);
     assertThat(outcomesByGroup.values()).containsExactly(false, false, false);
   }
 
@@ -43,7 +48,23 @@ class RestoreDecisionTest {
   void commitReportsAGroupThatAnEarlierReleaseHasErased() {
     outcomesByGroup.put(GROUPS.getLast(), false);
 
-    assertThat(decision.proposeCommit()).isEqualTo(Outcome.PARTIAL);
+    assertThat(decision.proposeCommit(() -> true)).isEqualTo(Outcome.PARTIAL);
+  }
+
+  @Test
+  void recordedCommitErasesNothingAfterTheLowestGroupHasForgottenIt() {
+    groupsWithoutRecord.add(GROUPS.getFirst());
+
+    assertThat(decision.proposeCommit(() -> true)).isEqualTo(Outcome.COMMITTED);
+    assertThat(outcomesByGroup.values()).containsExactly(true, true, true);
+  }
+
+  @Test
+  void unrecordedCommitChangesNothingAfterTheGroupsHaveForgottenTheRestore() {
+    groupsWithoutRecord.addAll(GROUPS);
+
+    assertThat(decision.proposeCommit(() -> false)).isEqualTo(Outcome.UNKNOWN);
+    assertThat(outcomesByGroup).isEmpty();
   }
 
   private RestoreTarget createTarget() {
@@ -61,7 +82,9 @@ class RestoreDecisionTest {
 
   private StoredRestores listRestores(GroupId group) {
     return new StoredRestores(
-        outcomesByGroup.containsKey(group) ? Map.of() : Map.of(ID, KeyRanges.ALL),
+        (outcomesByGroup.containsKey(group) || groupsWithoutRecord.contains(group))
+            ? Map.of()
+            : Map.of(ID, KeyRanges.ALL),
         outcomesByGroup.getOrDefault(group, false) ? List.of(ID) : List.of());
   }
 }
