@@ -24,6 +24,10 @@ having published a time that mixes both sides of a fork. `LogSurvey` derives bot
 The first version took a child's parent from any pin that named it. After a truncation, a pin that had not been released yet would
 have made the child's own first snapshot count as inherited. Only a manifest without files has a parent now.
 
+A model that tested the repair found two more faults in it. It stored a lower checkpoint across a missing segment, and a checkpoint
+without the parent if that parent's window was lost too. Both exited 0, and the backup then looked whole. The repair now lists such
+omissions, and stores nothing without `--discard-unreadable`. A harmless gap, left by a crash between parallel uploads, also needs that option.
+
 ## Rejected
 
 | Option | Why not |

@@ -2,6 +2,7 @@ package io.tidemark.compactor;
 
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
@@ -27,6 +28,7 @@ import io.tidemark.restore.catalog.StoredDirectory;
 import io.tidemark.restore.catalog.WindowRepair;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +44,28 @@ import java.util.Optional;
 public final class CheckpointRepairer {
   private static final String UNKNOWN_CLUSTER_ID = "unknown";
 
+  /**
+   * A repair that has not been stored.
+   *
+   * @param backup has the rebuilt checkpoint
+   * @param omissions the damage for which that checkpoint may lack times or the parent. A stored
+   *     checkpoint is final, and would hide it.
+   */
+  public record Plan(Backup backup, List<String> omissions) {
+    public Plan discardOmissions() {
+      return new Plan(backup, List.of());
+    }
+
+    /** Throws {@link DamagedBackupException} if there is an omission. */
+    public void checkOmissions() {
+      if (!omissions.isEmpty()) {
+        throw new DamagedBackupException(
+            "a rebuilt checkpoint would give up restorable times:\n  %s\nPut those objects back and repeat the command, or add --discard-unreadable"
+                .formatted(String.join("\n  ", omissions)));
+      }
+    }
+  }
+
   private final ObjectStore store;
   private final BackupLocation location;
   private final BackupLayout layout;
@@ -55,11 +79,11 @@ public final class CheckpointRepairer {
   }
 
   /**
-   * Returns the backup with a rebuilt checkpoint, or empty if that object exists. It only reads.
+   * Returns empty if the checkpoint object exists. It only reads.
    *
    * @throws DamagedBackupException if the other objects prove no time
    */
-  public Optional<Backup> planRepair() {
+  public Optional<Plan> planRepair() {
     if (store.containsObject(layout.getCheckpointName())) {
       return Optional.empty();
     }
@@ -73,15 +97,39 @@ public final class CheckpointRepairer {
                 new RecoveryTarget.LatestProvable(),
                 KeyRanges.ALL)
             .timestamp();
+    List<String> omissions = new ArrayList<>(log.problems());
+    long maintainedTs = LogSurvey.getMaintainedTs(base);
+    if (provenTs < maintainedTs) {
+      omissions.add(
+          "a snapshot or compacted log up to %s is missing or damaged"
+              .formatted(Timestamps.format(maintainedTs)));
+    }
+    findBaseProblem(base).ifPresent(omissions::add);
+    Checkpoint checkpoint = createCheckpoint(base, provenTs, log);
     return Optional.of(
-        new Backup(
-            store, layout, encryption, createCheckpoint(base, provenTs, log), base.window()));
+        new Plan(new Backup(store, layout, encryption, checkpoint, base.window()), omissions));
   }
 
-  /** Creates the checkpoint of {@code planned}, unless the object has appeared meanwhile. */
-  public void applyRepair(Backup planned) {
+  /** A checkpoint without its parent would let that parent be deleted. */
+  private static Optional<String> findBaseProblem(Backup base) {
+    SnapshotEntry first = base.window().getSnapshots(0);
+    try {
+      return base.readSnapshotManifest(first).hasFiles() || base.dependsOnParent()
+          ? Optional.empty()
+          : Optional.of(
+              "%s continues another incarnation, but no window has the pin that names it"
+                  .formatted(first.getManifestName()));
+    } catch (DamagedObjectException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Creates the checkpoint, unless {@code plan} has omissions or the object has appeared. */
+  public void applyRepair(Plan plan) {
+    plan.checkOmissions();
     String name = layout.getCheckpointName();
-    switch (store.createObject(name, CheckpointCodec.encodeCheckpoint(planned.checkpoint()))) {
+    switch (store.createObject(
+        name, CheckpointCodec.encodeCheckpoint(plan.backup().checkpoint()))) {
       case WriteResult.Accepted _ -> {}
       case WriteResult.Rejected _ ->
           throw new UnavailableException(name + " exists now; run the command again");
@@ -180,7 +228,7 @@ public final class CheckpointRepairer {
     return Optional.empty();
   }
 
-  /** Without its parent, the empty base of a child proves nothing, so damage is safe to skip. */
+  /** If the damaged window had the pin, {@link #findBaseProblem} reports that. */
   private List<Pin> listPins(BackupLayout other) {
     try {
       return StoredWindow.readWindow(store, other)

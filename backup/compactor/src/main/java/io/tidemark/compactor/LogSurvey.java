@@ -15,25 +15,42 @@ import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.archive.storage.ObjectSummary;
 import io.tidemark.coverage.ForkDetector;
 import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.proof.LogProof;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
  * The limits that a published checkpoint sets for a proof, derived from every footer of the log.
  *
+ * @param problems the damaged segments, and the first gap in the log
  * @param maxTs no later time can be proven
  * @param streams the first offset of each stream. A node can open the stream of an ended task again
  *     at a later offset, and its reports then prove nothing.
  * @param endPosition present after a fork. A later segment of any group can lack part of a
  *     transaction that an earlier one holds.
  */
-record LogSurvey(long maxTs, Map<GroupId, OffsetRange> streams, Optional<String> endPosition) {
+record LogSurvey(
+    List<String> problems,
+    long maxTs,
+    Map<GroupId, OffsetRange> streams,
+    Optional<String> endPosition) {
   private static final int MAX_CONCURRENT_READS = 64;
+
+  private record Segment(String name, SegmentFooter footer) {}
+
+  /** Returns the end of the snapshots and compacted logs, which was a published time. */
+  static long getMaintainedTs(Backup backup) {
+    return Math.max(
+        backup.getCompactedTs(), backup.window().getSnapshotsList().getLast().getSnapshotTs());
+  }
 
   static LogSurvey surveyLog(Backup backup) {
     BackupLayout layout = backup.layout();
@@ -49,12 +66,26 @@ record LogSurvey(long maxTs, Map<GroupId, OffsetRange> streams, Optional<String>
         .forEach(
             (group, lineage) ->
                 forkDetector.recordLineage(new GroupId(group), Lineage.fromMessage(lineage)));
-    long maxTs =
-        Math.max(
-            backup.getCompactedTs(), backup.window().getSnapshotsList().getLast().getSnapshotTs());
-    try (Stream<SegmentFooter> footers = streamFooters(backup)) {
-      for (Iterator<SegmentFooter> iterator = footers.iterator(); iterator.hasNext(); ) {
-        SegmentFooter footer = iterator.next();
+    long maxTs = getMaintainedTs(backup);
+    Queue<String> problems = new ConcurrentLinkedQueue<>();
+    var proof =
+        new LogProof(
+            layout.incarnation(),
+            backup.readTaskRanges(),
+            backup.getCompactedTs(),
+            Map.of(),
+            state);
+    try (Stream<Segment> segments = streamSegments(backup, problems::add)) {
+      for (Iterator<Segment> iterator = segments.iterator(); iterator.hasNext(); ) {
+        Segment segment = iterator.next();
+        SegmentFooter footer = segment.footer();
+        if (segment.name().compareTo(state.getLastSegment()) > 0) {
+          try {
+            proof.addSegment(segment.name(), footer);
+          } catch (DamagedObjectException e) {
+            problems.add(String.valueOf(e.getMessage()));
+          }
+        }
         SegmentFooters.getLineages(footer).forEach(forkDetector::recordLineage);
         for (StreamFlushMessage stream : footer.getReport().getStreamsList()) {
           firstOffsets.merge(new GroupId(stream.getGroup()), stream.getFirstOffset(), Math::min);
@@ -65,7 +96,11 @@ record LogSurvey(long maxTs, Map<GroupId, OffsetRange> streams, Optional<String>
         }
       }
     }
+    if (proof.hasOpenGap()) {
+      problems.add(proof.describeMissingSegment());
+    }
     return new LogSurvey(
+        List.copyOf(problems),
         maxTs,
         Maps.transformValues(firstOffsets, offset -> new OffsetRange(offset, offset)),
         forkDetector
@@ -86,25 +121,28 @@ record LogSurvey(long maxTs, Map<GroupId, OffsetRange> streams, Optional<String>
     }
   }
 
-  private static Stream<SegmentFooter> streamFooters(Backup backup) {
+  private static Stream<Segment> streamSegments(Backup backup, Consumer<String> damageListener) {
     return backup
         .store()
         .listObjects(backup.layout().getLogDirectory())
         .filter(object -> BackupLayout.isSegmentName(object.name()))
         .gather(
-            Gatherers.mapConcurrent(MAX_CONCURRENT_READS, object -> readFooters(backup, object)))
+            Gatherers.mapConcurrent(
+                MAX_CONCURRENT_READS, object -> readSegments(backup, object, damageListener)))
         .flatMap(List::stream);
   }
 
-  private static List<SegmentFooter> readFooters(Backup backup, ObjectSummary object) {
+  private static List<Segment> readSegments(
+      Backup backup, ObjectSummary object, Consumer<String> damageListener) {
     try {
       return LogObjects.openSegments(
               backup.store(), object.name(), object.sizeBytes(), backup.encryption())
           .stream()
-          .map(reader -> reader.getFooter().getSegment())
+          .map(reader -> new Segment(object.name(), reader.getFooter().getSegment()))
           .toList();
-    } catch (DamagedObjectException _) {
-      return List.of(); // The proof cannot use this object either.
+    } catch (DamagedObjectException e) {
+      damageListener.accept(String.valueOf(e.getMessage()));
+      return List.of();
     }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Timestamps;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.Owner;
@@ -58,20 +59,21 @@ class CheckpointRepairTest extends MaintenanceFixture {
     AgentWrittenBackup parent = source;
     source = parent.continueBackup(getTimestamp(2));
     byte[] pinnedWindow = readObject(parent.layout.getWindowName());
-    source.runWorkload(18, 2);
-    Backup compacted = createMaintainer().compactLog(source.openBackup());
-    createMaintainer()
-        .collectGarbage(createMaintainer().truncateWindow(compacted, compacted.getCompactedTs()));
     source.runWorkload(6, 2);
-    compacted = createMaintainer().compactLog(source.openBackup());
-    createMaintainer()
-        .collectGarbage(createMaintainer().truncateWindow(compacted, compacted.getCompactedTs()));
+    long snapshotTs =
+        createMaintainer()
+            .addSnapshot(createMaintainer().compactLog(source.openBackup()))
+            .getCompactedTs();
+    source.runWorkload(6, 2);
+    Backup compacted = createMaintainer().compactLog(source.openBackup());
+    createMaintainer().collectGarbage(createMaintainer().truncateWindow(compacted, snapshotTs));
     overwriteObject(parent.layout.getWindowName(), pinnedWindow);
     overwriteObject(source.layout.getCheckpointName(), null);
 
     repairCheckpoint();
 
     assertThat(source.openBackup().checkpoint().task().parent()).isEmpty();
+    assertThat(source.openBackup().checkpoint().task().startTs()).isEqualTo(snapshotTs);
     source.assertWindowIsExact();
   }
 
@@ -80,12 +82,7 @@ class CheckpointRepairTest extends MaintenanceFixture {
     source.runWorkload(3, 2);
     source = source.continueBackup(getTimestamp(2));
     source.runWorkload(2, 2);
-    long startTs = source.openBackup().getEarliestTs();
-    overwriteObject(
-        source.layout.getManifestName(startTs),
-        new BlockFileWriter(source.layout.incarnation(), source.encryption)
-            .sealManifest(startTs, KeyRanges.ALL, List.of())
-            .content());
+    removeParentFromManifest();
     overwriteObject(source.layout.getCheckpointName(), null);
 
     repairCheckpoint();
@@ -126,7 +123,7 @@ class CheckpointRepairTest extends MaintenanceFixture {
   void repairDoesNotReplaceACheckpointThatHasAppeared() {
     source.runWorkload(1, 2);
     overwriteObject(source.layout.getCheckpointName(), null);
-    Backup planned = createRepairer().planRepair().orElseThrow();
+    CheckpointRepairer.Plan planned = createRepairer().planRepair().orElseThrow();
     source.runWorkload(1, 2);
 
     assertThatThrownBy(() -> createRepairer().applyRepair(planned))
@@ -143,6 +140,46 @@ class CheckpointRepairTest extends MaintenanceFixture {
             source.layout.getManifestName(AgentWrittenBackup.START_TS)));
 
     assertThatThrownBy(createRepairer()::planRepair).isInstanceOf(DamagedBackupException.class);
+  }
+
+  @Test
+  void childWithAnUnknownParentIsRefused() {
+    source.runWorkload(3, 2);
+    String parentWindowName = source.layout.getWindowName();
+    source = source.continueBackup(getTimestamp(2));
+    source.runWorkload(6, 2);
+    removeParentFromManifest();
+    createMaintainer().addSnapshot(createMaintainer().compactLog(source.openBackup()));
+    store.deleteObjects(List.of(parentWindowName, source.layout.getCheckpointName()));
+
+    assertThatThrownBy(this::repairCheckpoint)
+        .hasMessageContaining("continues another incarnation");
+    assertThat(store.containsObject(source.layout.getCheckpointName())).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lostSegmentIsRefusedUnlessItsTimesAreDiscarded(boolean isMissing) {
+    source.runWorkload(5, 2);
+    String segmentName = source.listNames(source.layout.getLogDirectory()).get(4);
+    overwriteObject(segmentName, isMissing ? null : new byte[100]);
+    overwriteObject(source.layout.getCheckpointName(), null);
+
+    assertThatThrownBy(this::repairCheckpoint).hasMessageContaining("--discard-unreadable");
+    assertThat(store.containsObject(source.layout.getCheckpointName())).isFalse();
+
+    createRepairer().applyRepair(createRepairer().planRepair().orElseThrow().discardOmissions());
+    assertThat(Timestamps.toInstant(source.openBackup().getCheckpointTs()))
+        .isEqualTo(Timestamps.toInstant(getTimestamp(2)));
+  }
+
+  private void removeParentFromManifest() {
+    long startTs = source.openBackup().getEarliestTs();
+    overwriteObject(
+        source.layout.getManifestName(startTs),
+        new BlockFileWriter(source.layout.incarnation(), source.encryption)
+            .sealManifest(startTs, KeyRanges.ALL, List.of())
+            .content());
   }
 
   private void repairCheckpoint() {

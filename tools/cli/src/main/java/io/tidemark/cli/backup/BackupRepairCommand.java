@@ -50,7 +50,7 @@ final class BackupRepairCommand extends BaseCommand {
   @Option(
       names = "--discard-unreadable",
       description =
-          "Give up the times of a first snapshot or last compacted log whose manifest is missing or damaged. Maintenance then deletes its files.")
+          "Give up the times of a first snapshot or last compacted log whose manifest is missing or damaged. Maintenance then deletes its files. For a missing checkpoint, give up the times after a missing or damaged object, and an unknown parent.")
   private boolean discardsUnreadable;
 
   @Override
@@ -60,7 +60,7 @@ final class BackupRepairCommand extends BaseCommand {
       BackupLayout layout = location.layout();
       Encryption encryption = Encryption.load(location.keysetFile());
       var checkpointRepairer = new CheckpointRepairer(store, location);
-      Optional<Backup> rebuilt = checkpointRepairer.planRepair();
+      Optional<CheckpointRepairer.Plan> rebuilt = checkpointRepairer.planRepair();
       if (rebuilt.isPresent()) {
         repairCheckpoint(checkpointRepairer, rebuilt.get());
         return;
@@ -76,14 +76,16 @@ final class BackupRepairCommand extends BaseCommand {
     }
   }
 
-  private void repairCheckpoint(CheckpointRepairer repairer, Backup backup) {
+  private void repairCheckpoint(CheckpointRepairer repairer, CheckpointRepairer.Plan plan) {
+    Backup backup = plan.backup();
+    CheckpointRepairer.Plan accepted = discardsUnreadable ? plan.discardOmissions() : plan;
     if (isConfirmed) {
-      repairer.applyRepair(backup);
+      repairer.applyRepair(accepted);
       new AuditLog(backup.store(), backup.layout())
           .recordLocalCommand("backup repair", "rebuilt the missing checkpoint");
     }
     printResult(
-        createResult(backup, "missing checkpoint", List.of()),
+        createResult(backup, "missing checkpoint", plan.omissions()),
         """
         The checkpoint of incarnation %s %s missing. The other objects prove the times up to %s.
         The rebuilt checkpoint marks the incarnation as removed, so a task that still runs fails; start a new one.
@@ -95,6 +97,7 @@ final class BackupRepairCommand extends BaseCommand {
                 isConfirmed
                     ? "It is stored. Run this command again to check the window, then 'tidemark backup verify'."
                     : "Dry run; add --yes to store it."));
+    accepted.checkOmissions();
   }
 
   private void repairWindow(WindowRepairer.Plan plan) {
