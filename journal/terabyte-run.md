@@ -44,7 +44,7 @@ My wrong guess was that the owner would catch up once the nodes had finished upl
 
 ## The product had a part in it
 
-The missing `checkpoint.json` was the store's failure. But reading the code with a saturated store in mind showed three ways in which a base snapshot could waste that store's bandwidth,
+I took the missing `checkpoint.json` for the store's failure alone. The owner's own [aborted PUT](bug-aborted-put-deletes-checkpoint.md) probably provoked it. Reading the code with a saturated store in mind showed three ways in which a base snapshot could waste that store's bandwidth,
 or never finish. Three nodes with 630 MB then wrote a snapshot of 409 MB through a throttling proxy, once for each cell.
 
 | Condition | Before | After |

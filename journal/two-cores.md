@@ -104,4 +104,4 @@ In `cloneAtAnotherAddressFormsNoSecondQuorum`, two connected metadata servers of
 
 The log of a slow run shows a loop. The follower connects 0.04-0.55 s before its leader listens, fails, and starts a new round of the election. The leader waits 5 s for it, and
 then also starts again. The test's proxy accepts a connection that a real network would refuse, which disables ZooKeeper's own retries. My guess was that this is the whole cause.
-But with five attempts 100 ms apart in the proxy, twelve runs still took 41-62 s, so I dropped that change. Whether a real network can show this loop is not known.
+But with five attempts 100 ms apart in the proxy, twelve runs still took 41-62 s, so I dropped that change. A real network [can show this loop too](bug-metadata-election-loop.md).
