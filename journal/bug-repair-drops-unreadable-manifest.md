@@ -21,6 +21,8 @@ a deletion read every log in the replaced period, but did not notice a period wi
 An incarnation with an unreadable checkpoint and no pin now forbids giving up any time, unless its oldest snapshot has data files, which an inherited base never has.
 Storing a pin at the parent's start would have been simpler, but retention would have stopped silently, and for good.
 
+A model that tested the fix found that it missed a child's lost base, which is only a manifest and so leaves no directory. The pin in the parent's window now counts as its trace.
+
 ## Cost and tests
 
 A repair also reads the footers of the uncompacted segments. After an interrupted deletion it needs the option, although nothing is lost.

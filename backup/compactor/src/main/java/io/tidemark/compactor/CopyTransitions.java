@@ -16,6 +16,9 @@ import java.util.stream.Stream;
 
 /** The pure functions that decide what a copy takes from its source. They only ever add to it. */
 final class CopyTransitions {
+  /** The cluster ID of a checkpoint that {@link CheckpointRepairer} has rebuilt. */
+  private static final String REBUILT_CLUSTER_ID = "unknown";
+
   private CopyTransitions() {}
 
   /** Returns the first window of a copy: what {@code source} uses, without what it deletes. */
@@ -101,7 +104,7 @@ final class CopyTransitions {
               .formatted(
                   Timestamps.format(source.getFloorTs()), Timestamps.format(copy.getFloorTs())));
     }
-    if (!source.task().withRetention(task.retention()).equals(task)) {
+    if (!isSameTask(task, source.task())) {
       throw new DamagedBackupException(
           "the source's checkpoint describes %s, but the copy is of %s; the copy is unchanged"
               .formatted(source.task(), task));
@@ -123,5 +126,15 @@ final class CopyTransitions {
         newest.lifecycle(),
         published.publication(),
         published.streams());
+  }
+
+  /** A rebuilt checkpoint has lost settings of its task. The copy keeps its own. */
+  private static boolean isSameTask(TaskDescriptor copy, TaskDescriptor source) {
+    if (copy.clusterId().equals(REBUILT_CLUSTER_ID)
+        || source.clusterId().equals(REBUILT_CLUSTER_ID)) {
+      return source.incarnation().equals(copy.incarnation())
+          && source.encrypted() == copy.encrypted();
+    }
+    return source.withRetention(copy.retention()).equals(copy);
   }
 }

@@ -1,6 +1,9 @@
 package io.tidemark.compactor;
 
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.CompactedLogEntry;
+import io.tidemark.archive.window.StoredWindow;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.StoredDirectory;
 import io.tidemark.restore.proof.UnprovenTimeException;
@@ -43,7 +46,32 @@ record OmittedObjects(List<String> directories, Optional<String> unprovenEnd) {
               "the snapshot that precedes %s is missing"
                   .formatted(logs.getFirst().getManifestName()));
     }
+    if (omitted.isEmpty() && !rebuilt.dependsOnParent() && isPinnedInParent(rebuilt)) {
+      omitted =
+          List.of(
+              rebuilt.layout().getManifestName(rebuilt.checkpoint().task().startTs())
+                  + " is missing");
+    }
     return new OmittedObjects(omitted, unproven.map(UnprovenTimeException::getMessage));
+  }
+
+  /** An inherited base is only a manifest, so the parent's pin is its only other trace. */
+  private static boolean isPinnedInParent(Backup child) {
+    try {
+      return child
+          .checkpoint()
+          .task()
+          .parent()
+          .flatMap(
+              link ->
+                  StoredWindow.readWindow(
+                      child.store(), new BackupLayout(child.layout().task(), link.incarnation())))
+          .stream()
+          .flatMap(stored -> stored.window().getPinsList().stream())
+          .anyMatch(pin -> pin.getChild().equals(child.layout().incarnation().value()));
+    } catch (DamagedObjectException _) {
+      return true;
+    }
   }
 
   private static Optional<UnprovenTimeException> proveUncompactedLog(Backup backup) {

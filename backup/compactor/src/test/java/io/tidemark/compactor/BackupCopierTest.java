@@ -15,6 +15,7 @@ import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectSummary;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.BackupCatalog;
+import io.tidemark.restore.catalog.BackupLocation;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.restore.window.IncarnationEnd;
 import java.io.IOException;
@@ -169,6 +170,23 @@ class BackupCopierTest extends MaintenanceFixture {
     assertThatThrownBy(() -> copier.maintainCopy(source.layout, encryption))
         .hasMessage("access denied");
     assertThat(observed.readNames).noneMatch(name -> name.endsWith(".compacted"));
+  }
+
+  @Test
+  void copyTakesTheLastWritesFromASourceWhoseCheckpointIsRebuilt() {
+    source.runWorkload(2, 2);
+    assertCopyCatchesUp();
+    source.runWorkload(2, 2);
+    long checkpointTs = source.openBackup().getCheckpointTs();
+    overwriteObject(source.layout.getCheckpointName(), null);
+    var repairer =
+        new CheckpointRepairer(store, new BackupLocation("file:///unused", source.layout, null));
+    repairer.applyRepair(repairer.planRepair().orElseThrow());
+
+    Backup copy = copyBackup().copy();
+
+    assertThat(copy.getCheckpointTs()).isEqualTo(checkpointTs);
+    source.assertWindowIsExact(copy);
   }
 
   @Test

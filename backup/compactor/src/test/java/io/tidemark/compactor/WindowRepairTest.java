@@ -169,6 +169,20 @@ class WindowRepairTest extends MaintenanceFixture {
   }
 
   @Test
+  void missingBaseManifestOfAChildPreventsTheRepair() {
+    source.runWorkload(2, 2);
+    source = source.continueBackup(getTimestamp(2));
+    source.runWorkload(3, 2);
+    Backup child =
+        createMaintainer().addSnapshot(createMaintainer().compactLog(source.openBackup()));
+    String manifestName = child.window().getSnapshots(0).getManifestName();
+    store.deleteObjects(List.of(source.layout.getWindowName(), manifestName));
+
+    assertThatThrownBy(() -> WindowRepairer.applyRepair(planRepair().orElseThrow()))
+        .hasMessageContaining(manifestName);
+  }
+
+  @Test
   void unreadableFirstSnapshotCanBeDiscarded() {
     Window window = writeTwoSnapshots();
     store.deleteObjects(List.of(windowName, window.getSnapshots(0).getManifestName()));
