@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
 import io.tidemark.api.source.Row;
 import io.tidemark.etcd.proto.TxnRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -66,5 +68,37 @@ class EtcdTargetTest {
     }
 
     assertThat(etcd.readState("row/", 0)).hasSameSizeAs(rows);
+  }
+
+  /** Expected to fail: the put of a row near etcd's request limit has no comparison. */
+  @Test
+  void knownIssueDelayedLargeRowOverwritesAWriteAfterTheRestore() {
+    Key key = Key.ofUtf8("large");
+    ByteString laterValue = ByteString.copyFromUtf8("later");
+    // The default of --max-request-bytes admits this value in a put, but not in a transaction.
+    var row = new Row(key, ByteString.copyFrom(new byte[(1536 << 10) - 50]));
+    try (var delayedTarget =
+        new EtcdTarget(new EtcdClient(EtcdUrl.parse(etcd.getUrl()))) {
+          @Override
+          boolean commitTransaction(TxnRequest.Builder request) {
+            boolean isCommitted = super.commitTransaction(request);
+            if (request.getSuccessCount() == 0) {
+              // Between the check and the put, another process ends the restore.
+              assertThat(target.replaceProgress(PROGRESS, Optional.empty())).isTrue();
+              var _ = etcd.commitWrites(Map.of(key, Optional.of(laterValue)));
+            }
+            return isCommitted;
+          }
+        }) {
+      assertThat(delayedTarget.replaceProgress(Optional.empty(), PROGRESS)).isTrue();
+      delayedTarget.writeRows(List.of(row));
+    }
+    assertThat(target.readProgress()).isEmpty();
+    int valueBytes =
+        target.scanRows(new KeyRange(key, key.getSuccessor()), 4 << 20).getFirst().value().size();
+
+    assertThatThrownBy(() -> assertThat(valueBytes).isEqualTo(laterValue.size()))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("but was: " + row.value().size());
   }
 }

@@ -352,6 +352,33 @@ class ContinuedBackupTest extends MaintenanceFixture {
     assertReadsAreRefused();
   }
 
+  /** Expected to fail: release 0.5.0 did not name the parent in the encrypted base manifest. */
+  @Test
+  void knownIssueEditedRestoredTimeOfAChildOfRelease050ChangesItsState() {
+    startEncryptedTask();
+    source.runWorkload(4, 2);
+    source.lowGroup.commitWrite("b-payment", ByteString.copyFromUtf8("paid"));
+    Change payment = source.history.getLast();
+    source.runWorkload(1, 2);
+    IncarnationId parent = source.layout.incarnation();
+    startChild();
+    Backup child = source.openBackup();
+    long startTs = child.checkpoint().task().startTs();
+    overwriteObject(
+        child.layout().getManifestName(startTs),
+        BackupWrites.createWriter(child).sealManifest(startTs, KeyRanges.ALL, List.of()).content());
+    source.assertWindowIsExact();
+
+    forgeParent(startTs, parent);
+
+    List<Change> state = new ArrayList<>();
+    new BackupReader(source.openBackup(), new SortResources(directory, 1 << 20, 1))
+        .exportState(child.getCheckpointTs(), KeyRanges.ALL, state::add);
+    assertThatThrownBy(() -> assertThat(state).extracting(Change::key).contains(payment.key()))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContainingAll("could not find", "b-payment");
+  }
+
   @ParameterizedTest
   @CsvSource({"false", "true"})
   void checkpointCannotTurnASnapshotIntoAnInheritedBase(boolean isEncrypted) {

@@ -80,6 +80,20 @@ class RetentionTest extends MaintenanceFixture {
     assertThat(runIntervals(1, Duration.ZERO).getEarliestTs()).isEqualTo(START_TS);
   }
 
+  /** Expected to fail: a jump that leaves each log at a usual span counts as elapsed time. */
+  @Test
+  void knownIssueShortJumpOfEveryClockExpiresATimeEarly() {
+    runIntervals(4, Duration.ZERO);
+    source.advanceTime(INTERVAL);
+
+    // 25 s have elapsed after this interval, so the retention of 20 s includes second 5.
+    long earliestTs = runIntervals(1, Duration.ZERO).getEarliestTs();
+
+    assertThatThrownBy(() -> assertThat(earliestTs).isEqualTo(getTimestamp(5)))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("but was: " + getTimestamp(10));
+  }
+
   @Test
   void longLogsOfABacklogCountTowardTheRetention() {
     runIntervals(1, Duration.ZERO);

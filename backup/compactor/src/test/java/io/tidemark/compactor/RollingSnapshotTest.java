@@ -197,6 +197,40 @@ class RollingSnapshotTest {
         .hasMessageContaining("is only a part");
   }
 
+  /** Expected to fail: without the other objects, nothing shows that the task has more ranges. */
+  @Test
+  void knownIssuePartOfRelease040PassesAsTheManifestWithoutOtherSnapshotObjects() {
+    var written =
+        new AgentWrittenBackup(new InMemoryObjectStore(), Encryption.NONE, Optional.empty());
+    written.runWorkload(1, 2);
+    Backup backup = written.openBackup();
+    long snapshotTs = backup.getCheckpointTs();
+    KeyRanges partRanges = KeyRanges.of(KeyRange.ofUtf8("", "m"));
+    FileReference file =
+        BackupWrites.uploadFile(
+            backup,
+            backup.layout().generateSnapshotFileName(snapshotTs),
+            BackupWrites.createWriter(backup).sealSnapshotFile(snapshotTs, partRanges));
+    FileReference part =
+        BackupWrites.uploadFile(
+            backup,
+            backup.layout().generateManifestName(snapshotTs),
+            BackupWrites.createWriter(backup)
+                .sealManifest(
+                    snapshotTs,
+                    partRanges,
+                    List.of(file.toBuilder().clearCoveredRanges().build())));
+    Window.Builder window = backup.window().toBuilder().clearSnapshots().setEarliestTs(snapshotTs);
+    window.addSnapshotsBuilder().setSnapshotTs(snapshotTs).setManifestName(part.getName());
+    written.store.deleteObjects(
+        written.listNames(written.layout.getSnapshotDirectory(AgentWrittenBackup.START_TS)));
+    var reader = new BackupReader(backup.withWindow(window.build()), SortResources.forProcess());
+
+    assertThatThrownBy(() -> assertThatThrownBy(() -> reader.proveState(snapshotTs, KeyRanges.ALL)))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("Expecting code to raise a throwable");
+  }
+
   @Test
   void compactorWithAKeyThatIsNotPermittedWritesNothing() throws IOException {
     Path keysetFile = directory.resolve("keyset");

@@ -8,6 +8,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.Keysets;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
 import io.tidemark.restore.catalog.Backup;
@@ -16,6 +17,7 @@ import io.tidemark.restore.catalog.BackupLocation;
 import io.tidemark.restore.catalog.StoredDirectory;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,28 @@ class WindowRepairTest extends MaintenanceFixture {
     assertThat(planRepair()).isEmpty();
     compactLog();
     source.assertWindowIsExact();
+  }
+
+  /**
+   * Expected to fail: the evidence of the loss is in the log's manifest, which needs the keyset.
+   */
+  @Test
+  void knownIssueSummaryMissesTheLostWindowOfAnEncryptedBackupWithOneLog() {
+    Path keysetFile = directory.resolve("keyset.json");
+    Keysets.createKeyset(keysetFile);
+    store.deleteObjects(source.listNames(""));
+    source = new AgentWrittenBackup(store, Encryption.load(keysetFile), Optional.empty());
+    source.runWorkload(3, 2);
+    compactLog();
+    source.runWorkload(1, 2);
+    overwriteObject(source.layout.getWindowName(), null);
+    assertThatThrownBy(source::openBackup).hasMessageContaining("backup repair");
+
+    String damage = new BackupCatalog(store).summarizeBackup(source.layout).damage();
+
+    assertThatThrownBy(() -> assertThat(damage).contains("backup repair"))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("Expecting actual not to be null");
   }
 
   @Test

@@ -175,6 +175,28 @@ class MetadataClientTest {
     }
   }
 
+  /** Expected to fail: a process checks the version when it connects, not when it registers. */
+  @Test
+  void knownIssueProcessOfTheFirstVersionRegistersAfterTheActivation() {
+    try (ZooKeeperSession session = openSession()) {
+      writeProtocolNumber(session, 1);
+    }
+    try (MetadataClient outdated = connectClient("test");
+        MetadataClient upgraded = connectClient("test")) {
+      assertThat(upgraded.getClusterVersion().activateLatestVersion()).isEmpty();
+
+      // A member record without a protocol label is that of the first version.
+      var member = new Member("node-1", MemberRole.NODE, "127.0.0.1:1", Map.of());
+      assertThat(member.getProtocolNumber()).isEqualTo(1);
+      outdated.getMembership().registerMember(member).close();
+
+      var members = outdated.getMembership().readMembers();
+      assertThatThrownBy(() -> assertThat(members).isEmpty())
+          .isInstanceOf(AssertionError.class)
+          .hasMessageContaining("node-1");
+    }
+  }
+
   @Test
   void updateThatChangesNothingIsNotDecidedOnAStaleRead() {
     Document<String> document = first.openDocument("name", String.class, "");

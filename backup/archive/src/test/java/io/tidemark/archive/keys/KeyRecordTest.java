@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
+import com.google.common.reflect.Reflection;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.ProtocolVersion;
@@ -322,6 +323,37 @@ class KeyRecordTest {
     nowNanos.set(Duration.ofMinutes(1).toNanos());
 
     assertThatThrownBy(selector::createWriter).isInstanceOf(KeysetException.class);
+  }
+
+  /** Expected to fail: a writer that cannot read {@code keys} keeps the keys that it knows. */
+  @Test
+  void knownIssueWriterWithoutStorageAccessUsesARetiredKey() {
+    records.createRecord(original);
+    var nowNanos = new AtomicLong();
+    var ticker =
+        new Ticker() {
+          @Override
+          public long read() {
+            return nowNanos.get();
+          }
+        };
+    var location = new AtomicReference<>(store);
+    var selector = new WriteKeySelector(location::get, LAYOUT, original, ticker);
+    selector.checkKey();
+
+    records.addKey(rotated);
+    records.retireKey(original.getPrimaryKeyId());
+    location.set(
+        Reflection.newProxy(
+            ObjectStore.class,
+            (_, _, _) -> {
+              throw new UnavailableException("storage is unreachable");
+            }));
+    nowNanos.set(Duration.ofDays(1).toNanos());
+
+    assertThatThrownBy(() -> assertThatThrownBy(selector::createWriter))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("Expecting code to raise a throwable");
   }
 
   /** Of 600 ciphertexts of a RAW key, about five start like the prefix of another key. */

@@ -4,6 +4,7 @@ import static io.tidemark.coordinator.Fixtures.INCARNATION;
 import static io.tidemark.coordinator.Fixtures.SPEC;
 import static io.tidemark.coordinator.Fixtures.START_TS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
@@ -292,6 +293,22 @@ class TaskStateMachineTest {
 
     var _ = completeWrite(findObject("log/0"));
 
+    assertThat(stored.findCheckpointTs()).hasValue(FLUSH_TS);
+  }
+
+  /** Expected to fail: the owner publishes offsets whose objects it has never found. */
+  @Test
+  void knownIssuePublishesUncheckedUploadsOfRelease040() {
+    startRunning(NO_BARRIER);
+
+    // Storage lacks the segments of offsets 0 to 4, which release 0.4.0 uploaded elsewhere.
+    var _ =
+        handleEvents(createUploads(List.of(createSegment(0, 4, 9)), 9, Lineage.UNTRACKED, true));
+    var _ = completeWrite(findObject("log/0"));
+
+    assertThatThrownBy(() -> assertThat(stored.streams().get(GROUP)).isNull())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining(new OffsetRange(0, 9).toString());
     assertThat(stored.findCheckpointTs()).hasValue(FLUSH_TS);
   }
 

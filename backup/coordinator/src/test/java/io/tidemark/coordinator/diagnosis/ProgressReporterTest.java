@@ -5,14 +5,17 @@ import static io.tidemark.coordinator.Fixtures.SPEC;
 import static io.tidemark.coordinator.Fixtures.START_TS;
 import static io.tidemark.coordinator.Fixtures.createReport;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.proto.TaskBlocker;
 import io.tidemark.api.proto.TaskBlocker.Reason;
 import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.coordinator.decision.TaskCoverage;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,6 +69,31 @@ class ProgressReporterTest {
             });
   }
 
+  /** Expected to fail: a stall is measured by the wall clock, which is behind the checkpoint. */
+  @Test
+  void knownIssueReportsNoStallAfterAClockStepAheadAndBack() {
+    coverage.raiseFloor(NOW_TS);
+    var task =
+        new TaskDescriptor(
+            SPEC.name(),
+            INCARNATION,
+            "cluster",
+            START_TS,
+            Optional.empty(),
+            /* encrypted= */ false);
+    Checkpoint checkpoint =
+        Checkpoint.createSynthetic(task, new Publication(NOW_TS, "snapshot/manifest", Map.of()));
+    Instant time = Timestamps.toInstant(NOW_TS).plusSeconds(45);
+    assertThat(listBlockers(time, checkpoint, _ -> false)).isNotEmpty();
+
+    List<TaskBlocker> blockers =
+        listBlockers(time.minus(Duration.ofMinutes(30)), checkpoint, _ -> false);
+
+    assertThatThrownBy(() -> assertThat(blockers).isNotEmpty())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("Expecting actual not to be empty");
+  }
+
   private List<Reason> listReasons() {
     return listBlockers(_ -> false).stream().map(TaskBlocker::getReason).toList();
   }
@@ -79,10 +107,16 @@ class ProgressReporterTest {
             START_TS,
             Optional.empty(),
             /* encrypted= */ false);
+    return listBlockers(
+        Timestamps.toInstant(NOW_TS), Checkpoint.createInitial(task), isHeldByRejoin);
+  }
+
+  private List<TaskBlocker> listBlockers(
+      Instant time, Checkpoint checkpoint, LongPredicate isHeldByRejoin) {
     var observation =
         new ProgressReporter.Observation(
-            Timestamps.toInstant(NOW_TS),
-            Optional.of(Checkpoint.createInitial(task)),
+            time,
+            Optional.of(checkpoint),
             Optional.empty(),
             isHeldByRejoin,
             Optional.empty(),

@@ -131,6 +131,20 @@ class HeapBudgetTest {
         .containsExactly(new IncarnationId("task-1"));
   }
 
+  /** Expected to fail: the owner keeps the coverage of its last task, whatever its size. */
+  @Test
+  void knownIssueKeepsALastTaskThatExceedsTheHeap() {
+    HeapBudget budget = createBudget(3, 90_000_000, 10);
+    RegistryState registry = createRegistry(List.of(KeyRanges.ALL));
+    assertThat(budget.countBytes(registry, Map.of(), Set.of())).isGreaterThan(4L << 30);
+
+    Set<IncarnationId> suspendedTasks = budget.selectSuspendedTasks(registry, Map.of(), Set.of());
+
+    assertThatThrownBy(() -> assertThat(suspendedTasks).isNotEmpty())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("Expecting actual not to be empty");
+  }
+
   /** The heap is 4 GiB. The keys of the 1,000 sampled regions start with the numbers from 1000. */
   private static HeapBudget createBudget(int nodeCount, int regionCount, int keyBytes) {
     String suffix = "x".repeat(keyBytes - 4);

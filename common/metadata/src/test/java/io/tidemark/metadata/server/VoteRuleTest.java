@@ -1,6 +1,7 @@
 package io.tidemark.metadata.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.metadata.server.PeerMessages.PollRequest;
 import io.tidemark.metadata.server.PeerMessages.PollResponse;
@@ -29,6 +30,24 @@ class VoteRuleTest {
   void peerThatFollowsALeaderDoesNotCount() {
     assertThat(new VoteRule(5).findFloor(DISK, List.of(NEWER_LOG, HIGHER_EPOCH, FOLLOWER)))
         .isEmpty();
+  }
+
+  /** Expected to fail: three answers need not include the only other server with the epoch. */
+  @Test
+  void knownIssueFloorOfFiveServersMissesTheEpochOfAnUnreachableCandidate() {
+    // Before its disk went back to DISK, this server accepted this epoch from the fifth server.
+    long lostEpoch = DISK.acceptedEpoch() + 1;
+    var answer = new PollResponse(DISK, null, VERSION);
+
+    long floorEpoch =
+        new VoteRule(5)
+            .findFloor(DISK, List.of(answer, answer, answer))
+            .map(VoterState::acceptedEpoch)
+            .orElse(lostEpoch);
+
+    assertThatThrownBy(() -> assertThat(floorEpoch).isEqualTo(lostEpoch))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("but was: " + DISK.acceptedEpoch());
   }
 
   @Test

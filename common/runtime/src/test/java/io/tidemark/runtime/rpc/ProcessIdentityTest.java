@@ -144,6 +144,21 @@ class ProcessIdentityTest {
     assertThat(handledRequests).containsExactly("put");
   }
 
+  /** Expected to fail: a client of release 0.4.0 does not state which cluster it expects. */
+  @Test
+  void knownIssueUnidentifiedClientWritesToAnotherCluster() throws Exception {
+    ProcessIdentity otherCluster = ProcessIdentity.ofServer("drill", "node-1");
+    otherCluster.setRun(1);
+    otherCluster.requireServerIdentity(() -> true);
+    String reusedAddress = startServer(otherCluster, Role.CLIENT);
+
+    exchange(openCall(openUnidentifiedChannel(reusedAddress)), "payment");
+
+    assertThatThrownBy(() -> assertThat(handledRequests).isEmpty())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("payment");
+  }
+
   private static ProcessIdentity createIdentity(String name, long run) {
     ProcessIdentity identity = ProcessIdentity.ofServer(CLUSTER_ID, name);
     identity.setRun(run);

@@ -3,6 +3,7 @@ package io.tidemark.node.kv;
 import static io.tidemark.node.InProcessCluster.createValues;
 import static io.tidemark.node.InProcessCluster.waitUpToTimeout;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
@@ -23,7 +24,9 @@ import io.tidemark.api.proto.ReleaseKeyRequest;
 import io.tidemark.api.proto.ReserveKeyRequest;
 import io.tidemark.api.proto.ResolveLocksRequest;
 import io.tidemark.api.proto.TransactionStatus;
+import io.tidemark.client.CommitResult;
 import io.tidemark.client.Transaction;
+import io.tidemark.client.TransactionId;
 import io.tidemark.node.InProcessCluster;
 import io.tidemark.protocol.StatusChecksums;
 import io.tidemark.runtime.concurrent.Deadlines;
@@ -267,6 +270,57 @@ class KvServiceTest {
     var commit = createCommit(startTs, key, cluster.getClient().fetchTimestamp());
     assertThat(executeAtKey(key, commit).getStatus().getCommitTs())
         .isBetween(startTs, cluster.getClient().fetchTimestamp());
+  }
+
+  /** Expected to fail: a group without locks of a transaction cannot know its primary key. */
+  @Test
+  void knownIssueOutcomeAtAKeyOfAnUninvolvedGroupIsAborted() {
+    long startTs = prewriteKeys("actual-primary");
+
+    CommitResult outcome =
+        cluster.getClient().resolveOutcome(new TransactionId(startTs, Key.ofUtf8("uninvolved")));
+
+    var commit = createCommit(startTs, "actual-primary", cluster.getClient().fetchTimestamp());
+    assertThat(executeAtKey("actual-primary", commit).getStatus().getState())
+        .isEqualTo(TransactionStatus.State.COMMITTED);
+    assertThatThrownBy(() -> assertThat(outcome).isNotInstanceOf(CommitResult.Aborted.class))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("was rolled back");
+  }
+
+  /** Expected to fail: the checksum of a status has no key, so any client can compute it. */
+  @Test
+  void knownIssueForgedStatusChecksumSplitsATransaction() {
+    long startTs = prewriteKeys("debit", "transfer-credit");
+    var resolve = createResolve(startTs, StatusChecksums.addChecksum(startTs, ROLLED_BACK));
+    assertThat(executeAtKey("transfer-credit", resolve).hasError()).isFalse();
+
+    var commit = createCommit(startTs, "debit", cluster.getClient().fetchTimestamp());
+    assertThat(executeAtKey("debit", commit).getStatus().getState())
+        .isEqualTo(TransactionStatus.State.COMMITTED);
+
+    var credit = cluster.getClient().openSnapshot().get(Key.ofUtf8("transfer-credit"));
+    assertThatThrownBy(() -> assertThat(credit).isPresent())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("but it was empty");
+  }
+
+  /** Expected to fail: {@code expiry_ts} has no limit. */
+  @Test
+  void knownIssueAcceptsALockThatExpiresInAYear() {
+    String key = "expiry-limit";
+    long startTs = cluster.getClient().fetchTimestamp();
+    KvOperation.Builder prewrite = createPrewrite(startTs, key, key);
+    prewrite.getPrewriteBuilder().setExpiryTs(Timestamps.plus(startTs, Duration.ofDays(365)));
+
+    KvResult result = executeAtKey(key, prewrite);
+
+    var commit = createCommit(startTs, key, cluster.getClient().fetchTimestamp());
+    assertThat(executeAtKey(key, commit).getStatus().getState())
+        .isEqualTo(TransactionStatus.State.COMMITTED);
+    assertThatThrownBy(() -> assertThat(result.hasError()).as("prewrite is refused").isTrue())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("prewrite is refused");
   }
 
   /** Locks {@code keys}, of which the first is the primary, and returns the start timestamp. */
