@@ -27,3 +27,6 @@ A comparison for each write. A node that has no timestamp yet, or whose estimate
 ## Test
 
 `KvServiceTest.refusesTimestampsInTheFuture`.
+
+**Open.** `KvServiceTest.knownIssueAcceptsALockThatExpiresInAYear` shows the unlimited expiry. The leader could limit `expiry_ts` to a
+maximum beyond its own time, so that a longer lock needs heartbeats.

@@ -5,3 +5,6 @@ A model that tested the guards retired a key while the task was paused, and resu
 `WriteKeySelector` trusted its copy of `keys` at any age, and refreshed it in the background only after a use. It now reads the record before the write
 if no read has started for 45 s. A busy writer still never waits; an idle one pays one GET. If that read fails, the writer keeps the keys that it knows, as before,
 because a node without access to storage can still upload through a relay. `KeyRecordTest.idleWriterRefusesAKeyThatWasRetiredMeanwhile` shows it.
+
+**Open.** `KeyRecordTest.knownIssueWriterWithoutStorageAccessUsesARetiredKey` shows the failed read. The owner could send the record to such
+a node with its feedback.

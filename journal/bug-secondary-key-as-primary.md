@@ -28,3 +28,6 @@ One or two lookups in memory for each of these requests.
 ## Test
 
 `PrimaryKeyTest`.
+
+**Open.** `KvServiceTest.knownIssueOutcomeAtAKeyOfAnUninvolvedGroupIsAborted` shows the remaining case. A checksum in the transaction ID
+would expose an edited key.

@@ -21,3 +21,6 @@ A child that release 0.5.0 created has no authenticated link, so its `parent` ca
 accepts such a child. A part of release 0.4.0 still passes if every object that shows more ranges is deleted. An encrypted child now needs its base manifest to read its parent.
 
 `ContinuedBackupTest`, `KeyRecordTest` and `RollingSnapshotTest` have a case for each way.
+
+**Open.** `ContinuedBackupTest.knownIssueEditedRestoredTimeOfAChildOfRelease050ChangesItsState` shows the edit of a child of 0.5.0. An
+operator who has checked the link could seal it with the keyset; no command does that yet.

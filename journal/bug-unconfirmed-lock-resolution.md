@@ -41,3 +41,6 @@ client, takes a read barrier and one or two entries in the primary's group, or 2
 ## Test
 
 `KvServiceTest.refusesAStatusThatContradictsThePrimary` and `statedRollbackOfASecondaryRollsBackThePrimary`.
+
+**Open.** `KvServiceTest.knownIssueForgedStatusChecksumSplitsATransaction` shows a forged checksum. A key that only the nodes know would
+prevent it, but a client could then not unlock keys while the primary's group is down.
