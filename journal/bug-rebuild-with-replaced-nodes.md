@@ -8,11 +8,16 @@ and one lost disk, it never ended: the group waited for the empty member, which 
 **Cause.** The rebuild counted disks. It added the logged members only below three holders, and refused more than four because former members could elect a leader.
 
 **Fix.** For every group without a leader, it adds each node that a majority of the replicas waits for. A replica whose table lists more than four nodes
-polls all of them, so the newest log decides, and the rebuild accepts any number of holders. A leader with three voters promotes no learner, so a former
+polls all of them, so the newest log decides. A leader with three voters promotes no learner, so a former
 member cannot become a voter before the rebuild drops it.
 
 **Rejected.** Adding the members of every log, which brings back nodes that only an outdated log names. Reading stopped replicas' logs for the inventory, which would repeat the gate's rule.
 
-**Cost.** More than four holders are still refused while a node runs 0.5.0.
+**Undone.** The first fix also accepted any number of holders. A model that retested it started two force-removed nodes for the rebuild. Their discarded
+log had the higher term and won: 50 of 50 later writes were lost, the real replicas were deleted, and the command exited 0. The refusal had been the only
+guard against that slip, so it is back.
+
+**Open.** More than four holders are refused, without saying which are outdated. By reading, one force-removed node among four holders is not refused, in 0.5.0 either. Left to try:
+every survivor of an override stores its number, and the rebuild excludes holders with a lower one.
 
 **Tests.** `MetadataRebuildTest`, `RebuiltLayoutTest`, `RejoinGateTest.formerMembersWaitForEveryNodeOfARebuiltTable`.

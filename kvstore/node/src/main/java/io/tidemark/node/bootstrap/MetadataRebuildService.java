@@ -59,7 +59,6 @@ public final class MetadataRebuildService extends MetadataRebuildGrpc.MetadataRe
         () ->
             NodeInventory.newBuilder()
                 .setNode(local.nodeName())
-                .setPollsFormerMembers(true)
                 .setInitializationId(local.origin().readDiskId())
                 .addAllReplicas(
                     local.host().listStoredGroups().stream().map(this::describeReplica).toList())

@@ -65,11 +65,10 @@ final class RebuiltLayout {
     for (int group : nodesByGroup.keySet()) {
       List<String> nodes = List.copyOf(nodesByGroup.get(group));
       // A membership change accounts for one more. Beyond that, former members could elect a
-      // leader, unless they poll every holder.
-      if (nodes.size() > REPLICA_COUNT + 1
-          && !inventories.stream().allMatch(NodeInventory::getPollsFormerMembers)) {
+      // leader, and a log that an override discarded can have the highest term.
+      if (nodes.size() > REPLICA_COUNT + 1) {
         throw new InvalidInputException(
-            "group %d is stored on %s; upgrade every node, or empty the disks of the nodes that were drained or removed"
+            "group %d is stored on %s; empty the disks of the nodes that were drained or removed"
                 .formatted(group, nodes));
       }
       String leader = Collections.min(nodes, Comparator.comparingInt(leaderCounts::count));
