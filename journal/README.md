@@ -48,6 +48,7 @@ The other entries follow by topic.
 
 ## Testing
 
+- [Testing release 0.5.0 and the fixes of 0.6.0](audit-0.6.0.md)
 - [Fault injection and the history checker](fault-runs.md)
 - [Checking a backup against what clients saw](ledger-history.md)
 - [Safety audit](audit.md)
@@ -153,6 +154,7 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [A backlog of over 4,096 segments was uploaded again and again](bug-large-backlog-uploaded-repeatedly.md)
 - [A child of an etcd backup reported a false source version](bug-inherited-source-version.md)
 - [A child of some ranges never got a snapshot if its parent lacked a file of other ranges](bug-partial-child-needs-other-ranges.md)
+- [A client of 0.4.0 follows a reused address into another cluster](bug-old-client-follows-reused-address.md)
 - [A command could crash while SLF4J started](bug-logging-startup-race.md)
 - [A commit with a future timestamp stopped changelog truncation](bug-commit-in-the-future.md)
 - [A compaction of etcd at the checkpoint's revision failed the task](bug-etcd-compaction-at-checkpoint.md)
@@ -161,11 +163,13 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [A copy that had expired the restored time refused the child with a misleading error](bug-expired-copy-refuses-child.md)
 - [A copy without the right to delete reread its whole history in every round](bug-copy-without-delete-rereads-history.md)
 - [A delayed duplicate rollback left a range read-only for good](bug-late-rollback-fence.md)
+- [A delayed put of a very large row can overwrite a write after an etcd restore](bug-unfenced-large-etcd-row.md)
 - [A delayed request recreated the progress key after a restore](bug-delayed-progress-key.md)
 - [A delayed start registered a task after its removal](bug-delayed-start-undoes-removal.md)
 - [A deposed owner's write creates a deleted checkpoint again](bug-late-write-creates-deleted-checkpoint.md)
 - [A hung follower put a rollback's commit minutes into the future](bug-hung-follower-delays-rollback.md)
 - [A hung mount under one task stalled all tasks](bug-hung-mount-stalls-all-tasks.md)
+- [A jump of every clock expires a time early](bug-clock-jump-expires-early.md)
 - [A killed writer's temporary file outlived `backup delete`](bug-temporary-file-outlives-deletion.md)
 - [A lagging etcd follower held the backup back without bound](bug-etcd-lagging-member.md)
 - [A late timestamp or a clock step expired a live transaction's locks](bug-lease-ignores-cluster-time.md)
@@ -173,6 +177,7 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [A leader could not hand off while a replica was catching up](bug-transfer-during-catch-up.md)
 - [A long flush interval made the window six times the retention](bug-long-flush-interval-extends-retention.md)
 - [A metadata clone formed a second quorum](bug-metadata-clone-second-quorum.md)
+- [A missing segment below a cursor can stall a task for good](bug-hole-below-cursor.md)
 - [A new task failed for another task's backlog](bug-new-task-fails-for-another-backlog.md)
 - [A node that died before its group's first election could not be drained](bug-new-node-dies.md)
 - [A node without metadata stalled every started or resumed task](bug-cut-off-node-misses-task-commands.md)
@@ -183,7 +188,9 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [A reader aborted every attempt of a live client's large transaction](bug-primary-locked-last.md)
 - [A reader could move the cluster's time ahead](bug-timestamps-outrun-clock.md)
 - [A removed node returned and voted on its discarded history](bug-removed-node-returns.md)
+- [A removed task returns from a stale node's copy](bug-removed-task-returns.md)
 - [A renewed certificate for etcd was never read](bug-etcd-tls-files-read-once.md)
+- [A report with a timestamp up to 2 s in the future passes validation](bug-report-in-the-future.md)
 - [A request that named a secondary key as the primary split a transaction](bug-secondary-key-as-primary.md)
 - [A resolve with a stale timestamp committed below the checkpoint](bug-unconfirmed-lock-resolution.md)
 - [A restart of etcd was taken for a restore](bug-etcd-restart-taken-for-restore.md)
@@ -198,6 +205,7 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [A scan on a closed client blocked for 30 s](bug-scan-after-close.md)
 - [A silently dropped connection to etcd stopped the backup](bug-etcd-dropped-connection.md)
 - [A sole voter's old disk overwrote two intact replicas](bug-sole-voter-old-disk.md)
+- [A task that 0.4.0 removed just before an upgrade keeps its history](bug-upgrade-keeps-removed-stream.md)
 - [A timed-out pause undid a later resume](bug-delayed-pause-undoes-resume.md)
 - [A timed-out removal ended a task that had been resumed since](bug-delayed-remove-undoes-resume.md)
 - [A transfer between two hot keys starved](bug-two-hot-keys.md)
@@ -206,7 +214,9 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [A writer used a retired key after an idle period](bug-retired-key-used-after-idle.md)
 - [Admitted tasks exhausted the owner's heap](bug-admitted-tasks-exhaust-owner-heap.md)
 - [After `backup compact` on a copy, `backup copy` failed for good](bug-compacted-copy-cannot-continue.md)
+- [After a clock steps ahead and back, status shows a stalled task as healthy](bug-clock-step-hides-stall.md)
 - [After a metadata loss, a new group discarded a paused task's backlog](bug-metadata-loss-truncates-new-group.md)
+- [After a rebuild of `checkpoint.json`, `backup copy` failed for good](bug-rebuilt-checkpoint-stops-copy.md)
 - [After an old metadata disk, etcd revisions were stored twice](bug-timeline-on-old-metadata-disk.md)
 - [After an upgrade, a paused task refuses the current key (open)](bug-upgrade-refuses-rotated-key.md)
 - [An aborted PUT deleted `checkpoint.json`](bug-aborted-put-deletes-checkpoint.md)
@@ -215,15 +225,20 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [An empty replica counted as caught up](bug-early-promotion.md)
 - [An etcd task that started in the past lacked up to 5 s of writes](bug-timeline-without-task.md)
 - [An override lost moves, and a later move erased a healthy region](bug-lost-moves.md)
+- [Catching up on large values inflates the memory of the source etcd](bug-etcd-catch-up-memory.md)
 - [Compaction deleted the only segment that proved the checkpoint](bug-compaction-deletes-final-watermark.md)
 - [During an upgrade from 0.4.0, a leader dropped a live task's stream](bug-upgrade-drops-live-stream.md)
+- [Five metadata servers can miss an accepted epoch](bug-five-servers-miss-an-epoch.md)
 - [Garbage collection never ended in a versioned MinIO bucket](bug-empty-directory-retired-forever.md)
 - [Garbage collection ran out of heap with values of 1 MiB](bug-large-values-exhaust-compactor-heap.md)
 - [Leaders did not apply a decided rollback whose command had died](bug-decided-rollback-not-applied.md)
 - [Metadata recovery removed the live task](bug-metadata-recovery-removes-live-task.md)
 - [Object Lock does not protect an old snapshot (open)](bug-object-lock-misses-old-snapshot.md)
+- [On MinIO, a node's credentials can overwrite backup objects](bug-node-overwrites-objects.md)
+- [One large range delete stalls an etcd backup](bug-etcd-large-range-delete.md)
 - [One missing manifest stopped retention for good](bug-missing-manifest-stops-retention.md)
 - [Reads of a large transaction's keys stalled its group](bug-push-rewrites-every-lock.md)
+- [Region growth can exhaust the heap of each owner in turn](bug-last-task-exhausts-owner-heap.md)
 - [Running processes kept their cached metadata after an old disk](bug-cache-ignores-old-metadata.md)
 - [Stale routes made healthy keys unreachable](bug-stale-routes-after-placement-restart.md)
 - [The base snapshot of etcd never finished on a modest link](bug-etcd-page-never-shrinks.md)
@@ -236,10 +251,14 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [The runbook's forced removal ended the new, healthy task](bug-forced-removal-hits-new-task.md)
 - [The upgrade became final beside a compactor of 0.4.0](bug-upgrade-ignores-old-compactor.md)
 - [Timestamps went back after a clock step and a metadata loss](bug-timestamp-bound-after-clock-step.md)
+- [Two checks of the metadata can be outdated when they are used](bug-metadata-check-races.md)
 - [Two connected metadata servers repeated their election](bug-metadata-election-loop.md)
 - [Two restores into one etcd both succeeded](bug-overlapping-etcd-restores.md)
+- [Uploads and snapshot parts of release 0.4.0 are trusted](bug-unchecked-objects-of-0.4.0.md)
 - [`--to latest` finished a restore or rollback to another time](bug-resume-with-another-time.md)
+- [`backup close` ends a paused or stalled task of a live cluster](bug-close-ends-live-task.md)
 - [`backup copy --follow` never recovered from a remount](bug-copy-stalls-after-remount.md)
+- [`backup describe` misses a lost `window` of an encrypted backup with one log](bug-describe-misses-lost-window.md)
 - [`backup repair` dropped an unreadable snapshot, and maintenance deleted it](bug-repair-drops-unreadable-manifest.md)
 - [`keyset list` showed no objects for a key that the whole backup needed](bug-raw-key-not-counted.md)
 - [`keyset` commands acted on the removed incarnation](bug-keyset-selects-removed-incarnation.md)
@@ -247,5 +266,7 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [`latest-provable` selected a time that was too early](bug-latest-provable-too-early.md)
 - [`metadata rebuild` hung or refused after placement had replaced nodes](bug-rebuild-with-replaced-nodes.md)
 - [`node list` hid a damaged replica](bug-node-list-hides-damage.md)
+- [`restore --add-prefix --dry-run` does not check disk space](bug-prefixed-dry-run-skips-disk-check.md)
+- [`task start` through a coordinator with a wrong keyset stalls the task](bug-start-with-wrong-keyset.md)
 - [`task wait` acknowledged a checkpoint that was not durable](bug-wait-acknowledges-unsynced-checkpoint.md)
 - [`task wait` requested no flush before the first publish](bug-task-wait-skips-flush.md)

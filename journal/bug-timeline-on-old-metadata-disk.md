@@ -23,6 +23,11 @@ Requiring an entry at the offset would fail healthy tasks, because a segment of 
 
 `backup verify` does not detect revisions that 0.5.0 has already stored twice.
 
+**Still open.** A model that retested the fix combined the old disk with a storage outage of 16 s. The other sidecar opened the stream
+before the first one's retried upload landed. The task ran on, and a restore exited 0 with a total of 9,987 instead of 10,000. Left to try:
+version records must rise strictly with the timestamp, which holds for any order of uploads.
+`SidecarRecoveryTest.knownIssueSegmentWithALostTimestampLandsAfterTheStreamHasOpened` shows the missing check.
+
 ## Cost
 
 The task fails, and a new one must be started. Opening a stream takes one listing and a few reads of storage. Such a read counts

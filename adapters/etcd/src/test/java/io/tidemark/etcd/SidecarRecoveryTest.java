@@ -136,6 +136,22 @@ class SidecarRecoveryTest {
     assertThat(readTask().hasFailed()).isTrue();
   }
 
+  /** Expected to fail: storage is checked only when the stream opens. */
+  @Test
+  void knownIssueSegmentWithALostTimestampLandsAfterTheStreamHasOpened() throws IOException {
+    startTask();
+    long lostOffset = commitRevisions();
+    revertTimeline();
+    long cursor = openStream().last();
+
+    uploadSegment(lostOffset);
+    var _ = feed.readChanges(GROUP, new OffsetRange(cursor, commitRevisions()), 1 << 20);
+
+    assertThatThrownBy(() -> assertThat(readTask().hasFailed()).as("the task has failed").isTrue())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("the task has failed");
+  }
+
   @Test
   void resumesFromTheCursorBelowASegmentThatNoOwnerHasFound() throws IOException {
     startTask();
