@@ -29,10 +29,8 @@ it had seen with success, so the source erased its rows. And nothing compared th
 **Still open.** An override before the upgrade is complete gets no repair. A range is created empty although its group is only missing from old
 metadata, if neither a gap in the IDs nor the repairing node's memory shows that group.
 
-A model that retested the fix found two more cases:
+A model that retested the fix found more cases:
 
-- The surviving log has a region as released, and the lost entries finished that move and brought the region back. No group has a later claim, so the repair
-  keeps the move. The target has ended it and ignores the pages, and the source erases the only copy. The repair should give each move that it keeps a fresh sequence.
-- If another group has lost all replicas, the repair never runs, and the overridden group stays unavailable although its replica is intact. The repair itself introduced this.
+- [The repair erased a released region](bug-repair-erases-released-region.md).
 
 **Tests.** `LostMoveTest`, `RegionRepairPlanTest`, `LossyOverrideTest`, `RegionMoveTest.resendsRegionWhoseTargetHasLostThePrecopy`.

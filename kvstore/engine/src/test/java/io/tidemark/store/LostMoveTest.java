@@ -5,12 +5,15 @@ import static io.tidemark.store.TestCommands.createFinishMove;
 import static io.tidemark.store.TestCommands.createRange;
 import static io.tidemark.store.TestCommands.createRelease;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.tidemark.store.move.PageLimits;
 import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.InstalledMove;
 import io.tidemark.store.proto.MovePosition;
 import io.tidemark.store.proto.OutgoingMove;
+import io.tidemark.store.proto.RegionClaim;
+import io.tidemark.store.proto.RegionClaims;
 import io.tidemark.store.proto.Rejection;
 import io.tidemark.store.proto.RepairRegions;
 import java.io.IOException;
@@ -83,12 +86,8 @@ class LostMoveTest extends GroupTestBase {
     assertThat(target.readValue("z", 80)).isEqualTo("1");
   }
 
-  /**
-   * Expected to fail: the repair keeps a released move of which no group has a later copy. Its
-   * target has ended that move and ignores the pages, so the source erases the only copy.
-   */
   @Test
-  void knownIssueErasesAReleasedRegionThatHadReturnedInTheLostEntries() throws IOException {
+  void repairHoldsAReleasedRegionThatHadReturnedInTheLostEntries() throws IOException {
     OutgoingMove released =
         source.applyCommands(createRelease(beginMove(source, "x", 0), 20)).getMove();
     TestGroup survivor = copyReplica(source);
@@ -101,7 +100,16 @@ class LostMoveTest extends GroupTestBase {
     target.moveRegion("x", source, 30);
     source = survivor;
 
-    survivor.applyCommands(toCommand(createRepair()));
+    RegionClaim claim = listClaims(survivor).getClaimsList().getLast();
+    assertThat(claim.getMoveSequence()).isEqualTo(released.getSequence());
+    assertThat(claim.getTargetGroup()).isEqualTo(released.getTargetGroup());
+    assertThat(listClaims(target).getInstalledMovesList())
+        .extracting(InstalledMove::getSourceGroup, InstalledMove::getSequence)
+        .containsExactly(tuple(1, released.getSequence()));
+    assertThat(listClaims(target).getFirstActiveSequencesMap())
+        .containsEntry(1, released.getSequence());
+
+    survivor.applyCommands(toCommand(createRepair().addInstalledSequences(released.getSequence())));
     for (OutgoingMove move : survivor.machine().listOutgoingMoves()) {
       survivor
           .machine()
@@ -111,9 +119,9 @@ class LostMoveTest extends GroupTestBase {
     }
 
     List<String> values = List.of(survivor.readValue("x", 80), target.readValue("x", 80));
-    assertThatThrownBy(() -> assertThat(values).containsOnlyOnce("1"))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("[\"WRONG_GROUP\", \"WRONG_GROUP\"]");
+    assertThat(values).containsOnlyOnce("1");
+    survivor.moveRegion("x", target, 90);
+    assertThat(target.readValue("x", 100)).isEqualTo("1");
   }
 
   private OutgoingMove beginMove(TestGroup group, String key, long minSequence) {
@@ -123,11 +131,15 @@ class LostMoveTest extends GroupTestBase {
   }
 
   private RepairRegions.Builder createRepair() {
-    Command listClaims = Command.newBuilder().setListRegionClaims(true).build();
     return RepairRegions.newBuilder()
-        .setExpectedNextMoveSequence(
-            source.applyCommands(listClaims).getRegionClaims().getNextMoveSequence())
+        .setExpectedNextMoveSequence(listClaims(source).getNextMoveSequence())
         .setTimestamp(40);
+  }
+
+  private static RegionClaims listClaims(TestGroup group) {
+    return group
+        .applyCommands(Command.newBuilder().setListRegionClaims(true).build())
+        .getRegionClaims();
   }
 
   private static Command toCommand(RepairRegions.Builder repair) {

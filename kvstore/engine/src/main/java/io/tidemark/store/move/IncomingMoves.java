@@ -9,6 +9,7 @@ import io.tidemark.store.proto.MovePage;
 import io.tidemark.store.proto.MoveSection;
 import io.tidemark.store.proto.MoveStage;
 import io.tidemark.store.proto.OutgoingMove;
+import io.tidemark.store.proto.RegionClaims;
 import io.tidemark.store.proto.Rejection;
 import io.tidemark.store.region.Region;
 import io.tidemark.store.region.RegionTable;
@@ -107,6 +108,19 @@ public final class IncomingMoves {
 
   void dropIncompleteImports(KeyRange range) {
     findIncompleteImports(range).forEach(this::dropMove);
+  }
+
+  /** Adds the moves whose pages {@link #importPage} ignores to {@code claims}. */
+  void describeEndedMoves(RegionClaims.Builder claims) {
+    claims.putAllFirstActiveSequences(firstActiveSequenceBySource);
+    for (IncomingMove move : movesById.values()) {
+      if (isInstalled(move)) {
+        claims
+            .addInstalledMovesBuilder()
+            .setSourceGroup(move.getSourceGroup())
+            .setSequence(move.getSequence());
+      }
+    }
   }
 
   public void saveState(GroupSnapshot.Builder snapshot) {

@@ -120,13 +120,16 @@ public final class OutgoingMoves {
 
   /**
    * Aborts the copying moves, whose targets may have pages from lost entries. A released region
-   * that overlaps {@code staleRanges} has been installed already, and is held again instead.
+   * that overlaps {@code staleRanges} or whose move is in {@code installedSequences} has been
+   * installed already, and is held again instead.
    */
-  void cancelMovesAfterLoss(KeyRanges staleRanges, long minSequence) {
+  void cancelMovesAfterLoss(
+      KeyRanges staleRanges, List<Long> installedSequences, long minSequence) {
     for (OutgoingMove move : List.copyOf(movesBySequence.values())) {
       if (!move.hasHandoff()) {
         movesBySequence.remove(move.getSequence());
-      } else if (staleRanges.overlaps(getRange(move))) {
+      } else if (staleRanges.overlaps(getRange(move))
+          || installedSequences.contains(move.getSequence())) {
         movesBySequence.remove(move.getSequence());
         regions.addRegions(List.of(Region.fromMessage(move.getRegion())));
       }

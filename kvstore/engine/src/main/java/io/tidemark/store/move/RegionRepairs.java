@@ -34,7 +34,7 @@ public final class RegionRepairs {
     this.data = data;
   }
 
-  /** Returns the held and the released regions. */
+  /** Returns the held and the released regions, and the incoming moves that have ended. */
   public RegionClaims listClaims() {
     var claims = RegionClaims.newBuilder().setNextMoveSequence(outgoingMoves.getNextSequence());
     KeyRanges movingRanges = outgoingMoves.getMovingRanges();
@@ -47,8 +47,11 @@ public final class RegionRepairs {
       claims
           .addClaimsBuilder()
           .setRegion(move.getRegion())
+          .setMoveSequence(move.getSequence())
+          .setTargetGroup(move.getTargetGroup())
           .setPhase(move.hasHandoff() ? RegionClaim.Phase.RELEASED : RegionClaim.Phase.COPYING);
     }
+    incomingMoves.describeEndedMoves(claims);
     return claims.build();
   }
 
@@ -64,7 +67,8 @@ public final class RegionRepairs {
     KeyRanges missingRanges = KeyRanges.fromMessages(command.getMissingRangesList());
     missingRanges.forEach(this::checkUnclaimed);
 
-    outgoingMoves.cancelMovesAfterLoss(staleRanges, command.getTimestamp());
+    outgoingMoves.cancelMovesAfterLoss(
+        staleRanges, command.getInstalledSequencesList(), command.getTimestamp());
     for (KeyRange range : staleRanges) {
       List.copyOf(regions.findOverlapping(range)).forEach(region -> eraseOverlap(region, range));
     }

@@ -59,6 +59,24 @@ record RegionRepairPlan(KeyRanges staleRanges, KeyRanges missingRanges) {
   }
 
   /**
+   * Returns the sequences of the released moves of {@code group} that their targets have installed.
+   * A target would acknowledge their pages without an import, although the region may have returned
+   * to {@code group} in the lost entries.
+   */
+  static List<Long> listInstalledSequences(
+      GroupId group, Map<GroupId, RegionClaims> claimsByGroup) {
+    return requireNonNull(claimsByGroup.get(group)).getClaimsList().stream()
+        .filter(claim -> claim.getPhase() == RegionClaim.Phase.RELEASED)
+        .filter(
+            claim -> {
+              RegionClaims target = claimsByGroup.get(new GroupId(claim.getTargetGroup()));
+              return target != null && hasInstalled(target, group, claim.getMoveSequence());
+            })
+        .map(RegionClaim::getMoveSequence)
+        .toList();
+  }
+
+  /**
    * Returns whether no move began or ended between two consecutive reads of all groups. Otherwise
    * {@code second} can lack a region that moved from a group read later to one read earlier.
    */
@@ -68,9 +86,16 @@ record RegionRepairPlan(KeyRanges staleRanges, KeyRanges missingRanges) {
         .equals(Maps.transformValues(second, RegionRepairPlan::retainMoves));
   }
 
+  private static boolean hasInstalled(RegionClaims target, GroupId source, long sequence) {
+    return sequence < target.getFirstActiveSequencesOrDefault(source.value(), 0)
+        || target.getInstalledMovesList().stream()
+            .anyMatch(
+                move -> move.getSourceGroup() == source.value() && move.getSequence() == sequence);
+  }
+
   private static RegionClaims retainMoves(RegionClaims claims) {
-    return claims.toBuilder()
-        .clearClaims()
+    return RegionClaims.newBuilder()
+        .setNextMoveSequence(claims.getNextMoveSequence())
         .addAllClaims(
             claims.getClaimsList().stream()
                 .filter(claim -> claim.getPhase() != RegionClaim.Phase.HELD)

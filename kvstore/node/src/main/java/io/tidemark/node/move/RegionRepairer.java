@@ -86,6 +86,8 @@ public record RegionRepairer(
             .setExpectedNextMoveSequence(
                 requireNonNull(claims.get(group.getId())).getNextMoveSequence())
             .setTimestamp(timestampSource.getAsLong())
+            .addAllInstalledSequences(
+                RegionRepairPlan.listInstalledSequences(group.getId(), claims))
             .addAllStaleRanges(plan.staleRanges().toMessages())
             .addAllMissingRanges(plan.missingRanges().toMessages());
     group.executeRepairCommand(Command.newBuilder().setRepairRegions(repair));

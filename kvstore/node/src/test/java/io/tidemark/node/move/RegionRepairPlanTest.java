@@ -62,6 +62,25 @@ class RegionRepairPlanTest {
     assertThat(plan.missingRanges()).isEqualTo(KeyRanges.of(createRange("m", "")));
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 7, 7, true", "1, 8, 8, true", "1, 7, 8, false", "3, 8, 7, false"})
+  void listsAReleasedMoveOnlyIfItsTargetHasInstalledIt(
+      int sourceGroup, long firstActiveSequence, long installedSequence, boolean isInstalled) {
+    RegionClaim released =
+        createClaim("", "c", 2, RELEASED).toBuilder()
+            .setMoveSequence(7)
+            .setTargetGroup(OTHER_GROUP.value())
+            .build();
+    RegionClaims.Builder target =
+        RegionClaims.newBuilder().putFirstActiveSequences(sourceGroup, firstActiveSequence);
+    target.addInstalledMovesBuilder().setSourceGroup(sourceGroup).setSequence(installedSequence);
+
+    assertThat(
+            RegionRepairPlan.listInstalledSequences(
+                GROUP, Map.of(GROUP, createClaims(8, released), OTHER_GROUP, target.build())))
+        .isEqualTo(isInstalled ? List.of(7L) : List.of());
+  }
+
   @Test
   void detectsAMoveThatEndedBetweenTwoReads() {
     var moving = Map.of(GROUP, createClaims(5, createClaim("", "c", 2, RELEASED)));
