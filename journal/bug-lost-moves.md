@@ -32,5 +32,6 @@ metadata, if neither a gap in the IDs nor the repairing node's memory shows that
 A model that retested the fix found more cases:
 
 - [The repair erased a released region](bug-repair-erases-released-region.md).
+- [Moves between other groups starved the repair](bug-moves-starve-repair.md).
 
 **Tests.** `LostMoveTest`, `RegionRepairPlanTest`, `LossyOverrideTest`, `RegionMoveTest.resendsRegionWhoseTargetHasLostThePrecopy`.

@@ -5,6 +5,7 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Limits;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.GroupAdminResponse;
 import io.tidemark.api.proto.InitializeGroupRequest;
 import io.tidemark.api.proto.MergeRegionsRequest;
@@ -67,7 +68,9 @@ public final class RegionAdministrator {
     Key key = request.getKey().isEmpty() ? Key.MINIMUM : parseKey(request.getKey());
     HostedGroup source = getLedGroup(request.getGroup());
     boolean isChange = request.getTargetGroup() != request.getGroup();
-    if (!isChange) {
+    if (isChange) {
+      checkNoPendingRepair();
+    } else {
       source.awaitReadBarrier();
     }
     KeyRange region =
@@ -75,6 +78,16 @@ public final class RegionAdministrator {
             ? mover.moveRegion(source, key, new GroupId(request.getTargetGroup()))
             : source.getRegionRange(key);
     return createResponse(isChange, List.of(region));
+  }
+
+  /** A repair must read all groups twice without a move that begins or ends in between. */
+  private void checkNoPendingRepair() {
+    List<GroupId> fencedGroups = groups.listFencedGroups();
+    if (!fencedGroups.isEmpty()) {
+      throw new UnavailableException(
+          "no move begins until the groups %s have repaired their regions after an override; see 'node list'"
+              .formatted(fencedGroups));
+    }
   }
 
   private HostedGroup getLedGroup(int id) {

@@ -23,7 +23,7 @@ public final class HostedGroups {
   private final DiskHealth diskHealth = new DiskHealth(Ticker.systemTicker());
   private final List<Runnable> leadershipListeners = new CopyOnWriteArrayList<>();
   private volatile int maxUsedGroupId;
-  private List<GroupId> fencedGroups = List.of();
+  private volatile List<GroupId> fencedGroups = List.of();
 
   public Optional<HostedGroup> findGroup(GroupId id) {
     return Optional.ofNullable(groups.get(id));
@@ -100,6 +100,11 @@ public final class HostedGroups {
 
   void setMaxUsedGroupId(int id) {
     maxUsedGroupId = id;
+  }
+
+  /** Returns the groups of the cluster, hosted or not, that wait for a repair of their regions. */
+  public List<GroupId> listFencedGroups() {
+    return fencedGroups;
   }
 
   /** Keeps exactly the groups {@code ids} from serving. */
