@@ -33,5 +33,6 @@ A model that retested the fix found more cases:
 
 - [The repair erased a released region](bug-repair-erases-released-region.md).
 - [Moves between other groups starved the repair](bug-moves-starve-repair.md).
+- [A group that had lost all replicas blocked the repair](bug-lost-group-blocks-repair.md).
 
 **Tests.** `LostMoveTest`, `RegionRepairPlanTest`, `LossyOverrideTest`, `RegionMoveTest.resendsRegionWhoseTargetHasLostThePrecopy`.

@@ -118,7 +118,7 @@ public final class Node implements Closeable {
             ::close);
 
     closer = startCloser();
-    var maintenance = new NodeMaintenance(context, metadata, groups, closer, client);
+    var maintenance = new NodeMaintenance(context, metadata, groups, closer, client, probe);
     parts.register(maintenance::close);
     var rollbackService =
         new GroupRollbackService(groups, client, fileReplicator, metadata.getClusterVersion());

@@ -8,6 +8,7 @@ import io.tidemark.api.proto.AgentGrpc;
 import io.tidemark.api.proto.NodeAdminGrpc;
 import io.tidemark.api.proto.PingNodeRequest;
 import io.tidemark.api.proto.ProbeStorageRequest;
+import io.tidemark.api.proto.WaitingReplica;
 import io.tidemark.node.proto.ListDigestsRequest;
 import io.tidemark.node.proto.ReplicaDigestsGrpc;
 import java.time.Duration;
@@ -59,6 +60,19 @@ public record PeerProbe(String nodeName, Function<String, Optional<Channel>> cha
       logger.info("Node {} cannot take over group {}: {}", peer, group, reason);
     }
     return reason.isEmpty();
+  }
+
+  /** Returns whether {@code node} answers, and runs a replica of {@code group} without a term. */
+  public boolean hasEmptyReplica(String node, GroupId group) {
+    return callNode(
+            node,
+            channel ->
+                NodeAdminGrpc.newBlockingStub(channel)
+                    .withDeadlineAfter(PING_TIMEOUT)
+                    .pingNode(PingNodeRequest.getDefaultInstance())
+                    .getWaitingReplicasOrDefault(group.value(), WaitingReplica.getDefaultInstance())
+                    .getHasNoTerm())
+        .orElse(false);
   }
 
   /** Returns the storage errors of {@code node} by task name, or empty if it does not answer. */

@@ -12,6 +12,7 @@ import io.tidemark.node.feed.LockPusher;
 import io.tidemark.node.feed.TimestampCloser;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
+import io.tidemark.node.group.PeerProbe;
 import io.tidemark.node.move.RegionRepairer;
 import io.tidemark.node.peer.PeerLeaderCaller;
 import io.tidemark.placement.metadata.StoreMetadata;
@@ -47,7 +48,8 @@ public final class NodeMaintenance implements AutoCloseable {
       MetadataClient metadata,
       HostedGroups groups,
       TimestampCloser closer,
-      TidemarkClient client) {
+      TidemarkClient client,
+      PeerProbe probe) {
     this.groups = groups;
     this.metadata = metadata;
     maxRegionBytes = context.getConfig().store().maxRegionBytes();
@@ -58,7 +60,7 @@ public final class NodeMaintenance implements AutoCloseable {
     StoreMetadata storeMetadata = StoreMetadata.of(metadata);
     var caller =
         new PeerLeaderCaller(storeMetadata.getGroupTable(), node -> getChannel(context, node));
-    var repairer = new RegionRepairer(groups, storeMetadata, caller, client::fetchTimestamp);
+    var repairer = new RegionRepairer(groups, storeMetadata, caller, probe, client::fetchTimestamp);
     PeriodicTask repairTask =
         PeriodicTask.start("region-repair", SHORT_INTERVAL, repairer::repairNextGroup);
     storeMetadata.getLossyOverrides().addListener(repairTask::requestRun);

@@ -32,7 +32,9 @@ record RegionRepairPlan(KeyRanges staleRanges, KeyRanges missingRanges) {
       comparingLong((RegionClaim claim) -> claim.getRegion().getEpoch())
           .thenComparing(RegionClaim::getPhase);
 
-  /** {@code claimsByGroup} has every group, and must pass {@link #haveSameMoves}. */
+  /**
+   * {@code claimsByGroup} has every group that has a replica, and must pass {@link #haveSameMoves}.
+   */
   static RegionRepairPlan createPlan(GroupId group, Map<GroupId, RegionClaims> claimsByGroup) {
     RangeMap<Key, RegionClaim> ownClaims = TreeRangeMap.create();
     requireNonNull(claimsByGroup.get(group))

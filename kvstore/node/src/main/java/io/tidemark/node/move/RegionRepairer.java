@@ -11,6 +11,7 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.GroupAdminResponse;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
+import io.tidemark.node.group.PeerProbe;
 import io.tidemark.node.peer.PeerLeaderCaller;
 import io.tidemark.node.proto.ListClaimsRequest;
 import io.tidemark.node.proto.ListClaimsResponse;
@@ -39,25 +40,28 @@ public record RegionRepairer(
     HostedGroups groups,
     StoreMetadata metadata,
     PeerLeaderCaller caller,
+    PeerProbe probe,
     LongSupplier timestampSource) {
   private static final Logger logger = LoggerFactory.getLogger(RegionRepairer.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
-  /** Repairs the next group if this node leads it. Throws unless every group answers. */
+  /** Repairs the next group if this node leads it. Throws unless each group answers or is lost. */
   public void repairNextGroup() {
     if (metadata.getLossyOverrides().getCachedValue().listUnrepairedGroups().isEmpty()) {
       return;
     }
     LossyOverrides overrides = metadata.getLossyOverrides().readValue();
+    GroupTable table = metadata.getGroupTable().getCachedValue();
     overrides.listUnrepairedGroups().stream()
+        .filter(id -> table.findGroup(id).filter(this::hasLostAllReplicas).isEmpty())
         .findFirst()
         .flatMap(groups::findGroup)
         .filter(group -> group.getReplica().isLeader())
-        .ifPresent(
-            group -> repairGroup(group, overrides.findOverride(group.getId()).orElseThrow()));
+        .ifPresent(group -> repairGroup(group, overrides));
   }
 
-  private void repairGroup(HostedGroup group, LossyOverride override) {
+  private void repairGroup(HostedGroup group, LossyOverrides overrides) {
+    LossyOverride override = overrides.findOverride(group.getId()).orElseThrow();
     Map<GroupId, RegionClaims> earlierClaims = fetchAllClaims(metadata.getGroupTable().readValue());
     // Another leader may have repaired the group since the caller's read, and let it serve.
     if (!metadata
@@ -74,6 +78,15 @@ public record RegionRepairer(
           "regions moved during the repair of group %s".formatted(group.getId()));
     }
     RegionRepairPlan plan = RegionRepairPlan.createPlan(group.getId(), claims);
+    boolean hasSkippedGroup =
+        claims.size() < table.groups().size()
+            || !overrides.listUnrepairedGroups().getFirst().equals(group.getId());
+    if (!plan.missingRanges().isEmpty() && hasSkippedGroup) {
+      logger.error(
+          "No group holds {}, but a group that has lost all replicas may have; restore a backup into a new cluster",
+          plan.missingRanges());
+      plan = new RegionRepairPlan(plan.staleRanges(), KeyRanges.of());
+    }
     if (!plan.missingRanges().isEmpty()
         && table.withUsedId(groups.getMaxUsedGroupId()).hasMissingGroup()) {
       logger.error(
@@ -107,13 +120,31 @@ public record RegionRepairer(
     logger.info("Group {} has repaired its regions", group.getId());
   }
 
+  /** Returns the claims of every group in {@code table} that has not lost all replicas. */
   private Map<GroupId, RegionClaims> fetchAllClaims(GroupTable table) {
     Map<GroupId, RegionClaims> claimsByGroup = new HashMap<>();
     for (GroupAssignment assignment : table.groups()) {
       GroupId group = assignment.group();
-      caller.callLeader(group, CALL_TIMEOUT, channel -> fetchClaims(channel, group, claimsByGroup));
+      try {
+        caller.callLeader(
+            group, CALL_TIMEOUT, channel -> fetchClaims(channel, group, claimsByGroup));
+      } catch (UnavailableException e) {
+        if (!hasLostAllReplicas(assignment)) {
+          throw e;
+        }
+      }
     }
     return claimsByGroup;
+  }
+
+  /**
+   * Returns whether an operator has removed a node of the group by force, and every remaining node
+   * reports an empty replica. A node that does not answer may still hold regions.
+   */
+  private boolean hasLostAllReplicas(GroupAssignment assignment) {
+    return !assignment.getLostNodes().isEmpty()
+        && assignment.replicas().stream()
+            .allMatch(node -> probe.hasEmptyReplica(node, assignment.group()));
   }
 
   /** Adds the claims to {@code claimsByGroup}, unless it returns a redirect. */

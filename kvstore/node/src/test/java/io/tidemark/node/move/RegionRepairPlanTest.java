@@ -4,6 +4,7 @@ import static io.tidemark.store.proto.RegionClaim.Phase.COPYING;
 import static io.tidemark.store.proto.RegionClaim.Phase.HELD;
 import static io.tidemark.store.proto.RegionClaim.Phase.RELEASED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
@@ -79,6 +80,24 @@ class RegionRepairPlanTest {
             RegionRepairPlan.listInstalledSequences(
                 GROUP, Map.of(GROUP, createClaims(8, released), OTHER_GROUP, target.build())))
         .isEqualTo(isInstalled ? List.of(7L) : List.of());
+  }
+
+  /** Expected to fail: neither repair erases the old copy if a skipped group's disks return. */
+  @Test
+  void knownIssueLeavesARegionInTwoGroupsIfASkippedGroupReturns() {
+    RegionClaims oldCopy = createClaims(1, createClaim("", "", 1, HELD));
+    RegionClaims laterCopy = createClaims(1, createClaim("", "", 2, HELD));
+
+    List<RegionRepairPlan> plans =
+        List.of(
+            RegionRepairPlan.createPlan(GROUP, Map.of(GROUP, oldCopy)),
+            RegionRepairPlan.createPlan(
+                OTHER_GROUP, Map.of(GROUP, oldCopy, OTHER_GROUP, laterCopy)));
+
+    long copyCount = plans.stream().filter(plan -> plan.staleRanges().isEmpty()).count();
+    assertThatThrownBy(() -> assertThat(copyCount).as("copyCount").isOne())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("but was: 2L");
   }
 
   @Test

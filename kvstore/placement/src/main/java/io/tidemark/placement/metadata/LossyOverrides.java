@@ -21,7 +21,7 @@ public record LossyOverrides(List<LossyOverride> overrides) {
     return overrides.stream().filter(override -> override.group().equals(group)).findFirst();
   }
 
-  /** Returns the groups that need a repair. Only the first may run one. */
+  /** Returns the groups that need a repair. Only the first may create a missing range. */
   public List<GroupId> listUnrepairedGroups() {
     return overrides.stream()
         .filter(LossyOverride::needsRegionRepair)

@@ -1,24 +1,43 @@
 package io.tidemark.node.group;
 
+import static io.tidemark.node.InProcessCluster.GROUPS;
 import static io.tidemark.node.InProcessCluster.NODE_NAMES;
 import static io.tidemark.node.InProcessCluster.TIMEOUT;
+import static io.tidemark.node.InProcessCluster.createValues;
 import static io.tidemark.node.InProcessCluster.waitUpToTimeout;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
 import io.tidemark.api.proto.MoveRegionRequest;
 import io.tidemark.api.proto.NodeAdminGrpc;
+import io.tidemark.client.admin.FleetAdmin;
+import io.tidemark.metadata.topology.Member;
+import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.node.InProcessCluster;
+import io.tidemark.placement.metadata.GroupAssignment;
+import io.tidemark.placement.metadata.GroupTable;
 import io.tidemark.placement.metadata.LossyOverrides;
 import io.tidemark.placement.metadata.StoreMetadata;
+import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.RepairRegions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A cluster in which a group waits for the repair of its regions after an override. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class PendingRepairTest {
   @RegisterExtension static final InProcessCluster cluster = new InProcessCluster(Map.of());
 
@@ -32,23 +51,114 @@ class PendingRepairTest {
     // No node hosts group 99, so its repair stays pending.
     setOverrides(LossyOverrides.EMPTY.withOverride(new GroupId(99), NODE_NAMES, 1));
     Key key = Key.ofUtf8("p");
-    var request =
-        MoveRegionRequest.newBuilder().setGroup(3).setKey(key.toByteString()).setTargetGroup(2);
 
     waitUpToTimeout()
         .untilAsserted(
             () ->
-                assertThatThrownBy(
-                        () ->
-                            NodeAdminGrpc.newBlockingStub(
-                                    cluster.getChannel(cluster.awaitLeader(new GroupId(3))))
-                                .withDeadlineAfter(TIMEOUT)
-                                .moveRegion(request.build()))
+                assertThatThrownBy(() -> requestMove(key, 3, 2))
                     .hasMessageContaining("no move begins until the groups [99] have repaired"));
 
     clearOverrides();
     cluster.getAdmin().moveRegion(key, new GroupId(2));
     waitUpToTimeout().until(() -> holdsKey(new GroupId(2), key));
+  }
+
+  @Test
+  void skipsAGroupOnlyOnceItHasLostAllReplicasAndCreatesNoRange() {
+    Map<Key, ByteString> values = createValues("a/", 10, 10);
+    cluster.putValues(values);
+    eraseRange(new GroupId(2), KeyRange.ofPrefix(Key.ofUtf8("k")));
+    var lostGroup = new GroupId(4);
+    List<String> deadNodes = List.of("node-4", "node-5");
+    String address = cluster.getConfig().placementAddresses().getFirst();
+    for (String node : deadNodes) {
+      var member = new Member(node, MemberRole.NODE, address, Map.of());
+      cluster.getMetadata().getMembership().registerMember(member).close();
+    }
+    var assignment =
+        new GroupAssignment(
+            lostGroup,
+            List.of("node-1", "node-4", "node-5"),
+            "node-1",
+            null,
+            /* needsRegions= */ false);
+    StoreMetadata metadata = StoreMetadata.of(cluster.getMetadata());
+    metadata
+        .getGroupTable()
+        .updateValue(table -> table.withMissingGroups(new GroupTable(5, List.of(assignment))));
+    setOverrides(
+        LossyOverrides.EMPTY
+            .withOverride(lostGroup, NODE_NAMES, 1)
+            .withOverride(new GroupId(1), NODE_NAMES, 1));
+
+    try (var fleet = new FleetAdmin(cluster.getConfig())) {
+      removeNode(fleet, "node-4");
+      // Longer than two reads that skip group 4, although node-5 may have its regions.
+      waitUpToTimeout()
+          .during(Duration.ofSeconds(13))
+          .until(() -> metadata.getLossyOverrides().readValue().listUnrepairedGroups().size() == 2);
+      removeNode(fleet, "node-5");
+    }
+
+    cluster.awaitLeader(new GroupId(1));
+    assertThat(cluster.scanPrefix("a/")).isEqualTo(values);
+    assertThat(GROUPS).noneMatch(group -> holdsKey(group, Key.ofUtf8("k")));
+  }
+
+  /** Expected to fail: the override of a group that has lost all replicas is never repaired. */
+  @Test
+  @Order(Integer.MAX_VALUE) // Its group would slow the repairs of the other tests.
+  void knownIssueBeginsNoMoveAfterAnUnrepairedGroupHasLostAllReplicas() {
+    var lostGroup = new GroupId(5);
+    GroupAssignment assignment =
+        new GroupAssignment(
+                lostGroup, List.of("node-1", "node-6"), "node-1", null, /* needsRegions= */ false)
+            .markLost("node-6", null);
+    StoreMetadata.of(cluster.getMetadata())
+        .getGroupTable()
+        .updateValue(table -> table.withMissingGroups(new GroupTable(6, List.of(assignment))));
+    setOverrides(LossyOverrides.EMPTY.withOverride(lostGroup, NODE_NAMES, 1));
+    ThrowingCallable assertMoveBegins =
+        () -> assertThatCode(() -> requestMove(Key.ofUtf8("h"), 2, 3)).doesNotThrowAnyException();
+
+    waitUpToTimeout()
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(assertMoveBegins)
+                    .isInstanceOf(AssertionError.class)
+                    .hasMessageContaining("no move begins until the groups [5] have repaired"));
+  }
+
+  /** Sends one request, without the retries of a client. */
+  private static void requestMove(Key key, int sourceGroup, int targetGroup) {
+    var request =
+        MoveRegionRequest.newBuilder()
+            .setGroup(sourceGroup)
+            .setKey(key.toByteString())
+            .setTargetGroup(targetGroup);
+    NodeAdminGrpc.newBlockingStub(cluster.getChannel(cluster.awaitLeader(new GroupId(sourceGroup))))
+        .withDeadlineAfter(TIMEOUT)
+        .moveRegion(request.build());
+  }
+
+  private static void removeNode(FleetAdmin fleet, String node) {
+    waitUpToTimeout()
+        .ignoreExceptions()
+        .untilAsserted(() -> fleet.removeNode(node, /* isForced= */ true));
+  }
+
+  private static void eraseRange(GroupId group, KeyRange range) {
+    HostedGroup leader = cluster.awaitLeaderReplica(group);
+    long nextSequence =
+        leader
+            .executeRepairCommand(Command.newBuilder().setListRegionClaims(true))
+            .getRegionClaims()
+            .getNextMoveSequence();
+    var repair =
+        RepairRegions.newBuilder()
+            .setExpectedNextMoveSequence(nextSequence)
+            .addStaleRanges(range.toMessage());
+    leader.executeRepairCommand(Command.newBuilder().setRepairRegions(repair));
   }
 
   private static boolean holdsKey(GroupId group, Key key) {
