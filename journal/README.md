@@ -167,6 +167,7 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [A delayed request recreated the progress key after a restore](bug-delayed-progress-key.md)
 - [A delayed start registered a task after its removal](bug-delayed-start-undoes-removal.md)
 - [A deposed owner's write creates a deleted checkpoint again](bug-late-write-creates-deleted-checkpoint.md)
+- [A group that had lost all replicas blocked every repair](bug-lost-group-blocks-repair.md)
 - [A hung follower put a rollback's commit minutes into the future](bug-hung-follower-delays-rollback.md)
 - [A hung mount under one task stalled all tasks](bug-hung-mount-stalls-all-tasks.md)
 - [A jump of every clock expires a time early](bug-clock-jump-expires-early.md)
@@ -233,6 +234,7 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [Garbage collection ran out of heap with values of 1 MiB](bug-large-values-exhaust-compactor-heap.md)
 - [Leaders did not apply a decided rollback whose command had died](bug-decided-rollback-not-applied.md)
 - [Metadata recovery removed the live task](bug-metadata-recovery-removes-live-task.md)
+- [Moves between other groups starved the repair after an override](bug-moves-starve-repair.md)
 - [Object Lock does not protect an old snapshot (open)](bug-object-lock-misses-old-snapshot.md)
 - [On MinIO, a node's credentials can overwrite backup objects](bug-node-overwrites-objects.md)
 - [One large range delete stalls an etcd backup](bug-etcd-large-range-delete.md)
@@ -248,6 +250,7 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [The libraries' debug logs held secret keys and values](bug-library-debug-log-has-secrets.md)
 - [The owner never claimed a reverted checkpoint again](bug-reverted-checkpoint-stalls-owner.md)
 - [The owner published over a fork](bug-owner-publishes-over-fork.md)
+- [The repair after an override erased a released region](bug-repair-erases-released-region.md)
 - [The runbook's forced removal ended the new, healthy task](bug-forced-removal-hits-new-task.md)
 - [The upgrade became final beside a compactor of 0.4.0](bug-upgrade-ignores-old-compactor.md)
 - [Timestamps went back after a clock step and a metadata loss](bug-timestamp-bound-after-clock-step.md)
