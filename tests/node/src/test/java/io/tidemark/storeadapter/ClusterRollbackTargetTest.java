@@ -290,7 +290,8 @@ class ClusterRollbackTargetTest {
 
   private static int abortRollbacks(String tenant) {
     try (var driver =
-        new RollbackDriver(cluster.getConfig(), SortResources.forProcess(), (_, _) -> {})) {
+        new RollbackDriver(
+            cluster.getConfig(), SortResources.forProcess(), (_, _) -> {}, (_, _) -> {})) {
       return driver.abortRollbacks(createScope(tenant));
     }
   }

@@ -13,8 +13,10 @@ import io.tidemark.api.TaskName;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.cli.command.ExitCode;
 import io.tidemark.client.CommitResult;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.coordinator.client.TaskAdminClient;
 import io.tidemark.restore.catalog.BackupLocation;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
@@ -29,6 +31,7 @@ import io.tidemark.systemtests.fixture.ClusterExtension;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -126,6 +129,37 @@ class RollbackResumptionIT {
   }
 
   @Test
+  void commitsOnlyOnceTheReplacedStateIsInTheBackup() {
+    runTaskCommand("update", "--flush-interval=5m").assertSuccess();
+    RollbackDriver.Listener listener =
+        (event, _) -> {
+          if (event == Event.COMMITTING) {
+            runTaskCommand("remove").assertSuccess();
+          }
+        };
+
+    PendingRollback rollback =
+        runRollback(oldTime, storageUrl, () -> writeValue("newest"), listener);
+
+    assertThat(readValue()).isEqualTo("old");
+    long undoTs = rollback.requireStaged().undoTs();
+    assertThat(runOnBackup("export", "--to=" + undoTs).assertSuccess().stdout()).contains("newest");
+  }
+
+  @Test
+  void refusesWhileTheTaskIsPaused() {
+    runTaskCommand("pause").assertSuccess();
+    writeValue("in no backup");
+
+    runRollbackCommand("--yes").assertFailure(ExitCode.FAILURE, "no running task backs up");
+
+    assertThat(readValue()).isEqualTo("in no backup");
+    runTaskCommand("resume").assertSuccess();
+    runRollbackCommand("--yes").assertSuccess();
+    assertThat(readValue()).isEqualTo("old");
+  }
+
+  @Test
   void leadersApplyTheWritesOnceTheCommandHasAnnouncedTheCommit() {
     crashRollback(oldTime, Event.COMMITTING);
 
@@ -169,9 +203,15 @@ class RollbackResumptionIT {
       RollbackDriver.Listener listener) {
     var location = new BackupLocation(storageUrl, new BackupLayout(task, source), null);
     try (ObjectStore store = ObjectStores.open(storageUrl);
+        var admin = TaskAdminClient.connect(fixture.getCluster().loadConfig());
         var driver =
             new RollbackDriver(
-                fixture.getCluster().loadConfig(), SortResources.forProcess(), listener)) {
+                fixture.getCluster().loadConfig(),
+                SortResources.forProcess(),
+                (name, timestamp) ->
+                    admin.waitForCheckpoint(
+                        name, OptionalLong.of(timestamp), Duration.ofSeconds(60)),
+                listener)) {
       return driver.runRollback(
           new RollbackRequest(scope, target, requestedUrl, Optional.empty()),
           (pinnedTarget, read) -> {

@@ -80,8 +80,13 @@ public final class RollbackDriver implements AutoCloseable {
   private final MetadataClient metadata;
   private final RollbackTarget target;
   private final RollbackRegistry registry;
+  private final UndoGuard undoGuard;
 
-  public RollbackDriver(ClusterConfig config, SortResources resources, Listener listener) {
+  public RollbackDriver(
+      ClusterConfig config,
+      SortResources resources,
+      UndoGuard.CheckpointWaiter waiter,
+      Listener listener) {
     if (!(StoreAdapter.loadAdapter(config.source()) instanceof EmbeddedAdapter adapter)) {
       throw new InvalidInputException(
           "the store of cluster '%s' supports neither rollback nor --add-prefix"
@@ -90,6 +95,7 @@ public final class RollbackDriver implements AutoCloseable {
     this.clusterId = config.clusterId();
     this.resources = resources;
     this.listener = listener;
+    undoGuard = new UndoGuard(waiter);
     metadata = MetadataClient.connect(config);
     target = adapter.openRollbackTarget(config, metadata);
     registry = new RollbackRegistry(metadata);
@@ -275,6 +281,7 @@ public final class RollbackDriver implements AutoCloseable {
     try {
       PendingRollback.Staged staged =
           RETRY_POLICY.callWithRetries(() -> stageDifference(rollback, point));
+      waitForUndo(rollback.scope(), rollback.ranges(), staged.undoTs());
       return registry.updateRollback(rollback.id(), stored -> stored.beginCommit(staged));
     } catch (TidemarkException | UncheckedIOException e) {
       // After an outage or an interrupt, the rollback stays resumable.
@@ -310,6 +317,8 @@ public final class RollbackDriver implements AutoCloseable {
   private PendingRollback registerRollback(RollbackRequest request, RecoveryPoint point) {
     RollbackScope scope = request.scope();
     checkTarget(scope, point);
+    // A stalled backup refuses the rollback here, before any range is read-only.
+    waitForUndo(scope, point.ranges(), target.fetchTimestamp());
     var rollback =
         new PendingRollback(
             UUID.randomUUID().toString(),
@@ -346,6 +355,12 @@ public final class RollbackDriver implements AutoCloseable {
       throw new InvalidInputException(
           "no task backs up ranges %s, so the rollback could not be undone; start a task first"
               .formatted(unprotected));
+    }
+  }
+
+  private void waitForUndo(RollbackScope scope, KeyRanges ranges, long timestamp) {
+    if (!scope.addsPrefix()) {
+      undoGuard.waitForBackup(readLiveHistory(), ranges, timestamp);
     }
   }
 

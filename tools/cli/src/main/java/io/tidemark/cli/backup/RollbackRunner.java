@@ -1,11 +1,13 @@
 package io.tidemark.cli.backup;
 
 import io.tidemark.api.IncarnationId;
+import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.StorageUrl;
+import io.tidemark.coordinator.client.TaskAdminClient;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.restore.rollback.PendingRollback;
@@ -15,6 +17,7 @@ import io.tidemark.restore.rollback.RollbackScope;
 import io.tidemark.restore.rollback.RollbackSummary;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.config.ClusterConfig;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -26,6 +29,9 @@ import org.slf4j.LoggerFactory;
 /** Connects a {@link RollbackDriver} to the options, the progress output and the audit log. */
 final class RollbackRunner implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(RollbackRunner.class);
+
+  /** Twice the lag that a healthy task may have. */
+  private static final Duration CHECKPOINT_TIMEOUT = Duration.ofSeconds(60);
 
   private final String command;
   private final BackupOptions backupOptions;
@@ -45,7 +51,12 @@ final class RollbackRunner implements AutoCloseable {
     this.backupOptions = backupOptions;
     this.scope = scope;
     this.progress = progress;
-    driver = new RollbackDriver(config, resources, this::reportEvent);
+    driver =
+        new RollbackDriver(
+            config,
+            resources,
+            (task, timestamp) -> waitForCheckpoint(config, task, timestamp),
+            this::reportEvent);
   }
 
   RollbackSummary previewRollback(RecoveryPoint point) {
@@ -83,6 +94,12 @@ final class RollbackRunner implements AutoCloseable {
   @Override
   public void close() {
     driver.close();
+  }
+
+  private static void waitForCheckpoint(ClusterConfig config, TaskName task, long timestamp) {
+    try (var client = TaskAdminClient.connect(config)) {
+      client.waitForCheckpoint(task, OptionalLong.of(timestamp), CHECKPOINT_TIMEOUT);
+    }
   }
 
   private void reportEvent(RollbackDriver.Event event, PendingRollback rollback) {
