@@ -23,7 +23,6 @@ import io.tidemark.api.proto.RollbackStep;
 import io.tidemark.api.restore.RollbackTarget;
 import io.tidemark.client.KeyValue;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.client.TransactionId;
 import io.tidemark.client.admin.RollbackAdmin;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.zookeeper.Document;
@@ -140,8 +139,7 @@ final class ClusterRollbackTarget implements RollbackTarget {
   /** Aborts the transaction of {@code lock} unless it has committed. */
   private void decideTransaction(LockInfo lock) {
     try {
-      var _ =
-          client.resolveOutcome(new TransactionId(lock.getStartTs(), Key.of(lock.getPrimaryKey())));
+      var _ = client.getLockResolver().rollBackTransaction(lock, Deadlines.createDeadline(timeout));
     } catch (TidemarkException _) {
       // The primary is unavailable, or so old that the push rolls it back. The fence is repeated.
     }

@@ -107,13 +107,18 @@ public final class LockResolver {
             /* isUrgent= */ false);
     TransactionStatus actual = checkTransaction(request, lock, deadline);
     if (stated.getState() == TransactionStatus.State.ROLLED_BACK && !isDecided(actual)) {
-      var rollback =
-          RollbackRequest.newBuilder()
-              .setStartTs(lock.getStartTs())
-              .setPrimaryKey(lock.getPrimaryKey());
-      actual = callPrimary(lock, () -> KvOperation.newBuilder().setRollback(rollback), deadline);
+      actual = rollBackTransaction(lock, deadline);
     }
     return actual;
+  }
+
+  /** Aborts the transaction of {@code lock} unless it has committed, and returns its outcome. */
+  public TransactionStatus rollBackTransaction(LockInfo lock, Deadline deadline) {
+    var rollback =
+        RollbackRequest.newBuilder()
+            .setStartTs(lock.getStartTs())
+            .setPrimaryKey(lock.getPrimaryKey());
+    return callPrimary(lock, () -> KvOperation.newBuilder().setRollback(rollback), deadline);
   }
 
   /**

@@ -7,6 +7,7 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.RollbackRequest;
+import io.tidemark.api.proto.TransactionHeartbeatRequest;
 import io.tidemark.api.proto.TransactionStatus;
 import io.tidemark.client.admin.ClusterAdmin;
 import io.tidemark.client.admin.RollbackAdmin;
@@ -16,6 +17,7 @@ import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The entry point to a cluster. Thread-safe; share one instance per process.
@@ -110,30 +112,48 @@ public final class TidemarkClient implements AutoCloseable {
    * Idempotent.
    *
    * @throws UnavailableException if the group of the primary key does not answer; call again
-   * @throws TidemarkException if the transaction is older than {@code store.history_window} and the
-   *     store no longer knows its outcome
+   * @throws TidemarkException if the store has no record of the transaction, because it is older
+   *     than {@code store.history_window} or the ID is wrong
    */
   public CommitResult resolveOutcome(TransactionId transaction) {
-    var request =
-        RollbackRequest.newBuilder()
-            .setStartTs(transaction.startTs())
-            .setPrimaryKey(transaction.primaryKey().toByteString());
-    TransactionStatus status =
-        context
-            .dispatcher()
-            .executeAtKey(
-                transaction.primaryKey(),
-                () -> KvOperation.newBuilder().setRollback(request),
-                context.createOperationDeadline())
-            .getStatus();
+    TransactionStatus status = readStatus(transaction);
+    if (status.getState() == TransactionStatus.State.PENDING) {
+      var request =
+          RollbackRequest.newBuilder()
+              .setStartTs(transaction.startTs())
+              .setPrimaryKey(transaction.primaryKey().toByteString());
+      status = callPrimary(transaction, () -> KvOperation.newBuilder().setRollback(request));
+    }
     return switch (status.getState()) {
       case COMMITTED -> new CommitResult.Committed(status.getCommitTs());
       case ROLLED_BACK ->
           new CommitResult.Aborted(
               new TransactionConflictException("transaction " + transaction + " was rolled back"));
-      case ABSENT, PENDING, UNRECOGNIZED ->
+      // A commit is sent only after the primary is locked, so a correct, recent ID has a record.
+      case ABSENT ->
+          throw new TidemarkException(
+              "the cluster has no record of transaction %s: it is older than store.history_window, the ID is incomplete, or it is of another cluster; read its keys to learn the outcome"
+                  .formatted(transaction));
+      case PENDING, UNRECOGNIZED ->
           throw new TidemarkException("rollback was answered with state=" + status.getState());
     };
+  }
+
+  /** Uses a heartbeat that extends nothing, because a check or a rollback records an outcome. */
+  private TransactionStatus readStatus(TransactionId transaction) {
+    var request =
+        TransactionHeartbeatRequest.newBuilder()
+            .setStartTs(transaction.startTs())
+            .setPrimaryKey(transaction.primaryKey().toByteString());
+    return callPrimary(transaction, () -> KvOperation.newBuilder().setHeartbeat(request));
+  }
+
+  private TransactionStatus callPrimary(
+      TransactionId transaction, Supplier<KvOperation.Builder> factory) {
+    return context
+        .dispatcher()
+        .executeAtKey(transaction.primaryKey(), factory, context.createOperationDeadline())
+        .getStatus();
   }
 
   /** Returns the current state. */

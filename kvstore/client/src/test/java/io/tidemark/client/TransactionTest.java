@@ -14,6 +14,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.grpc.Context;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
@@ -57,6 +58,22 @@ class TransactionTest {
         var client = cluster.connectClient(Map.of())) {
       var _ = client.runTransaction(TransactionTest::writeKeys);
     }
+  }
+
+  @Test
+  void commitsInsideACancelledGrpcContext() throws Exception {
+    Context.CancellableContext callerContext = Context.current().withCancellation();
+    callerContext.close();
+
+    CommitResult result =
+        callerContext.call(
+            () -> {
+              try (var client = cluster.connectClient(NO_RESENDS)) {
+                return client.runTransaction(TransactionTest::writeKeys);
+              }
+            });
+
+    assertThat(result).isInstanceOf(CommitResult.Committed.class);
   }
 
   @Test

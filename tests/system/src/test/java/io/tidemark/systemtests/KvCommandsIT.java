@@ -13,9 +13,12 @@ import io.tidemark.client.Transaction;
 import io.tidemark.client.TransactionId;
 import io.tidemark.runtime.text.Json;
 import io.tidemark.systemtests.fixture.Cli;
+import io.tidemark.systemtests.fixture.CliResult;
 import io.tidemark.systemtests.fixture.ClusterExtension;
 import java.io.IOException;
 import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +26,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the {@code kv} commands against a cluster, as an operator would. */
 class KvCommandsIT {
@@ -101,6 +105,22 @@ class KvCommandsIT {
     assertThat(
             cli.run("kv", "checksum", "--prefix=a/", "--json").readJson().get("key_count").asInt())
         .isEqualTo(expectedValues.size());
+  }
+
+  @Test
+  void printsAnOutcomeForALineThatTheClusterRefuses(@TempDir Path directory) throws IOException {
+    Path configFile =
+        Files.writeString(
+            directory.resolve("other.toml"),
+            Files.readString(fixture.getCluster().getConfigFile())
+                .replaceAll("placement_addresses = \\[[^]]*]", "placement_addresses = []"));
+
+    CliResult result =
+        cli.runWithInput(
+            "{\"id\": 7, \"deletes\": [\"a\"]}\n", "kv", "apply", "--cluster=" + configFile);
+
+    result.assertFailure(ExitCode.FAILURE, "1 of 1 transactions");
+    assertThat(result.stdout()).contains("\"id\":7", "\"aborted\"", "placement_addresses is empty");
   }
 
   @Test

@@ -7,11 +7,13 @@ import io.tidemark.api.proto.KvRequestBatch;
 import io.tidemark.api.proto.KvResponseBatch;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.node.group.HostedGroups;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Serves the streams of clients. Its handlers never block, so it runs on the event loop. */
 public final class KvService extends KvGrpc.KvImplBase implements AutoCloseable {
   private final OperationDispatcher dispatcher;
   private final OperationValidator validator;
+  private final AtomicLong totalUnsentBytes = new AtomicLong();
 
   public KvService(HostedGroups groups, TidemarkClient client) {
     dispatcher = new OperationDispatcher(groups, client.getTimestampClient()::estimateCurrentTs);
@@ -20,7 +22,8 @@ public final class KvService extends KvGrpc.KvImplBase implements AutoCloseable 
 
   @Override
   public StreamObserver<KvRequestBatch> execute(StreamObserver<KvResponseBatch> responses) {
-    var session = new KvSession((ServerCallStreamObserver<KvResponseBatch>) responses);
+    var session =
+        new KvSession((ServerCallStreamObserver<KvResponseBatch>) responses, totalUnsentBytes);
     session.startReceiving();
     return new StreamObserver<>() {
       @Override

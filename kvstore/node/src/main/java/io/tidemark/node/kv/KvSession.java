@@ -5,6 +5,7 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.tidemark.api.proto.KvResponseBatch;
 import io.tidemark.api.proto.KvResult;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The flow control and response batching of one client stream. Thread-safe.
@@ -16,6 +17,9 @@ final class KvSession {
   static final int MAX_UNANSWERED_OPERATIONS = 16_384;
   static final int TARGET_RESPONSE_BYTES = 1 << 20;
   static final long MAX_UNSENT_BYTES = Math.min(64L << 20, Runtime.getRuntime().maxMemory() / 16);
+
+  /** For all streams of a node. Beyond it, each stream keeps room for about one message. */
+  static final long MAX_TOTAL_UNSENT_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
   private static final Counter OPERATIONS =
       Counter.builder()
@@ -30,6 +34,7 @@ final class KvSession {
           .register();
 
   private final ServerCallStreamObserver<KvResponseBatch> call;
+  private final AtomicLong totalUnsentBytes;
 
   // The remaining fields are guarded by this.
   private KvResponseBatch.Builder response = KvResponseBatch.newBuilder();
@@ -40,7 +45,9 @@ final class KvSession {
   private boolean hasFinishedRequests;
   private boolean isClosed;
 
-  KvSession(ServerCallStreamObserver<KvResponseBatch> call) {
+  /** {@code totalUnsentBytes} is shared by the sessions of a node. */
+  KvSession(ServerCallStreamObserver<KvResponseBatch> call, AtomicLong totalUnsentBytes) {
+    this.totalUnsentBytes = totalUnsentBytes;
     this.call = call;
   }
 
@@ -49,6 +56,7 @@ final class KvSession {
     call.disableAutoRequest();
     call.setOnReadyHandler(this::updateCall);
     call.setOnCancelHandler(this::cancelSession);
+    call.setOnCloseHandler(this::cancelSession);
     updateCall();
   }
 
@@ -82,9 +90,9 @@ final class KvSession {
     }
     if (!isClosed) {
       call.onNext(response.build());
+      setUnsentBytes(bytesSinceReady + responseBytes);
     }
     unansweredCount -= response.getResultsCount();
-    bytesSinceReady += responseBytes;
     response = KvResponseBatch.newBuilder();
     responseBytes = 0;
     updateCall();
@@ -92,7 +100,9 @@ final class KvSession {
 
   /** Returns whether there is room for the result of a read, which a small request can inflate. */
   synchronized boolean canAcceptReadResult() {
-    return !isClosed && bytesSinceReady < MAX_UNSENT_BYTES;
+    long limitBytes =
+        totalUnsentBytes.get() < MAX_TOTAL_UNSENT_BYTES ? MAX_UNSENT_BYTES : TARGET_RESPONSE_BYTES;
+    return !isClosed && bytesSinceReady < limitBytes;
   }
 
   /** Ends the call once every operation has been answered. */
@@ -104,6 +114,12 @@ final class KvSession {
   /** Discards all further results. Operations that were submitted still take effect. */
   synchronized void cancelSession() {
     isClosed = true;
+    setUnsentBytes(0);
+  }
+
+  private synchronized void setUnsentBytes(long byteCount) {
+    totalUnsentBytes.addAndGet(byteCount - bytesSinceReady);
+    bytesSinceReady = byteCount;
   }
 
   private synchronized void updateCall() {
@@ -114,7 +130,7 @@ final class KvSession {
       isClosed = true;
       call.onCompleted();
     } else if (call.isReady()) {
-      bytesSinceReady = 0;
+      setUnsentBytes(0);
       if (!isReceiving && unansweredCount < MAX_UNANSWERED_OPERATIONS) {
         isReceiving = true;
         call.request(1);

@@ -213,8 +213,7 @@ final class OperationDispatcher implements AutoCloseable {
       GroupStateMachine store, KvOperation read, KvSession session) {
     try {
       if (!session.canAcceptReadResult()) {
-        throw new OverloadedException(
-            "the stream has over %d bytes of unsent results".formatted(KvSession.MAX_UNSENT_BYTES));
+        throw new OverloadedException("the stream has too many unsent results");
       }
       return store.executeRead(read);
     } catch (RuntimeException e) {

@@ -10,12 +10,14 @@ import io.tidemark.api.proto.KvResult;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class KvSessionTest {
   private final FakeCall call = new FakeCall();
-  private final KvSession session = new KvSession(call);
+  private final AtomicLong totalUnsentBytes = new AtomicLong();
+  private final KvSession session = new KvSession(call, totalUnsentBytes);
 
   @BeforeEach
   void startSession() {
@@ -49,6 +51,32 @@ class KvSessionTest {
     call.readyHandler.run();
     assertThat(session.canAcceptReadResult()).isTrue();
     assertThat(call.requestedCount).isEqualTo(2);
+  }
+
+  @Test
+  void stalledClientsShareOneBudgetAndLeaveRoomForOthers() {
+    var largeResult =
+        KvResult.newBuilder()
+            .setGet(GetResponse.newBuilder().setValue(ByteString.copyFrom(new byte[1 << 20])))
+            .build();
+    long sessionCount = 2 * Runtime.getRuntime().maxMemory() / KvSession.MAX_UNSENT_BYTES;
+    List<KvSession> stalledSessions = new ArrayList<>();
+    long acceptedBytes = 0;
+    for (int index = 0; index < sessionCount; index++) {
+      var stalledCall = new FakeCall();
+      stalledCall.isReady = false;
+      var stalled = new KvSession(stalledCall, totalUnsentBytes);
+      stalledSessions.add(stalled);
+      while (stalled.canAcceptReadResult()) {
+        stalled.addResult(largeResult);
+        acceptedBytes += largeResult.getSerializedSize();
+      }
+    }
+
+    assertThat(acceptedBytes).isLessThan(Runtime.getRuntime().maxMemory() / 2);
+    assertThat(session.canAcceptReadResult()).isTrue();
+    stalledSessions.forEach(KvSession::cancelSession);
+    assertThat(totalUnsentBytes).hasValue(0);
   }
 
   @Test
@@ -121,6 +149,9 @@ class KvSessionTest {
 
     @Override
     public void setOnCancelHandler(Runnable handler) {}
+
+    @Override
+    public void setOnCloseHandler(Runnable handler) {}
 
     @Override
     public void disableAutoRequest() {}

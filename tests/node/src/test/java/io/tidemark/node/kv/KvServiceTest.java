@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -272,20 +273,42 @@ class KvServiceTest {
         .isBetween(startTs, cluster.getClient().fetchTimestamp());
   }
 
-  /** Expected to fail: a group without locks of a transaction cannot know its primary key. */
   @Test
-  void knownIssueOutcomeAtAKeyOfAnUninvolvedGroupIsAborted() {
+  void refusesTheOutcomeAtAKeyOfAnUninvolvedGroup() {
     long startTs = prewriteKeys("actual-primary");
+    var transaction = new TransactionId(startTs, Key.ofUtf8("uninvolved"));
+    ThrowingCallable resolve = () -> cluster.getClient().resolveOutcome(transaction);
 
-    CommitResult outcome =
-        cluster.getClient().resolveOutcome(new TransactionId(startTs, Key.ofUtf8("uninvolved")));
+    assertThatThrownBy(resolve).hasMessageContaining("has no record of transaction");
 
     var commit = createCommit(startTs, "actual-primary", cluster.getClient().fetchTimestamp());
     assertThat(executeAtKey("actual-primary", commit).getStatus().getState())
         .isEqualTo(TransactionStatus.State.COMMITTED);
-    assertThatThrownBy(() -> assertThat(outcome).isNotInstanceOf(CommitResult.Aborted.class))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("was rolled back");
+    assertThatThrownBy(resolve).hasMessageContaining("has no record of transaction");
+  }
+
+  @Test
+  void refusesTheOutcomeOfATruncatedId() {
+    long startTs = prewriteKeys("payment-1");
+    var commit = createCommit(startTs, "payment-1", cluster.getClient().fetchTimestamp());
+    assertThat(executeAtKey("payment-1", commit).hasError()).isFalse();
+    String id = new TransactionId(startTs, Key.ofUtf8("payment-1")).toString();
+    TransactionId truncated = TransactionId.parse(id.substring(0, id.length() - 2));
+
+    assertThatThrownBy(() -> cluster.getClient().resolveOutcome(truncated))
+        .hasMessageContaining("has no record of transaction");
+    assertThat(cluster.getClient().resolveOutcome(TransactionId.parse(id)))
+        .isInstanceOf(CommitResult.Committed.class);
+  }
+
+  @Test
+  void repeatsAnAbortedOutcome() {
+    var transaction = new TransactionId(prewriteKeys("repeated"), Key.ofUtf8("repeated"));
+
+    assertThat(cluster.getClient().resolveOutcome(transaction))
+        .isInstanceOf(CommitResult.Aborted.class);
+    assertThat(cluster.getClient().resolveOutcome(transaction))
+        .isInstanceOf(CommitResult.Aborted.class);
   }
 
   /** Expected to fail: the checksum of a status has no key, so any client can compute it. */
@@ -305,22 +328,18 @@ class KvServiceTest {
         .hasMessageContaining("but it was empty");
   }
 
-  /** Expected to fail: {@code expiry_ts} has no limit. */
   @Test
-  void knownIssueAcceptsALockThatExpiresInAYear() {
+  void lockThatExpiresInAYearDelaysNoReadAndCanBeEnded() {
     String key = "expiry-limit";
     long startTs = cluster.getClient().fetchTimestamp();
     KvOperation.Builder prewrite = createPrewrite(startTs, key, key);
     prewrite.getPrewriteBuilder().setExpiryTs(Timestamps.plus(startTs, Duration.ofDays(365)));
+    assertThat(executeAtKey(key, prewrite).hasError()).isFalse();
 
-    KvResult result = executeAtKey(key, prewrite);
-
-    var commit = createCommit(startTs, key, cluster.getClient().fetchTimestamp());
-    assertThat(executeAtKey(key, commit).getStatus().getState())
-        .isEqualTo(TransactionStatus.State.COMMITTED);
-    assertThatThrownBy(() -> assertThat(result.hasError()).as("prewrite is refused").isTrue())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("prewrite is refused");
+    assertThat(cluster.getClient().openSnapshot().get(Key.ofUtf8(key))).isEmpty();
+    assertThat(cluster.getClient().resolveOutcome(new TransactionId(startTs, Key.ofUtf8(key))))
+        .isInstanceOf(CommitResult.Aborted.class);
+    cluster.putValues(Map.of(Key.ofUtf8(key), ByteString.EMPTY));
   }
 
   /** Locks {@code keys}, of which the first is the primary, and returns the start timestamp. */

@@ -91,7 +91,7 @@ final class ApplyCommand extends ClientCommand {
 
   private void applyLine(TidemarkClient client, TransactionLine line) {
     printJsonLine(
-        switch (client.runTransaction(line::bufferWrites)) {
+        switch (runTransaction(client, line)) {
           case CommitResult.Committed(long commitTs) -> {
             committedCount.increment();
             yield new Result(line.id(), Outcome.COMMITTED, commitTs, null);
@@ -111,5 +111,14 @@ final class ApplyCommand extends ClientCommand {
                   cause.getMessage());
         });
     getOut().flush();
+  }
+
+  /** An exception, such as a refused certificate, precedes every commit request. */
+  private static CommitResult runTransaction(TidemarkClient client, TransactionLine line) {
+    try {
+      return client.runTransaction(line::bufferWrites);
+    } catch (TidemarkException e) {
+      return new CommitResult.Aborted(e);
+    }
   }
 }
