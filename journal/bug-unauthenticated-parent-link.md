@@ -17,8 +17,8 @@ That model also ran a build in which the restore and the owner did not yet write
 
 ## Limits and cost
 
-A child that release 0.5.0 created has no authenticated link, so its `parent` can still be edited until its first own snapshot replaces the base. Until protocol version 3 is active, the owner
-accepts such a child. A part of release 0.4.0 still passes if every object that shows more ranges is deleted. An encrypted child now needs its base manifest to read its parent.
+A child that release 0.5.0 created has no authenticated link, so its `parent` can still be edited until its first own snapshot replaces the base.
+If it has no base manifest yet, the owner [checks the link against the registry](bug-stale-version-accepts-forged-parent.md). A part of release 0.4.0 still passes if every object that shows more ranges is deleted. An encrypted child now needs its base manifest to read its parent.
 
 `ContinuedBackupTest`, `KeyRecordTest` and `RollingSnapshotTest` have a case for each way.
 

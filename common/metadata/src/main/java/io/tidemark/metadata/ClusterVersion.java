@@ -35,7 +35,10 @@ public final class ClusterVersion {
     this.compactorElection = compactorElection;
   }
 
-  /** Returns the active version without I/O. It may be stale, which is always safe. */
+  /**
+   * Returns the active version without I/O. It may be stale, so a lower version may only withhold a
+   * feature, and must never skip a check.
+   */
   public ProtocolVersion getActiveVersion() {
     int number = identity.getCachedValue().formatVersion();
     if (number > activeVersion.getNumber()) {

@@ -86,11 +86,15 @@ public final class MetadataClient implements AutoCloseable {
    */
   public static MetadataClient connect(
       ClusterConfig config, Duration sessionTimeout, Duration connectTimeout) {
-    return connect(
-        config,
-        sessionTimeout,
-        connectTimeout,
-        identity -> recordIdentity(identity, config.clusterId()));
+    MetadataClient client =
+        connect(
+            config,
+            sessionTimeout,
+            connectTimeout,
+            identity -> recordIdentity(identity, config.clusterId()));
+    // Starts the watch. Otherwise the first use would return the version of the connection time.
+    var _ = client.clusterVersion.getActiveVersion();
+    return client;
   }
 
   private static MetadataClient connect(

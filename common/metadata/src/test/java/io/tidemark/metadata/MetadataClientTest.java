@@ -151,6 +151,18 @@ class MetadataClientTest {
     }
   }
 
+  @Test
+  void serverWatchesTheVersionBeforeItsFirstUse() throws IOException {
+    try (var proxy = new SyncDroppingProxy(server.getPort());
+        var _ =
+            MetadataClient.connect(
+                ClusterConfig.create("test", List.of(proxy.getAddress()), List.of(), List.of()),
+                TIMEOUT,
+                TIMEOUT)) {
+      await().atMost(TIMEOUT).until(() -> proxy.getForwardedOpCodes().contains(OpCode.addWatch));
+    }
+  }
+
   /** Expected to fail: such a compactor leaves no trace once it has stopped. */
   @Test
   void knownIssueStoppedCompactorOfTheFirstVersionIsNotListed() {

@@ -8,7 +8,6 @@ import com.google.common.base.Ticker;
 import com.google.common.reflect.Reflection;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
@@ -44,6 +43,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -389,27 +389,31 @@ class KeyRecordTest {
     var link = new ParentLink(new IncarnationId("parent"), 5, /* hasAllRanges= */ true);
     var forged = new ParentLink(link.incarnation(), 4, /* hasAllRanges= */ true);
     records.createRecord(original);
-    assertThatThrownBy(() -> sealInheritedManifest(link, ProtocolVersion.V3))
-        .hasMessageContaining("does not authenticate");
-    assertThat(sealInheritedManifest(link, ProtocolVersion.V2).hasParent()).isFalse();
+    assertThatThrownBy(() -> sealInheritedManifest(link, _ -> false))
+        .hasMessageContaining("which neither");
+    assertThat(sealInheritedManifest(link, link::equals).getParent())
+        .as("the child of a restore of release 0.5.0")
+        .isEqualTo(link.toMessage());
+    assertThatThrownBy(() -> sealInheritedManifest(forged, link::equals))
+        .hasMessageContaining("which neither");
 
     records.createRecord(original, link);
     records.addKey(rotated);
 
-    assertThat(sealInheritedManifest(link, ProtocolVersion.V3).getParent())
-        .isEqualTo(link.toMessage());
-    assertThatThrownBy(() -> sealInheritedManifest(forged, ProtocolVersion.V3))
-        .hasMessageContaining("does not authenticate");
+    assertThat(sealInheritedManifest(link, _ -> false).getParent()).isEqualTo(link.toMessage());
+    assertThatThrownBy(() -> sealInheritedManifest(forged, link::equals))
+        .hasMessageContaining("which neither");
   }
 
-  private SnapshotManifest sealInheritedManifest(ParentLink link, ProtocolVersion version) {
+  private SnapshotManifest sealInheritedManifest(
+      ParentLink link, Predicate<ParentLink> isRegisteredParent) {
     return InheritedManifests.sealManifest(
             records,
             rotated.withPrimaryKey(original.getPrimaryKeyId()),
             link,
             6,
             KeyRanges.ALL,
-            version)
+            isRegisteredParent)
         .metadata()
         .footer()
         .getManifest();

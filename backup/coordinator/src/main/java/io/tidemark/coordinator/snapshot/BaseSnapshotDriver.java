@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.snapshot;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
@@ -20,6 +22,7 @@ import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coordinator.decision.TaskCoverage;
 import io.tidemark.coverage.Advancer;
 import io.tidemark.coverage.GroupReport;
+import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import java.time.Duration;
@@ -168,7 +171,22 @@ public final class BaseSnapshotDriver implements AutoCloseable {
             parent,
             spec.startTs(),
             spec.ranges(),
-            context.metadata().getClusterVersion().getActiveVersion()));
+            link -> isRegisteredParent(context.getRegistry().readState(), spec, link)));
+  }
+
+  /**
+   * Returns whether {@code link} names the restore that has registered {@code child}. The registry
+   * keeps that restore until the child first publishes, with only the span of its ranges. No other
+   * restore with that span can end after the start of a live task.
+   */
+  static boolean isRegisteredParent(RegistryState registry, TaskSpec child, ParentLink link) {
+    return registry.restores().stream()
+        .filter(restore -> restore.ranges().getSpan().equals(child.ranges().getSpan()))
+        .filter(restore -> requireNonNullElse(restore.endTs(), Long.MAX_VALUE) > child.startTs())
+        .anyMatch(
+            restore ->
+                restore.source().equals(link.incarnation())
+                    && restore.restoredTs() == link.restoredTs());
   }
 
   private void finishSnapshot(String manifestName) {
