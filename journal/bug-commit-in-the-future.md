@@ -13,12 +13,13 @@ timestamp so far.
 The leader compares the start, commit and push timestamps of a write with its last timestamp from placement plus the monotonic
 time since. For a higher one it fetches a new timestamp, and refuses the write if that is still lower.
 
-## Rejected and remaining
+## Rejected
 
 An exact check would add a call to placement to every commit. The estimate admits a lead of one round trip and 5 ms.
 
-Expiry times are not limited: `client.lock_ttl` has no maximum, and a client can renew a lock for as long as it likes. `kv
-outcome` ends such a transaction.
+Expiry times are not limited. That was first listed as a remaining bug, but a limit would protect nothing: a client can renew a lock for
+as long as it likes, and `client.lock_ttl` has no maximum. An expiry time never becomes a commit timestamp or a watermark. Such a lock
+delays only other writers of its key, and `kv outcome` ends it.
 
 ## Cost
 
@@ -26,7 +27,4 @@ A comparison for each write. A node that has no timestamp yet, or whose estimate
 
 ## Test
 
-`KvServiceTest.refusesTimestampsInTheFuture`.
-
-**Open.** `KvServiceTest.knownIssueAcceptsALockThatExpiresInAYear` shows the unlimited expiry. The leader could limit `expiry_ts` to a
-maximum beyond its own time, so that a longer lock needs heartbeats.
+`KvServiceTest.refusesTimestampsInTheFuture` and `lockThatExpiresInAYearDelaysNoReadAndCanBeEnded`.

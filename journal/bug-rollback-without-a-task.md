@@ -13,8 +13,14 @@ The check is repeated directly before the first group is prepared, and the rollb
 `committing` would miss a command that died just after that. The task must have started by `undo_ts`, because a replacement task that started
 later cannot restore that time.
 
-## Cost and limit
-One read of the registry. A task that ends after the check and before its checkpoint reaches `undo_ts` still loses that time.
+That was not enough. A live task proves nothing about what it has stored: it can be paused or stalled, and end before its checkpoint reaches
+`undo_ts`. The writes since its last publish were then overwritten and in no backup. So the command now waits for that checkpoint before it
+decides to commit. It also waits once before it fences, so that a stalled backup refuses the rollback while the ranges are still writable.
+All tasks of the ranges are awaited together, so that starting a second task is a way around one that is stalled for good.
+
+## Cost
+One read of the registry, and two waits for a requested flush, one of them while the ranges are read-only. A rollback now needs a coordinator
+and a running task.
 
 ## Test
-`RollbackResumptionIT.resumptionAbortsARollbackThatCouldNoLongerBeUndone`.
+`RollbackResumptionIT.resumptionAbortsARollbackThatCouldNoLongerBeUndone`, `commitsOnlyOnceTheReplacedStateIsInTheBackup` and `refusesWhileTheTaskIsPaused`.
