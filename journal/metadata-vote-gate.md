@@ -48,7 +48,7 @@ With two stops and up to three epochs:
 The search with three stops had not finished after 8 minutes.
 
 Elections are not atomic in ZooKeeper. With five servers, an epoch that only the restarted server and one unreachable
-candidate had accepted is in no answer. That needs a restart on an old disk within the candidate's 5 s limit.
+candidate had accepted is in no answer. So [three answers count only after the candidate's 5 s limit](bug-five-servers-miss-an-epoch.md).
 
 ## The override
 

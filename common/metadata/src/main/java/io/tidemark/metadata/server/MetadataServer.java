@@ -28,6 +28,7 @@ import org.apache.zookeeper.util.ServiceUtils;
  * settings in system properties, so a JVM can run only one.
  */
 public final class MetadataServer extends QuorumPeerMain {
+  private static final Duration TICK = Duration.ofMillis(200);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
   private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(100);
   private static final Duration DUPLICATE_CHECK_INTERVAL = Duration.ofSeconds(2);
@@ -158,8 +159,8 @@ public final class MetadataServer extends QuorumPeerMain {
     ensemble.peersById().forEach((id, peer) -> properties.setProperty("server." + id, peer));
 
     // A short tick permits 3 s sessions, and detects a dead ZooKeeper leader within one of them.
-    properties.setProperty("tickTime", "200");
-    properties.setProperty("initLimit", "25");
+    properties.setProperty("tickTime", Long.toString(TICK.toMillis()));
+    properties.setProperty("initLimit", Long.toString(VoteRule.EPOCH_TIMEOUT.dividedBy(TICK)));
     properties.setProperty("syncLimit", "5");
     properties.setProperty("minSessionTimeout", "1000");
     properties.setProperty("maxSessionTimeout", "30000");

@@ -1,5 +1,6 @@
 package io.tidemark.metadata.server;
 
+import com.google.common.base.Stopwatch;
 import io.tidemark.metadata.server.GateStatus.State;
 import io.tidemark.metadata.server.PeerMessages.FindRun;
 import io.tidemark.metadata.server.PeerMessages.GetLastRun;
@@ -12,6 +13,7 @@ import io.tidemark.metadata.server.PeerMessages.PollResponse;
 import io.tidemark.metadata.server.PeerMessages.Request;
 import io.tidemark.metadata.server.PeerMessages.StoreRecord;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +36,7 @@ final class VoteGate {
   private final BooleanSupplier isServing;
   private final VoteRule rule;
   private final UUID runId = UUID.randomUUID();
+  private final Stopwatch runTime = Stopwatch.createStarted();
   private final ShutdownRecords records = new ShutdownRecords();
   private final PeerCaller peers;
   private final AddressCheck addressCheck;
@@ -117,7 +120,8 @@ final class VoteGate {
 
   /** Asks every peer once, unless this server has rejoined. */
   void pollPeers() {
-    if (!hasRejoined() && applyAnswers(collectAnswers(runId))) {
+    Duration runAge = runTime.elapsed();
+    if (!hasRejoined() && applyAnswers(collectAnswers(runId), runAge)) {
       announceFloor();
     }
   }
@@ -225,9 +229,9 @@ final class VoteGate {
   }
 
   /** Returns whether the floor has changed. */
-  private synchronized boolean applyAnswers(Map<Integer, PollResponse> answers) {
+  private synchronized boolean applyAnswers(Map<Integer, PollResponse> answers, Duration runAge) {
     answersByPeer = answers;
-    Optional<VoterState> newFloor = rule.findFloor(disk, answers.values());
+    Optional<VoterState> newFloor = rule.findFloor(disk, answers.values(), runAge);
     if (isOverridden && floor == null) {
       newFloor = newFloor.or(() -> rule.findQuorumFloor(disk, answers.values()));
     }

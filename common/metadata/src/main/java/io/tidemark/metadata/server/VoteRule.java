@@ -2,6 +2,7 @@ package io.tidemark.metadata.server;
 
 import io.tidemark.metadata.server.PeerMessages.PollResponse;
 import io.tidemark.metadata.zookeeper.MetadataGeneration;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -16,6 +17,9 @@ import java.util.Optional;
  * candidate whose log covers its position.
  */
 record VoteRule(int serverCount) {
+  /** ZooKeeper's {@code initLimit}: how long a candidate waits for a quorum to accept its epoch. */
+  static final Duration EPOCH_TIMEOUT = Duration.ofSeconds(5);
+
   /** Returns how many peers form a quorum with this server. They hold its shutdown record. */
   int getQuorumPeerCount() {
     return serverCount / 2;
@@ -26,13 +30,21 @@ record VoteRule(int serverCount) {
     return Math.min(serverCount - 1, serverCount - getQuorumPeerCount());
   }
 
-  Optional<VoterState> findFloor(VoterState disk, Collection<PollResponse> answers) {
+  /**
+   * A candidate counts an acknowledgement of its epoch for {@link #EPOCH_TIMEOUT}. Until then, it
+   * may be the only holder of an epoch that this server has lost, so every peer must answer.
+   *
+   * @param runAge the time from this server's start to the poll
+   */
+  Optional<VoterState> findFloor(
+      VoterState disk, Collection<PollResponse> answers, Duration runAge) {
     if (!disk.position().hasData()) {
       return Optional.empty();
     }
+    int requiredCount = runAge.compareTo(EPOCH_TIMEOUT) > 0 ? getPollPeerCount() : serverCount - 1;
     return hasShutdownRecord(disk, answers)
         ? Optional.of(disk)
-        : mergeElectingPeers(disk, answers, getPollPeerCount());
+        : mergeElectingPeers(disk, answers, requiredCount);
   }
 
   /** Returns whether the previous run has stopped cleanly, with {@code disk}. */

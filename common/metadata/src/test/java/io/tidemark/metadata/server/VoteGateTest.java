@@ -5,6 +5,7 @@ import static io.tidemark.metadata.server.GateStatus.State.WAITING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Stopwatch;
 import io.tidemark.metadata.zookeeper.MetadataGeneration;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -144,10 +145,12 @@ class VoteGateTest {
     try (var ensemble = new TestEnsemble(directory, 5)) {
       ensemble.writeValue(1, "kept");
       ensemble.crashServers(5, 4, 3, 2, 1);
+      var stopwatch = Stopwatch.createStarted();
       ensemble.startServers(1, 2, 3);
       ensemble.awaitLastingState(WAITING, 3);
       ensemble.startServers(4);
       ensemble.awaitState(SERVING, 1, 2, 3, 4);
+      assertThat(stopwatch.elapsed()).isGreaterThan(VoteRule.EPOCH_TIMEOUT);
 
       ensemble.crashServers(4);
       ensemble.awaitLastingState(SERVING, 3);
@@ -177,7 +180,10 @@ class VoteGateTest {
 
       ensemble.crashServers(leaderId);
 
-      await().atMost(Duration.ofMinutes(1)).until(() -> ensemble.isLeader(successorId));
+      // After a failed attempt the lower ID can have the newer epoch, and win.
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> ensemble.isLeader(successorId) || ensemble.isLeader(followerIds.getFirst()));
       ensemble.writeValue(followerIds.getFirst(), "new");
       assertThat(ensemble.readValue(successorId)).isEqualTo("new");
     }

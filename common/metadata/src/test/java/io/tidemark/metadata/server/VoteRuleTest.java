@@ -1,16 +1,17 @@
 package io.tidemark.metadata.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.metadata.server.PeerMessages.PollRequest;
 import io.tidemark.metadata.server.PeerMessages.PollResponse;
 import io.tidemark.metadata.server.PeerMessages.StoreRecord;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class VoteRuleTest {
+  private static final Duration LATE = VoteRule.EPOCH_TIMEOUT.plusMillis(1);
   private static final VoterState DISK = new VoterState(2, new LogPosition(2, 10));
   private static final UUID VERSION = new UUID(0, 0);
   private static final PollResponse NEWER_LOG =
@@ -22,41 +23,39 @@ class VoteRuleTest {
 
   @Test
   void floorHasTheNewestLogAndTheHighestEpoch() {
-    assertThat(new VoteRule(3).findFloor(DISK, List.of(NEWER_LOG, HIGHER_EPOCH)))
+    assertThat(new VoteRule(3).findFloor(DISK, List.of(NEWER_LOG, HIGHER_EPOCH), LATE))
         .contains(new VoterState(7, new LogPosition(3, 20)));
   }
 
   @Test
   void peerThatFollowsALeaderDoesNotCount() {
-    assertThat(new VoteRule(5).findFloor(DISK, List.of(NEWER_LOG, HIGHER_EPOCH, FOLLOWER)))
+    assertThat(new VoteRule(5).findFloor(DISK, List.of(NEWER_LOG, HIGHER_EPOCH, FOLLOWER), LATE))
         .isEmpty();
   }
 
-  /** Expected to fail: three answers need not include the only other server with the epoch. */
   @Test
-  void knownIssueFloorOfFiveServersMissesTheEpochOfAnUnreachableCandidate() {
-    // Before its disk went back to DISK, this server accepted this epoch from the fifth server.
-    long lostEpoch = DISK.acceptedEpoch() + 1;
+  void fiveServersNeedEveryPeerWhileACandidateMayCountALostAcknowledgement() {
+    var rule = new VoteRule(5);
     var answer = new PollResponse(DISK, null, VERSION);
+    List<PollResponse> threeAnswers = List.of(answer, answer, answer);
 
-    long floorEpoch =
-        new VoteRule(5)
-            .findFloor(DISK, List.of(answer, answer, answer))
-            .map(VoterState::acceptedEpoch)
-            .orElse(lostEpoch);
-
-    assertThatThrownBy(() -> assertThat(floorEpoch).isEqualTo(lostEpoch))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("but was: " + DISK.acceptedEpoch());
+    assertThat(rule.findFloor(DISK, threeAnswers, VoteRule.EPOCH_TIMEOUT)).isEmpty();
+    assertThat(rule.findFloor(DISK, threeAnswers, LATE)).contains(DISK);
+    assertThat(rule.findFloor(DISK, List.of(answer, answer, answer, answer), Duration.ZERO))
+        .contains(DISK);
+    assertThat(rule.findFloor(DISK, List.of(HOLDER, HOLDER), Duration.ZERO)).contains(DISK);
+    assertThat(new VoteRule(3).findFloor(DISK, List.of(answer, answer), Duration.ZERO))
+        .contains(DISK);
   }
 
   @Test
   void fiveServersNeedBothCopiesOfAMatchingRecord() {
     var rule = new VoteRule(5);
 
-    assertThat(rule.findFloor(DISK, List.of(HOLDER, FOLLOWER))).isEmpty();
-    assertThat(rule.findFloor(DISK, List.of(HOLDER, HOLDER))).contains(DISK);
-    assertThat(rule.findFloor(new VoterState(2, new LogPosition(2, 9)), List.of(HOLDER, HOLDER)))
+    assertThat(rule.findFloor(DISK, List.of(HOLDER, FOLLOWER), LATE)).isEmpty();
+    assertThat(rule.findFloor(DISK, List.of(HOLDER, HOLDER), LATE)).contains(DISK);
+    assertThat(
+            rule.findFloor(new VoterState(2, new LogPosition(2, 9)), List.of(HOLDER, HOLDER), LATE))
         .isEmpty();
   }
 
