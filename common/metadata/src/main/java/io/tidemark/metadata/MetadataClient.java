@@ -7,6 +7,7 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.metadata.election.Candidate;
 import io.tidemark.metadata.election.Election;
 import io.tidemark.metadata.election.ElectionListener;
+import io.tidemark.metadata.election.LeaderProbe;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
@@ -205,13 +206,21 @@ public final class MetadataClient implements AutoCloseable {
         .joinElection(
             context.getName(),
             listener,
-            (name, timeout) ->
-                // A leader of release 0.4.0 writes no heartbeat and answers no probe.
-                !clusterVersion.getActiveVersion().isAtLeast(ProtocolVersion.V2)
-                    || membership
-                        .findChannel(name, context.getChannelPool())
-                        .map(channel -> RunProbe.isAnswering(channel, timeout))
-                        .orElse(true));
+            new LeaderProbe() {
+              @Override
+              public boolean isRunning(String name, Duration timeout) {
+                return membership
+                    .findChannel(name, context.getChannelPool())
+                    .map(channel -> RunProbe.isAnswering(channel, timeout))
+                    .orElse(true);
+              }
+
+              // A leader of release 0.4.0 writes no heartbeat and answers no probe.
+              @Override
+              public boolean permitsDeposal() {
+                return clusterVersion.getActiveVersion().isAtLeast(ProtocolVersion.V2);
+              }
+            });
   }
 
   /**

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.command.ExitCode;
 import io.tidemark.cli.option.Converters;
+import io.tidemark.runtime.concurrent.CarrierCompensator;
 import io.tidemark.runtime.rpc.EventLoops;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -24,6 +25,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    var _ = CarrierCompensator.start();
     // System.out would hide write errors, such as a full disk, from PrintWriter.checkError().
     var out = new PrintWriter(new FileOutputStream(FileDescriptor.out), false, UTF_8);
     int exitCode = runCommand(out, new PrintWriter(System.err, true, UTF_8), arguments);

@@ -1,5 +1,6 @@
 package io.tidemark.metadata.election;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.metadata.election.Election.Leader;
 import io.tidemark.metadata.zookeeper.DocumentCodec;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
@@ -27,16 +28,28 @@ final class LeaderMonitor implements AutoCloseable {
   /** The age at which a heartbeat is late, and the timeout of the probe that follows. */
   private static final Duration TIMEOUT = HEARTBEAT_INTERVAL.multipliedBy(3);
 
+  /** Lookups are a second apart. Counting them leaves out the time in which ZooKeeper is down. */
+  private static final int MAX_SILENT_LOOKUPS = 5;
+
   private static final Logger logger = LoggerFactory.getLogger(LeaderMonitor.class);
 
   /** One version of the heartbeat znode, and the monotonic time at which it was first seen. */
-  private record Heartbeat(Stat stat, Optional<Leader> leader, long seenNanos) {}
+  private record Heartbeat(Stat stat, Optional<Leader> leader, long seenNanos) {
+    boolean isOlderThan(Duration age) {
+      return System.nanoTime() - seenNanos >= age.toNanos();
+    }
+  }
 
   private final ZooKeeperSession session;
   private final Election election;
   private final LeaderProbe probe;
   private final CuratorCache watch;
+  private final RateLimiter lookupLimiter = RateLimiter.create(/* permitsPerSecond= */ 1);
   private Heartbeat lastHeartbeat = new Heartbeat(new Stat(), Optional.empty(), System.nanoTime());
+
+  // Used only by the candidate's thread.
+  private Optional<Leader> silentSuccessor = Optional.empty();
+  private int silentLookupCount;
 
   LeaderMonitor(ZooKeeperSession session, Election election, LeaderProbe probe) {
     this.session = session;
@@ -60,23 +73,46 @@ final class LeaderMonitor implements AutoCloseable {
   }
 
   /**
-   * Deposes the author of the last heartbeat if it has stopped. The probe needs no request to
-   * ZooKeeper, so it overlaps an election there when both leaders have failed together.
+   * Deposes the leader if it has stopped. The author of the last heartbeat is probed without a
+   * request to ZooKeeper, which overlaps an election there when both leaders have failed together.
    */
   void checkLeader(String standbyName) {
     Heartbeat heartbeat = getLastHeartbeat();
+    if (!heartbeat.isOlderThan(TIMEOUT) || !probe.permitsDeposal()) {
+      return;
+    }
     heartbeat
         .leader()
-        .filter(_ -> System.nanoTime() - heartbeat.seenNanos() >= TIMEOUT.toNanos())
-        .filter(leader -> !leader.name().equals(standbyName))
-        .filter(leader -> !probe.isRunning(leader.name(), TIMEOUT))
-        .filter(leader -> election.deposeLeader(leader.epoch(), heartbeat.stat().getVersion()))
-        .ifPresent(
-            leader ->
-                logger.warn(
-                    "Deposed {} with epoch {}: it writes no heartbeat and answers no probe",
-                    leader.name(),
-                    leader.epoch()));
+        .filter(author -> !author.name().equals(standbyName))
+        .filter(author -> !probe.isRunning(author.name(), TIMEOUT))
+        .ifPresent(author -> deposeLeader(author, heartbeat, "answers no probe"));
+    if (getLastHeartbeat().isOlderThan(TIMEOUT.multipliedBy(2)) && lookupLimiter.tryAcquire()) {
+      checkSuccessor(standbyName);
+    }
+  }
+
+  /** A candidate can block before its first heartbeat, while it keeps its session and answers. */
+  private void checkSuccessor(String standbyName) {
+    Optional<Leader> elected = election.readLeader();
+    Heartbeat heartbeat = readHeartbeat();
+    Optional<Leader> silent =
+        elected.filter(
+            leader -> !leader.name().equals(standbyName) && !heartbeat.leader().equals(elected));
+    silentLookupCount = silent.equals(silentSuccessor) ? silentLookupCount + 1 : 0;
+    silentSuccessor = silent;
+    if (silent.isPresent() && silentLookupCount >= MAX_SILENT_LOOKUPS) {
+      deposeLeader(silent.get(), heartbeat, "has not begun its term");
+    }
+  }
+
+  private void deposeLeader(Leader leader, Heartbeat heartbeat, String reason) {
+    if (election.deposeLeader(leader.epoch(), heartbeat.stat().getVersion())) {
+      logger.warn(
+          "Deposed {} with epoch {}: it writes no heartbeat and {}",
+          leader.name(),
+          leader.epoch(),
+          reason);
+    }
   }
 
   /**

@@ -83,6 +83,20 @@ class LeaderMonitorTest implements ElectionListener {
   }
 
   @Test
+  void deposesSuccessorThatStoppedBeforeItsFirstHeartbeat() throws Exception {
+    session
+        .getCurator()
+        .create()
+        .withMode(CreateMode.EPHEMERAL_SEQUENTIAL)
+        .forPath("/election/latch-", "successor".getBytes(UTF_8));
+    assertThat(election.deposeLeader(leaderTerm.getEpoch())).isTrue();
+
+    try (var _ = election.joinElection("standby", this, (_, _) -> true)) {
+      assertThat(awaitStandbyTerm().confirmLeadership()).isTrue();
+    }
+  }
+
+  @Test
   void keepsLeaderThatAnswers() {
     assertKeepsLeader((_, _) -> true);
   }
