@@ -28,6 +28,7 @@ import io.tidemark.node.group.RemovalCheck;
 import io.tidemark.node.group.ReplicaComparer;
 import io.tidemark.node.group.ReplicaSupervisor;
 import io.tidemark.node.health.LeaderEligibility;
+import io.tidemark.node.health.MetadataLinkMonitor;
 import io.tidemark.node.health.ProgressMonitor;
 import io.tidemark.node.ingest.FileReplicator;
 import io.tidemark.node.kv.KvService;
@@ -234,6 +235,11 @@ public final class Node implements Closeable {
     Thread.Builder platformThread = Thread.ofPlatform().name("progress-monitor").daemon();
     parts.register(
         PeriodicTask.start(platformThread, Duration.ZERO, monitor::sleepAndCheckProgress)::close);
+    var link =
+        new MetadataLinkMonitor(groups, probe, eligibility, metadata.getSession()::isConnected);
+    parts.register(
+        PeriodicTask.start("metadata-link", MetadataLinkMonitor.CHECK_INTERVAL, link::checkLink)
+            ::close);
     return eligibility;
   }
 

@@ -108,6 +108,21 @@ class NodeCutOffIT {
   }
 
   @Test
+  void groupsLeaveANodeThatReachesNoMetadataServerAndDoNotReturn() {
+    blockTraffic((sender, receiver) -> sender.equals("node-1") && receiver.startsWith("metadata"));
+
+    await()
+        .during(OBSERVATION_PERIOD)
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                fixture.client.getAdmin().listGroups().stream()
+                    .noneMatch(group -> group.getLeader().getName().equals("node-1")));
+
+    assertCheckpointAdvances();
+  }
+
+  @Test
   void keepsItsTermWhenTheStandbyMissesAnotherLeader() {
     blockTraffic(
         (sender, receiver) ->

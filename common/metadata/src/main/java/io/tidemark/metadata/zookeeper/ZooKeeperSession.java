@@ -76,6 +76,11 @@ public final class ZooKeeperSession implements AutoCloseable {
             bytes -> check.accept(DocumentCodec.decodeDocument(path, bytes, type))));
   }
 
+  /** Does no I/O. */
+  public boolean isConnected() {
+    return curator.getZookeeperClient().isConnected();
+  }
+
   public CuratorFramework getCurator() {
     return curator;
   }

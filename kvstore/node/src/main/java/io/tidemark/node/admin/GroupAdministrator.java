@@ -132,6 +132,10 @@ public final class GroupAdministrator {
     if (request.getIsReturn() && eligibility.isOverloaded()) {
       response.setIneligibilityReason("placement has lately found it overloaded");
     }
+    response.setHasMetadata(eligibility.hasMetadata());
+    if (request.getIsReturn() && !response.getHasMetadata()) {
+      response.setIneligibilityReason("it reaches no metadata server");
+    }
     if (request.hasOfferedGroup() && response.getIneligibilityReason().isEmpty()) {
       var group = new GroupId(request.getOfferedGroup());
       if (!groups.getGroup(group).getReplica().runTrialElection().join()) {

@@ -7,6 +7,7 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.proto.AgentGrpc;
 import io.tidemark.api.proto.NodeAdminGrpc;
 import io.tidemark.api.proto.PingNodeRequest;
+import io.tidemark.api.proto.PingNodeResponse;
 import io.tidemark.api.proto.ProbeStorageRequest;
 import io.tidemark.api.proto.WaitingReplica;
 import io.tidemark.node.proto.ListDigestsRequest;
@@ -64,15 +65,25 @@ public record PeerProbe(String nodeName, Function<String, Optional<Channel>> cha
 
   /** Returns whether {@code node} answers, and runs a replica of {@code group} without a term. */
   public boolean hasEmptyReplica(String node, GroupId group) {
+    return pingNode(node)
+        .getWaitingReplicasOrDefault(group.value(), WaitingReplica.getDefaultInstance())
+        .getHasNoTerm();
+  }
+
+  /** Returns whether {@code node} answers, and is connected to a metadata server. */
+  public boolean hasMetadata(String node) {
+    return pingNode(node).getHasMetadata();
+  }
+
+  /** Returns an empty response if {@code node} does not answer. */
+  private PingNodeResponse pingNode(String node) {
     return callNode(
             node,
             channel ->
                 NodeAdminGrpc.newBlockingStub(channel)
                     .withDeadlineAfter(PING_TIMEOUT)
-                    .pingNode(PingNodeRequest.getDefaultInstance())
-                    .getWaitingReplicasOrDefault(group.value(), WaitingReplica.getDefaultInstance())
-                    .getHasNoTerm())
-        .orElse(false);
+                    .pingNode(PingNodeRequest.getDefaultInstance()))
+        .orElse(PingNodeResponse.getDefaultInstance());
   }
 
   /** Returns the storage errors of {@code node} by task name, or empty if it does not answer. */
@@ -90,7 +101,7 @@ public record PeerProbe(String nodeName, Function<String, Optional<Channel>> cha
    * Returns whether {@code peer} cannot upload for a task that this node can upload for. A failure
    * that both nodes have does not count, so that leaders stay balanced during a storage outage.
    */
-  boolean wouldStallBackup(String peer) {
+  public boolean wouldStallBackup(String peer) {
     Map<String, String> errors = probeStorage(peer).orElse(Map.of());
     if (!errors.isEmpty()) {
       errors = Maps.difference(errors, probeStorage(nodeName).orElse(Map.of())).entriesOnlyOnLeft();

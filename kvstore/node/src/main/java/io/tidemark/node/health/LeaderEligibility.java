@@ -34,6 +34,7 @@ public final class LeaderEligibility {
   private final Duration leaderReturnDelay;
   private @Nullable Reason reason;
   private @Nullable Deadline overloadExpiry;
+  private volatile boolean hasMetadata = true;
 
   public LeaderEligibility(Duration leaderReturnDelay) {
     this.leaderReturnDelay = leaderReturnDelay;
@@ -53,6 +54,15 @@ public final class LeaderEligibility {
   public synchronized void recordOverload() {
     overloadExpiry =
         Deadlines.createDeadline(leaderReturnDelay.multipliedBy(RETURN_DELAYS_PER_OVERLOAD));
+  }
+
+  /** A node without metadata takes no group back, but still takes over from a stalled leader. */
+  public boolean hasMetadata() {
+    return hasMetadata;
+  }
+
+  void setHasMetadata(boolean isConnected) {
+    hasMetadata = isConnected;
   }
 
   void recordDegradation(String description) {
