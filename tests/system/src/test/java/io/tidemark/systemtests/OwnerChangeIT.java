@@ -17,9 +17,7 @@ import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.systemtests.fixture.TaskFaultFixture;
 import io.tidemark.testkit.bench.ProcessProbe;
-import io.tidemark.testkit.storage.StorageFault;
 import io.tidemark.testkit.storage.StorageRequest;
-import io.tidemark.testkit.storage.StorageRule;
 import io.tidemark.testkit.storage.StorageWrite;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,7 +27,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -144,23 +141,8 @@ class OwnerChangeIT {
 
   /** Holds a publish and its hedge until {@code release}, and returns the first request. */
   private StorageRequest holdPublishes(String owner, CountDownLatch release) {
-    var heldRequest = new AtomicReference<StorageRequest>();
-    var rule =
-        StorageRule.of(
-            request -> {
-              boolean isHeld =
-                  release.getCount() > 0
-                      && request.source().equals(owner)
-                      && isCheckpointWrite(request);
-              if (isHeld) {
-                heldRequest.compareAndSet(null, request);
-              }
-              return isHeld;
-            },
-            new StorageFault.Hold(release));
-    fixture.faults.storage().addRule(rule);
-    waitUntil("a publish of " + owner, () -> heldRequest.get() != null);
-    return heldRequest.get();
+    return fixture.holdRequests(
+        request -> request.source().equals(owner) && isCheckpointWrite(request), release);
   }
 
   /** Neither coordinator reads from {@code node} now, and it must keep uploading. */

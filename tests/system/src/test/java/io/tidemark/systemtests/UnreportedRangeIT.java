@@ -7,6 +7,10 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.format.LogObjects;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.client.CommitResult;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.admin.ClusterAdmin;
@@ -17,15 +21,20 @@ import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.TaskFaultFixture;
 import io.tidemark.testkit.fault.FaultCluster;
 import io.tidemark.testkit.storage.StorageFault;
+import io.tidemark.testkit.storage.StorageRequest;
 import io.tidemark.testkit.storage.StorageRule;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -34,26 +43,37 @@ import tools.jackson.databind.JsonNode;
  * A region changes while its first group, A, cannot upload a write. Each task covers only that
  * region, so nothing but the region's own history can hold the checkpoint.
  */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class UnreportedRangeIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   static Path directory;
 
-  @AutoClose static FaultCluster faultCluster;
-  @AutoClose static TidemarkClient client;
+  static FaultCluster faultCluster;
+  static TidemarkClient client;
 
-  @BeforeAll
-  static void startCluster() {
+  @Parameter boolean combinesUploads;
+
+  @BeforeParameterizedClassInvocation
+  static void startCluster(boolean combinesUploads) {
     faultCluster =
         FaultCluster.attachProxies(
             LocalCluster.create(
-                directory,
+                directory.resolve("combined-" + combinesUploads),
                 new ClusterOptions()
-                    .addConfigOverrides(TaskFaultFixture.DIRECT_UPLOADS)
+                    .addConfigOverrides(
+                        combinesUploads ? Map.of() : TaskFaultFixture.DIRECT_UPLOADS)
                     .setLightweight(true)));
     faultCluster.cluster().startCluster();
     client = TidemarkClient.connect(faultCluster.cluster().loadConfig());
+  }
+
+  @AfterParameterizedClassInvocation
+  static void stopCluster() {
+    client.close();
+    faultCluster.close();
   }
 
   @ParameterizedTest
@@ -74,8 +94,10 @@ class UnreportedRangeIT {
     var blockedUploads =
         StorageRule.of(
             request ->
-                request.source().equals(source.leader())
-                    && request.getObjectName().contains("/log/"),
+                request.getObjectName().contains("/log/")
+                    && (combinesUploads
+                        ? request.isPut() && holdsChangesOf(request, key)
+                        : request.source().equals(source.leader())),
             StorageFault.Reject.SLOW_DOWN);
     faultCluster.storage().addRule(blockedUploads);
     long commitTs;
@@ -107,6 +129,17 @@ class UnreportedRangeIT {
         .map(line -> line.get("key").asString())
         .containsExactly(key.toString());
     cli.run("task", "remove", steps).assertSuccess();
+  }
+
+  /** Returns whether the log object of {@code put} has a record of {@code key}, by any route. */
+  private static boolean holdsChangesOf(StorageRequest put, Key key) {
+    String name = UUID.randomUUID().toString();
+    try (ObjectStore store = ObjectStores.open(directory.toUri().toString())) {
+      var _ = store.createObject(name, put.body());
+      return LogObjects.openSegments(store, name, put.body().length, Encryption.NONE).stream()
+          .flatMap(segment -> segment.readChanges().stream())
+          .anyMatch(change -> change.key().equals(key));
+    }
   }
 
   private static void applySteps(String steps, Key key, RegionLocation source) {

@@ -18,6 +18,7 @@ import io.tidemark.archive.format.LogObjects;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.restore.catalog.BackupCatalog;
+import io.tidemark.testkit.history.Outcome;
 import io.tidemark.testkit.history.TransactionRecord;
 import io.tidemark.testkit.recording.LifecycleEvent;
 import io.tidemark.testkit.recording.LifecycleEvent.Task;
@@ -71,7 +72,12 @@ public final class HistoryChecker {
    */
   public void checkRecording(ObjectStore finalStore, int sampleCount, Random random)
       throws IOException {
-    new TransactionChecker(committed, model, findings).checkTransactions();
+    var transactionChecker = new TransactionChecker(committed, model, findings);
+    transactionChecker.checkTransactions();
+    transactionChecker.checkSnapshotReads(
+        recording.readTransactions().stream()
+            .filter(transaction -> transaction.outcome() != Outcome.COMMITTED)
+            .toList());
     TenantChecker.checkReads(tenantEvents, findings);
     for (Task task : listTasks()) {
       List<StorageEvent> taskEvents = listEvents(task);

@@ -38,6 +38,23 @@ record TransactionChecker(List<TransactionRecord> committed, CommitModel model, 
     }
   }
 
+  /** An attempt that did not commit must also have read the state at its start timestamp. */
+  void checkSnapshotReads(List<TransactionRecord> attempts) {
+    for (TransactionRecord attempt : attempts) {
+      for (Write write : attempt.listWrites()) {
+        Optional<Change> visible = model.findVersion(write.key(), attempt.startTs());
+        findings.checkCondition(
+            DURABLE_COMMIT,
+            visible.map(Change::value).equals(Optional.ofNullable(write.previousValue())),
+            "the %s transaction with start_ts=%d did not read the version of %s committed at %s",
+            attempt.outcome(),
+            attempt.startTs(),
+            write.key(),
+            visible.map(Change::commitTs).orElse(null));
+      }
+    }
+  }
+
   private void checkTimestamps() {
     var byCompletion =
         new ArrayDeque<>(

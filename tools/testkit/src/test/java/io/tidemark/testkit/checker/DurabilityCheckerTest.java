@@ -87,6 +87,29 @@ class DurabilityCheckerTest {
     assertViolations(Guarantee.DURABLE_COMMIT, Guarantee.INCREASING_TIMESTAMPS);
   }
 
+  @Test
+  void detectsStaleReadOfAnAbortedTransaction() {
+    var transactionChecker = new TransactionChecker(List.of(first), model, findings);
+
+    transactionChecker.checkSnapshotReads(
+        List.of(
+            createAborted(9, AccountState.INITIAL), createAborted(15, new AccountState(5, 1, 10))));
+    assertViolations();
+
+    transactionChecker.checkSnapshotReads(List.of(createAborted(15, AccountState.INITIAL)));
+    assertViolations(Guarantee.DURABLE_COMMIT);
+  }
+
+  private static TransactionRecord createAborted(long startTs, AccountState previousState) {
+    return new TransactionRecord(
+        Outcome.ABORTED,
+        startTs,
+        OptionalLong.empty(),
+        Instant.EPOCH,
+        Instant.EPOCH,
+        List.of(new Posting(1, 5, previousState)));
+  }
+
   private void assertViolations(Guarantee... expected) {
     assertThat(findings.getViolations().stream().map(Violation::guarantee).distinct())
         .containsExactly(expected);

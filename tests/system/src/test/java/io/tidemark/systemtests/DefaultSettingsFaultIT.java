@@ -1,0 +1,146 @@
+package io.tidemark.systemtests;
+
+import static io.tidemark.systemtests.fixture.TaskFaultFixture.waitUntil;
+import static java.net.HttpURLConnection.HTTP_PRECON_FAILED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.TaskName;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.launcher.plan.ClusterOptions;
+import io.tidemark.systemtests.fixture.Cli;
+import io.tidemark.systemtests.fixture.TaskFaultFixture;
+import io.tidemark.testkit.storage.StorageRequest;
+import io.tidemark.testkit.storage.StorageWrite;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The owner and the current uploader fail while uploads are combined and calls are relayed. */
+class DefaultSettingsFaultIT {
+  private static final int OWNER_CHANGE_COUNT = 4;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path directory;
+
+  @AutoClose static TaskFaultFixture fixture;
+
+  private static final Map<StorageRequest, StorageWrite> checkpointWrites =
+      new ConcurrentHashMap<>();
+  private static BackupLayout layout;
+
+  @BeforeAll
+  static void startTask() {
+    fixture = new TaskFaultFixture(directory, new ClusterOptions().setRegionCount(300));
+    fixture
+        .faults
+        .storage()
+        .addListener(
+            write -> {
+              if (isCheckpointWrite(write.request())) {
+                checkpointWrites.put(write.request(), write);
+              }
+            });
+    layout = fixture.startTask(new TaskName("payments"), Duration.ofMillis(200));
+    fixture.waitForAdvance(layout);
+  }
+
+  @Test
+  void uploaderIsKilledWithACombinedObjectInFlight() {
+    var release = new CountDownLatch(1);
+    String uploader = holdCombinedUpload(release);
+
+    fixture.cluster.killProcess(uploader);
+    fixture.waitForAdvance(layout);
+    assertCheckpointEqualsStore();
+
+    release.countDown();
+    fixture.cluster.startProcess(uploader);
+    fixture.cluster.waitUntilHealthy(uploader);
+    fixture.waitForAdvance(layout);
+    assertCheckpointEqualsStore();
+  }
+
+  @Test
+  void uploaderIsPausedWithACombinedObjectInFlight() {
+    var release = new CountDownLatch(1);
+    String uploader = holdCombinedUpload(release);
+
+    fixture.cluster.pauseProcess(uploader);
+    try {
+      fixture.waitForAdvance(layout);
+      assertCheckpointEqualsStore();
+    } finally {
+      release.countDown();
+      fixture.cluster.resumeProcess(uploader);
+    }
+    fixture.waitForAdvance(layout);
+    assertCheckpointEqualsStore();
+  }
+
+  @Test
+  void latePublishOfEachDeposedOwnerIsRejected() {
+    for (int index = 0; index < OWNER_CHANGE_COUNT; index++) {
+      String owner = fixture.waitForElection().name();
+      var release = new CountDownLatch(1);
+      StorageRequest latePublish =
+          fixture.holdRequests(
+              request -> request.source().equals(owner) && isCheckpointWrite(request), release);
+      fixture.cluster.pauseProcess(owner);
+      long floorTs = fixture.readCheckpoint(layout).getFloorTs();
+      fixture.revokeElection(owner);
+      fixture.waitForAdvance(layout);
+
+      release.countDown();
+      waitUntil("the late publish", () -> checkpointWrites.containsKey(latePublish));
+      assertThat(checkpointWrites.get(latePublish).status()).isEqualTo(HTTP_PRECON_FAILED);
+      fixture.cluster.resumeProcess(owner);
+      assertThat(fixture.readCheckpoint(layout).getFloorTs()).isGreaterThan(floorTs);
+    }
+    assertCheckpointEqualsStore();
+  }
+
+  /** Holds the log objects of the next node that uploads a combined one, and returns that node. */
+  private static String holdCombinedUpload(CountDownLatch release) {
+    var uploader = new AtomicReference<String>();
+    return fixture
+        .holdRequests(
+            request -> {
+              if (request.isPut() && BackupLayout.isCombinedName(request.getObjectName())) {
+                uploader.compareAndSet(null, request.source());
+              }
+              return request.isPut()
+                  && request.source().equals(uploader.get())
+                  && request.getObjectName().contains("/log/");
+            },
+            release)
+        .source();
+  }
+
+  private static void assertCheckpointEqualsStore() {
+    long checkpointTs = fixture.readCheckpoint(layout).getFloorTs();
+    Cli cli = Cli.forCluster(fixture.cluster);
+    String storage = "--storage=" + fixture.cluster.getStorageUrl();
+
+    String expectedPairs =
+        cli.run("kv", "scan", "--encoding=hex", "--at=" + checkpointTs).assertSuccess().stdout();
+
+    assertThat(
+            cli.run("export", storage, "--task=payments", "--encoding=hex", "--to=" + checkpointTs)
+                .assertSuccess()
+                .stdout())
+        .isNotEmpty()
+        .isEqualTo(expectedPairs);
+  }
+
+  private static boolean isCheckpointWrite(StorageRequest request) {
+    return request.isPut() && request.getObjectName().endsWith("/checkpoint.json");
+  }
+}
