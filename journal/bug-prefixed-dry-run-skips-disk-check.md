@@ -1,12 +1,15 @@
-# `restore --add-prefix --dry-run` does not check disk space
+# `restore --add-prefix --dry-run` did not check disk space
 
-**Open.** Found by a model that tested the restore tools.
+Found by a model that tested the restore tools.
 
-**How it shows.** On a target without free space, the dry run exits 0 and the restore then fails. Without `--add-prefix`, the dry run exits
+**How it showed.** On a target without free space, the dry run exited 0 and the restore then failed. Without `--add-prefix`, the dry run exited
 1.
 
-**Cause.** `PrefixedRestore.runRestore` uses `RollbackDriver.previewRollback`, which does not ask the nodes for space.
+**Cause.** It used the preview of a rollback, which did not ask the nodes for space.
 
-**Left to try.** Compare the size in the preview with the free space of the nodes.
+**Fix.** The preview adds up the writes of each group, and asks each node for four times its share, with the request that staging uses. The
+preview of a plain rollback still succeeds on a full disk, because an operator needs its counts to decide.
 
-**Test.** None. It needs the command and a cluster.
+**Cost.** One call to each node. Its lease can delay another restore by 2 s.
+
+**Test.** `RollbackDiskSpaceTest.previewFindsThatANodeLacksTheSpace`.

@@ -34,6 +34,7 @@ import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.concurrent.ReadAheadIterator;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.runtime.rpc.ChannelPool;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -56,12 +57,16 @@ final class ClusterRollbackTarget implements RollbackTarget {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+  private final MetadataClient metadata;
+  private final ChannelPool channels;
   private final TidemarkClient client;
   private final Duration timeout;
   private final Document<GroupTable> groupTable;
 
   ClusterRollbackTarget(ClusterConfig config, MetadataClient metadata) {
-    client = TidemarkClient.connect(config);
+    this.metadata = metadata;
+    channels = new ChannelPool(config);
+    client = TidemarkClient.connect(config, channels);
     timeout = config.client().operationTimeout();
     groupTable = StoreMetadata.of(metadata).getGroupTable();
   }
@@ -100,6 +105,14 @@ final class ClusterRollbackTarget implements RollbackTarget {
         return page.isEmpty() ? endOfData() : page;
       }
     };
+  }
+
+  @Override
+  public SpaceCheck beginSpaceCheck(KeyRanges ranges) {
+    return new RollbackSpaceCheck(
+        client.getRouteCache().locateRanges(ranges, Deadlines.createDeadline(timeout)),
+        metadata,
+        channels);
   }
 
   @Override
@@ -277,5 +290,6 @@ final class ClusterRollbackTarget implements RollbackTarget {
   @Override
   public void close() {
     client.close();
+    channels.close();
   }
 }

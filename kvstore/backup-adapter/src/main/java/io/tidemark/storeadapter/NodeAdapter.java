@@ -4,7 +4,6 @@ import com.google.common.io.Closer;
 import io.tidemark.agent.BackupAgent;
 import io.tidemark.api.restore.RestoreSink;
 import io.tidemark.metadata.MetadataClient;
-import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.node.Node;
 import io.tidemark.restore.worker.RestoreWorkerService;
 import io.tidemark.runtime.ServerContext;
@@ -29,7 +28,7 @@ public final class NodeAdapter implements Closeable {
       throws IOException {
     this.context = context;
     this.metadata = metadata;
-    var hooks = new RegistryHooks(TaskRegistry.of(metadata));
+    var hooks = new RegistryHooks(metadata);
     node =
         parts.register(
             Node.start(context, metadata, ClusterBacklogLimit.addLabels(labels, context), hooks));

@@ -3,6 +3,7 @@ package io.tidemark.storeadapter;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.RestoreReservation;
 import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.metadata.task.WriteLosses;
 import io.tidemark.node.BackupHooks;
 import java.time.Duration;
 import java.util.Map;
@@ -11,10 +12,12 @@ import java.util.function.Supplier;
 /** Answers the questions that nodes and placement servers have about tasks and restores. */
 public final class RegistryHooks implements BackupHooks {
   private final TaskRegistry registry;
+  private final WriteLosses writeLosses;
   private volatile Supplier<Map<String, Duration>> uploadAges = Map::of;
 
-  RegistryHooks(TaskRegistry registry) {
-    this.registry = registry;
+  RegistryHooks(MetadataClient metadata) {
+    registry = TaskRegistry.of(metadata);
+    writeLosses = WriteLosses.of(metadata);
   }
 
   public static boolean isRestoring(MetadataClient metadata) {
@@ -24,6 +27,7 @@ public final class RegistryHooks implements BackupHooks {
 
   @Override
   public void failLiveTasks(String reason) {
+    writeLosses.recordLoss();
     registry
         .readState()
         .listLiveIncarnations()

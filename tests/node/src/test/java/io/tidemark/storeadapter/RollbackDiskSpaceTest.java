@@ -33,4 +33,17 @@ class RollbackDiskSpaceTest {
     }
     cluster.putValues(Map.of(key, ByteString.EMPTY));
   }
+
+  @Test
+  void previewFindsThatANodeLacksTheSpace() {
+    try (var target = new ClusterRollbackTarget(cluster.getConfig(), cluster.getMetadata())) {
+      RollbackTarget.SpaceCheck check = target.beginSpaceCheck(KeyRanges.ALL);
+      check.checkDiskSpace();
+
+      check.addWrite(Key.ofUtf8("a"), ByteString.EMPTY);
+
+      assertThatThrownBy(check::checkDiskSpace)
+          .hasMessageContainingAll("on node node-", "not enough disk space");
+    }
+  }
 }

@@ -5,6 +5,8 @@ import static org.awaitility.Awaitility.await;
 
 import io.tidemark.cli.command.ExitCode;
 import io.tidemark.launcher.LocalCluster;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.task.WriteLosses;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.ClusterExtension;
 import java.time.Duration;
@@ -37,6 +39,9 @@ class LostReplicasIT {
     cli.run("node", "remove", "node-1", "--force").assertSuccess();
     assertClusterServes();
     assertThat(cli.run("task", "status", "orders").stdout()).contains("failed", "[node-1]");
+    try (var metadata = MetadataClient.connect(cluster.loadConfig())) {
+      assertThat(WriteLosses.of(metadata).mayAffect("an unfinished restore")).isTrue();
+    }
 
     // The last member alone is no majority of two.
     cluster.stopProcess("node-2");

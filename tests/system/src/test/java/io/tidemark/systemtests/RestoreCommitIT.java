@@ -22,6 +22,7 @@ import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.RestoreReservation;
 import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.metadata.task.WriteLosses;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.zookeeper.Document;
@@ -120,17 +121,63 @@ class RestoreCommitIT {
 
   @Test
   void finishesCommitAfterTheStorageIsGone() throws IOException {
-    KeyRanges ranges = KeyRanges.of(KeyRange.ofUtf8("a/4", "a/8"));
+    KeyRanges ranges = KeyRanges.of(KeyRange.ofUtf8("a/4", "a/6"));
     StateChecksum expected = computeExpectedChecksum(ranges);
     crashBeforeCommit(ranges, () -> {});
     Files.move(directory.resolve("bucket"), directory.resolve("moved"));
-    runCommand("a/4..a/8", "--abort")
+    runCommand("a/4..a/6", "--abort")
         .assertFailure(ExitCode.FAILURE, "--incarnation " + location.layout().incarnation());
 
-    JsonNode output = runCommand("a/4..a/8", "--to=latest").readJson();
+    JsonNode output = runCommand("a/4..a/6", "--to=latest").readJson();
 
     assertThat(output.get("checksum").stringValue()).isEqualTo(expected.toString());
     assertThat(client.openSnapshot().computeChecksum(ranges)).isEqualTo(expected);
+  }
+
+  @Test
+  void failsAfterACommitIfAGroupMayHaveLostLoadedData() {
+    KeyRanges ranges = KeyRanges.of(KeyRange.ofUtf8("a/6", "a/7"));
+    crashBeforeCommit(ranges, () -> {});
+    WriteLosses.of(metadata).recordLoss();
+
+    runCommand("a/6..a/7", "--to=latest")
+        .assertFailure(
+            ExitCode.FAILURE, "may have lost", computeExpectedChecksum(ranges).toString());
+
+    assertThat(client.openSnapshot().computeChecksum(ranges))
+        .isEqualTo(computeExpectedChecksum(ranges));
+  }
+
+  @Test
+  void loadsAgainWhatAGroupMayHaveLost() {
+    KeyRanges ranges = KeyRanges.of(KeyRange.ofUtf8("a/7", "a/8"));
+    RestoreListener crashingListener =
+        (stage, _) -> {
+          if (stage == Stage.BALANCING) {
+            throw new SimulatedCrash();
+          }
+        };
+    assertThatThrownBy(() -> runRestore(ranges, crashingListener))
+        .isInstanceOf(SimulatedCrash.class);
+    // The metadata now says that every range is loaded, and the groups have no file.
+    String restoreId = TaskRegistry.of(metadata).readState().restores().getLast().id();
+    openStates()
+        .updateValue(
+            stored -> {
+              JsonNode states = stored.deepCopy();
+              ((ObjectNode) states.get("restores").get(restoreId))
+                  .put("phase", "loading")
+                  .putObject("loaded_ranges")
+                  .putArray("ranges")
+                  .add(Key.ofUtf8("a/7").toHex() + ".." + Key.ofUtf8("a/8").toHex());
+              return states;
+            });
+    WriteLosses.of(metadata).recordLoss();
+
+    runRestore(ranges, RestoreListener.NONE);
+
+    assertThat(client.openSnapshot().computeChecksum(ranges))
+        .isEqualTo(computeExpectedChecksum(ranges));
   }
 
   @Test

@@ -17,6 +17,8 @@ import io.tidemark.cli.command.ExitCode;
 import io.tidemark.client.CommitResult;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.coordinator.client.TaskAdminClient;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.task.WriteLosses;
 import io.tidemark.restore.catalog.BackupLocation;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
@@ -144,6 +146,20 @@ class RollbackResumptionIT {
     assertThat(readValue()).isEqualTo("old");
     long undoTs = rollback.requireStaged().undoTs();
     assertThat(runOnBackup("export", "--to=" + undoTs).assertSuccess().stdout()).contains("newest");
+  }
+
+  @Test
+  void failsIfAGroupMayHaveLostItsWrites() {
+    crashRollback(oldTime, Event.COMMITTING);
+    try (var metadata = MetadataClient.connect(fixture.getCluster().loadConfig())) {
+      WriteLosses.of(metadata).recordLoss();
+    }
+
+    runRollbackCommand("--yes")
+        .assertFailure(ExitCode.FAILURE, "may have lost a part of its writes");
+
+    runRollbackCommand("--yes").assertSuccess();
+    assertThat(readValue()).isEqualTo("old");
   }
 
   @Test

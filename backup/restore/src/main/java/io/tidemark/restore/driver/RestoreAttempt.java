@@ -6,7 +6,9 @@ import com.google.common.base.Stopwatch;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.StateChecksum;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.metadata.task.RestoreReservation;
+import io.tidemark.metadata.task.WriteLosses;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.BackupLocation;
 import io.tidemark.restore.driver.RestoreListener.Stage;
@@ -26,12 +28,15 @@ final class RestoreAttempt {
   private final RestoreRegistry registry;
   private final RestoreReservation restore;
   private final Stopwatch sinceSave = Stopwatch.createUnstarted();
+  private final WriteLosses writeLosses;
   private RestoreState state;
+  private long lossCount;
 
   RestoreAttempt(TargetCluster cluster, RestoreRegistry registry, RestoreReservation restore) {
     this.cluster = cluster;
     this.registry = registry;
     this.restore = restore;
+    this.writeLosses = WriteLosses.of(cluster.metadata());
     this.state = registry.readState(restore.id());
   }
 
@@ -39,6 +44,7 @@ final class RestoreAttempt {
   RestoreState loadRemainingRanges(
       Backup backup, BackupLocation location, RestoreListener listener) {
     state.checkNotAborting();
+    discardLostProgress();
     KeyRanges ranges = restore.ranges().subtract(state.loadedRanges());
     // Even if all ranges are loaded: this fails if the metadata has lost that a group erased them.
     cluster.reserveRanges(restore);
@@ -66,13 +72,33 @@ final class RestoreAttempt {
         "loaded %s; expected %s",
         state.loadedRanges(),
         restore.ranges());
+    checkNoLoss();
     return registry.updateState(
         restore.id(), stored -> stored.beginCommit(state.loadedRanges(), state.loadedChecksum()));
+  }
+
+  /** Loads everything again if a group may have lost files since they were saved as loaded. */
+  private void discardLostProgress() {
+    WriteLosses.State losses = writeLosses.readState();
+    if (losses.mayAffect(restore.id())) {
+      state = registry.updateState(restore.id(), RestoreState::discardProgress);
+      if (state.phase() != RestoreState.Phase.COMMITTING) {
+        losses = writeLosses.recordRestart(restore.id());
+      }
+    }
+    lossCount = losses.lossCount();
+  }
+
+  private void checkNoLoss() {
+    if (writeLosses.readState().lossCount() != lossCount) {
+      throw new UnavailableException("a group may have lost loaded data in a forced node removal");
+    }
   }
 
   private void addLoaded(LoadProgress progress, Map<KeyRange, StateChecksum> checksums) {
     checksums.forEach(progress::addRange);
     if (!sinceSave.isRunning() || sinceSave.elapsed().compareTo(SAVE_INTERVAL) >= 0) {
+      checkNoLoss();
       RestoreState saved = progress.selectState(MAX_SAVED_BOUND_BYTES);
       registry.updateState(restore.id(), stored -> stored.saveProgress(saved));
       sinceSave.reset().start();

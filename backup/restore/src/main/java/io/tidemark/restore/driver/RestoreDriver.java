@@ -16,6 +16,7 @@ import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.RestoreReservation;
 import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.metadata.task.WriteLosses;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.driver.RestoreDecision.Outcome;
 import io.tidemark.restore.driver.RestoreListener.Stage;
@@ -320,7 +321,10 @@ public final class RestoreDriver implements AutoCloseable {
           "another command has aborted restore %s, or finished it too long ago for the groups to remember; run with --abort, and then again if its ranges are empty"
               .formatted(restore.id()));
     }
-    RETRY_POLICY.runWithRetries(() -> recordOutcome(loaded, outcome));
+    // Read after the commit, because a loss is recorded before its group accepts one.
+    boolean mayLackData = RETRY_POLICY.callWithRetries(() -> mayHaveLostData(restore));
+    RETRY_POLICY.runWithRetries(
+        () -> recordOutcome(loaded, mayLackData ? Outcome.PARTIAL : outcome));
     if (outcome == Outcome.ABORTED) {
       throw new TidemarkException(
           "another command has aborted restore %s, so its ranges have none of its data; run the restore again"
@@ -328,6 +332,11 @@ public final class RestoreDriver implements AutoCloseable {
     }
     if (outcome == Outcome.PARTIAL) {
       throw createPartialFailure(restore.id());
+    }
+    if (mayLackData) {
+      throw new TidemarkException(
+          "restore %s is finished, but a forced node removal may have lost a part of its data. Use its ranges only if 'tidemark kv checksum' prints %s for them; otherwise restore into empty ranges or another cluster"
+              .formatted(restore.id(), loaded.state().loadedChecksum()));
     }
     return new RestoreResult(
         restore.source(),
@@ -337,10 +346,15 @@ public final class RestoreDriver implements AutoCloseable {
         loaded.findContinuation().map(Continuation::child));
   }
 
+  private boolean mayHaveLostData(RestoreReservation restore) {
+    return WriteLosses.of(cluster.metadata()).mayAffect(restore.id());
+  }
+
   private void registerChild(UnfinishedRestore loaded, long startTs) {
     RestoreReservation restore = loaded.reservation();
     loaded
         .findContinuation()
+        .filter(_ -> !mayHaveLostData(restore))
         .map(child -> child.createSpec(restore.ranges(), startTs, cluster.countNodes()))
         .ifPresent(spec -> registry.registerContinuation(restore.id(), spec));
   }

@@ -82,6 +82,13 @@ record RestoreState(
     return phase == Phase.LOADING ? progress : this;
   }
 
+  /** Forgets the loaded ranges, unless the loading has ended. */
+  RestoreState discardProgress() {
+    return phase == Phase.LOADING
+        ? new RestoreState(scope, phase, KeyRanges.of(), StateChecksum.EMPTY, totals)
+        : this;
+  }
+
   RestoreState beginCommit(KeyRanges ranges, StateChecksum checksum) {
     checkNotAborting();
     return new RestoreState(scope, Phase.COMMITTING, ranges, checksum, totals);

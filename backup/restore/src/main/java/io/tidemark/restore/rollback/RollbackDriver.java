@@ -21,6 +21,7 @@ import io.tidemark.archive.storage.StorageUrl;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.metadata.task.WriteLosses;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
@@ -81,6 +82,7 @@ public final class RollbackDriver implements AutoCloseable {
   private final RollbackTarget target;
   private final RollbackRegistry registry;
   private final UndoGuard undoGuard;
+  private final WriteLosses writeLosses;
 
   public RollbackDriver(
       ClusterConfig config,
@@ -99,6 +101,7 @@ public final class RollbackDriver implements AutoCloseable {
     metadata = MetadataClient.connect(config);
     target = adapter.openRollbackTarget(config, metadata);
     registry = new RollbackRegistry(metadata);
+    writeLosses = WriteLosses.of(metadata);
   }
 
   /** Returns what a rollback to {@code point} would write now. It changes nothing. */
@@ -108,8 +111,16 @@ public final class RollbackDriver implements AutoCloseable {
     registry.listRollbacks().stream()
         .filter(rollback -> rollback.ranges().overlaps(ranges))
         .forEach(rollback -> logger.warn("{}", rollback.createConflict().getMessage()));
-    return compareState(
-        scope, point, () -> new StateDifference(target.scanRanges(ranges), (_, _) -> {}));
+    RollbackTarget.SpaceCheck spaceCheck = target.beginSpaceCheck(ranges);
+    RollbackSummary summary =
+        compareState(
+            scope,
+            point,
+            () -> new StateDifference(target.scanRanges(ranges), spaceCheck::addWrite));
+    if (scope.addsPrefix()) {
+      spaceCheck.checkDiskSpace();
+    }
+    return summary;
   }
 
   /**
@@ -165,7 +176,13 @@ public final class RollbackDriver implements AutoCloseable {
       }
       RETRY_POLICY.runWithRetries(() -> prepareCommit(decided.id()));
       listener.onEvent(Event.COMMITTING, decided);
-      return RETRY_POLICY.callWithRetries(() -> commitRollback(decided.id()));
+      PendingRollback finished = RETRY_POLICY.callWithRetries(() -> commitRollback(decided.id()));
+      if (RETRY_POLICY.callWithRetries(() -> writeLosses.mayAffect(decided.id()))) {
+        throw new TidemarkException(
+            "rollback %s has ended, but a forced node removal may have lost a part of its writes. Use its ranges only if 'tidemark kv checksum' prints %s for them; otherwise run it again"
+                .formatted(decided.id(), finished.requireStaged().summary().checksum()));
+      }
+      return finished;
     } catch (UnavailableException e) {
       throw new UnavailableException(
           e.getMessage() + "; the ranges may be read-only until the command is run again", e);
@@ -379,6 +396,8 @@ public final class RollbackDriver implements AutoCloseable {
 
   /** Fences only once the backup has been read and proven, which shortens the read-only period. */
   private PendingRollback.Staged stageDifference(PendingRollback rollback, RecoveryPoint point) {
+    // Each attempt sends all writes, and the groups confirm their number.
+    var _ = writeLosses.recordRestart(rollback.id());
     Supplier<RollbackTarget.Staging> staging =
         Suppliers.memoize(() -> target.fenceRanges(rollback.id(), rollback.ranges()));
     RollbackSummary summary =
@@ -419,6 +438,11 @@ public final class RollbackDriver implements AutoCloseable {
     PendingRollback rollback = registry.getRollback(id);
     if (rollback.phase() != PendingRollback.Phase.COMMITTING) {
       return;
+    }
+    if (writeLosses.mayAffect(id) && abortUnprepared(rollback)) {
+      throw new TidemarkException(
+          "a forced node removal may have lost staged writes of rollback %s, so it was aborted; run the command again"
+              .formatted(id));
     }
     PendingRollback.Staged staged = rollback.requireStaged();
     KeyRanges unprotected =

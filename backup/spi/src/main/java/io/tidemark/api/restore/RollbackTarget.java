@@ -38,6 +38,17 @@ public interface RollbackTarget extends AutoCloseable {
     CommitPlan finishStaging();
   }
 
+  /** Receives the writes of a preview, in key order. It sends none of them. */
+  interface SpaceCheck {
+    /** A null {@code value} is a delete. */
+    void addWrite(Key key, @Nullable ByteString value);
+
+    /** Throws if a server lacks the disk space to stage and commit its share of the writes. */
+    void checkDiskSpace();
+  }
+
+  SpaceCheck beginSpaceCheck(KeyRanges ranges);
+
   /** Returns a timestamp that is greater than every one that the store has issued. */
   long fetchTimestamp();
 

@@ -44,7 +44,7 @@ public final class GroupRollbackService extends GroupRollbackGrpc.GroupRollbackI
   private static final Duration RESUME_INTERVAL = Duration.ofSeconds(1);
 
   /** A staged write is later stored in the changelog and as a version, and keeps an old version. */
-  private static final int DISK_BYTES_PER_STAGED_BYTE = 3;
+  public static final int DISK_BYTES_PER_STAGED_BYTE = 3;
 
   /** Each rollback has its own driver, because one may wait for a group that another lacks. */
   private record DriverKey(GroupId group, String rollbackId) {}

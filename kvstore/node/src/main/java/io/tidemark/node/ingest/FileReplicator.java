@@ -83,7 +83,7 @@ public final class FileReplicator {
   }
 
   /** A node that does not answer cannot object: the group goes on without it. */
-  private boolean requestDiskSpace(String node, int fileBytes) {
+  public boolean requestDiskSpace(String node, long fileBytes) {
     var request = LeaseDiskSpaceRequest.newBuilder().setByteCount(fileBytes).build();
     try {
       return findChannel
