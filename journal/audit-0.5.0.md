@@ -167,7 +167,7 @@ The first two runs preceded the last changes. With seed 77023 the machine's load
 - A final watermark ignores a lock whose primary is in the same group and allows a later commit. That is true, because the primary
   commits above the closed timestamp wherever it moves, but it goes beyond the first design, whose final watermark counts every lock.
 - Compaction saves only the newest report of a run. A delta that a full report has overtaken, and whose watermark is higher, cannot
-  be decoded afterward. A restore to that instant would fail with status 3 until a later report proves it. It was not reproduced.
+  be decoded afterward. A restore to that instant would fail with status 3 until a later report proves it. Commit 3f43aae5 fixed that.
 - Any client can mark an operation as urgent, which exempts it from the concurrency limit.
 
 ### Wrong guesses

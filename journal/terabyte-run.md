@@ -37,7 +37,8 @@ MinIO was saturated at about 0.7 GB/s, and the one server that the owner used an
 2. **One failed footer read ended a group's scan**, and discarded the names of all files that the node had uploaded since. Those ranges were
    scanned again, which added to the load. One node scanned 9.6 GB where the mean share was 5.9 GB. The owner had confirmed 384 GB when the
    bucket held about 720 GB, extrapolated from one server. The owner now repeats the read instead.
-3. After 17 minutes MinIO began to report `checkpoint.json` as missing. A failed overwrite without parity is the likely cause, but it was not confirmed.
+3. After 17 minutes MinIO began to report `checkpoint.json` as missing. A failed overwrite without parity was blamed. It was more probably
+   [the owner's own aborted PUT](bug-aborted-put-deletes-checkpoint.md).
    The nodes stopped uploading and the task stalled at 60%, with that object named in its status. It had published nothing.
 
 My wrong guess was that the owner would catch up once the nodes had finished uploading. I waited 13 minutes for that, while they uploaded duplicates.
