@@ -136,20 +136,37 @@ class SidecarRecoveryTest {
     assertThat(readTask().hasFailed()).isTrue();
   }
 
-  /** Expected to fail: storage is checked only when the stream opens. */
+  /** The standby has sealed a segment, whose upload can land at any time. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsTheTaskIfTheTimelineLosesAnOffsetThatAStandbyHasRead(boolean isLost)
+      throws IOException {
+    startTask();
+    var standby = new SourceFeed(metadata, source, "standby");
+    resources.register(standby::close);
+    var offsets = new OffsetRange(startPage.originTs(), commitRevisions());
+    assertThat(standby.readChanges(GROUP, offsets, 1 << 20).getNextOffset())
+        .isEqualTo(offsets.last());
+    if (isLost) {
+      revertTimeline();
+    }
+    assertThat(openStream().last()).isEqualTo(startPage.originTs());
+
+    standby.checkTasks();
+
+    assertThat(readTask().hasFailed()).isEqualTo(isLost);
+  }
+
   @Test
-  void knownIssueSegmentWithALostTimestampLandsAfterTheStreamHasOpened() throws IOException {
+  void damagedLastSegmentDoesNotHideALostTimestamp() throws IOException {
     startTask();
     long lostOffset = commitRevisions();
-    revertTimeline();
-    long cursor = openStream().last();
-
     uploadSegment(lostOffset);
-    var _ = feed.readChanges(GROUP, new OffsetRange(cursor, commitRevisions()), 1 << 20);
+    store.putImmutable(
+        LAYOUT.getSegmentName(Timestamps.toInstant(lostOffset), "sidecar", 1, 1), new byte[100]);
+    revertTimeline();
 
-    assertThatThrownBy(() -> assertThat(readTask().hasFailed()).as("the task has failed").isTrue())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("the task has failed");
+    assertThatThrownBy(this::openStream).hasMessageContaining("old disk");
   }
 
   @Test

@@ -111,6 +111,7 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
       streams.failTasksThatNeed(group, offsets.first(), e);
       throw e;
     }
+    streams.recordReadOffset(batch.getNextOffset());
     long commitCount = batch.changes().stream().mapToLong(Change::commitTs).distinct().count();
     long byteCount = batch.changes().stream().mapToLong(Change::getLogicalBytes).sum();
     bytesPerVersion = Math.max(1, byteCount / Math.max(1, commitCount));
@@ -195,7 +196,8 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
     sourceOutage.reset().start();
   }
 
-  void checkTasks() {
+  /** Fails the tasks whose loss of history no read would notice. */
+  public void checkTasks() {
     streams.checkTasks(assignment.listGroups());
   }
 

@@ -17,6 +17,7 @@ import io.tidemark.metadata.timeline.Timeline;
 import io.tidemark.metadata.zookeeper.Document;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /** The cursors of all tasks, and the history that they need. Thread-safe. */
@@ -29,6 +30,9 @@ final class SourceStreams {
   private final StoredStreamReader storedStreams;
   private final TaskRegistry registry;
   private final Document<StreamCursors> cursors;
+
+  /** The highest offset that this process has read, and may still be uploading; 0 if none. */
+  private final AtomicLong maxReadOffset = new AtomicLong();
 
   SourceStreams(
       MetadataClient metadata,
@@ -164,12 +168,40 @@ final class SourceStreams {
 
   /** Fails the tasks that cannot notice their loss of history by reading {@code groups}. */
   void checkTasks(Set<GroupId> groups) {
+    checkReadOffset();
     long originTs = timeline.getCachedPage().originTs();
     for (TaskRecord task : registry.getCachedState().listLiveTasks()) {
       if (task.intent() == TaskIntent.PAUSE || task.spec().startTs() < originTs) {
         groups.forEach(group -> checkTask(group, task));
       }
     }
+  }
+
+  void recordReadOffset(long offset) {
+    maxReadOffset.accumulateAndGet(offset, Math::max);
+  }
+
+  /**
+   * Fails the tasks if the timeline has lost an offset that this process has read. Its upload may
+   * land after another sidecar has checked the storage, because a standby keeps retrying.
+   */
+  private void checkReadOffset() {
+    long offset = maxReadOffset.get();
+    if (offset == 0) {
+      return;
+    }
+    timeline.invalidatePages();
+    try {
+      if (timeline.isMapped(offset)) {
+        return;
+      }
+      registry.readState().listLiveTasks().stream()
+          .filter(task -> task.spec().startTs() < offset)
+          .forEach(task -> failTask(task, Timeline.createLossException(offset)));
+    } catch (HistoryUnavailableException _) {
+      // Every cursor has passed the offset's page, or the source was replaced.
+    }
+    maxReadOffset.compareAndSet(offset, 0);
   }
 
   /** Reads storage only if the source cannot continue from the cursor. */

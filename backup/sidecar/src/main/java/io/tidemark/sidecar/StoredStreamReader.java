@@ -38,7 +38,7 @@ final class StoredStreamReader {
    * What storage has of one stream.
    *
    * @param recordedOffset the end of the offsets that an owner has found
-   * @param uploadedOffsets the offsets in the last segment of each run since the checkpoint
+   * @param uploadedOffsets the offsets in the last intact segment of each run since the checkpoint
    */
   record StoredStream(
       OptionalLong recordedOffset, OptionalLong checkpointTs, List<Long> uploadedOffsets) {}
@@ -54,8 +54,8 @@ final class StoredStreamReader {
       Checkpoint checkpoint = new CheckpointStore(store, layout).readCheckpoint();
       Encryption encryption = Encryption.load(spec.findKeysetFile().orElse(null));
       List<Long> uploadedOffsets = new ArrayList<>();
-      for (ObjectSummary object : listLastSegments(store, layout, checkpoint.getFloorTs())) {
-        for (SegmentFooter footer : readFooters(store, object, encryption)) {
+      for (List<ObjectSummary> run : listSegmentsByRun(store, layout, checkpoint.getFloorTs())) {
+        for (SegmentFooter footer : readLastIntactFooters(store, run, encryption)) {
           uploadedOffsets.addAll(listEndOffsets(footer, group));
         }
       }
@@ -80,29 +80,35 @@ final class StoredStreamReader {
     return ages;
   }
 
-  private static Collection<ObjectSummary> listLastSegments(
+  private static Collection<List<ObjectSummary>> listSegmentsByRun(
       ObjectStore store, BackupLayout layout, long floorTs) {
-    Map<String, ObjectSummary> segmentsByRun = new HashMap<>();
+    Map<String, List<ObjectSummary>> segmentsByRun = new HashMap<>();
     try (Stream<ObjectSummary> objects =
         store.listObjects(
             layout.getLogDirectory(), layout.getLogPosition(Timestamps.toInstant(floorTs)))) {
       objects.forEachOrdered(
           object ->
               BackupLayout.findSegmentRun(object.name())
-                  .ifPresent(run -> segmentsByRun.put(run, object)));
+                  .ifPresent(
+                      run ->
+                          segmentsByRun.computeIfAbsent(run, _ -> new ArrayList<>()).add(object)));
     }
     return segmentsByRun.values();
   }
 
-  private static List<SegmentFooter> readFooters(
-      ObjectStore store, ObjectSummary object, Encryption encryption) {
-    try {
-      return LogObjects.openSegments(store, object.name(), object.sizeBytes(), encryption).stream()
-          .map(reader -> reader.getFooter().getSegment())
-          .toList();
-    } catch (DamagedBackupException _) {
-      return List.of(); // No restore uses the records of this object.
+  private static List<SegmentFooter> readLastIntactFooters(
+      ObjectStore store, List<ObjectSummary> run, Encryption encryption) {
+    for (ObjectSummary object : run.reversed()) {
+      try {
+        return LogObjects.openSegments(store, object.name(), object.sizeBytes(), encryption)
+            .stream()
+            .map(reader -> reader.getFooter().getSegment())
+            .toList();
+      } catch (DamagedBackupException _) {
+        // No restore uses the records of this object, but it does use those of the earlier ones.
+      }
     }
+    return List.of();
   }
 
   private static List<Long> listEndOffsets(SegmentFooter footer, GroupId group) {

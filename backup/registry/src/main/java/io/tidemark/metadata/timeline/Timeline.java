@@ -184,11 +184,20 @@ public final class Timeline {
    * ZooKeeper has lost writes.
    */
   public void checkMapped(long timestamp) {
-    Interval interval = readInterval(timestamp);
-    if (timestamp != interval.startTs()
-        && timestamp != interval.getTimestamp(interval.getVersion(timestamp))) {
+    if (!isMapped(timestamp)) {
       throw createLossException(timestamp);
     }
+  }
+
+  /**
+   * Returns whether {@link #checkMapped} accepts {@code timestamp}.
+   *
+   * @throws HistoryUnavailableException as {@link #readInterval} does
+   */
+  public boolean isMapped(long timestamp) {
+    Interval interval = readInterval(timestamp);
+    return timestamp == interval.startTs()
+        || timestamp == interval.getTimestamp(interval.getVersion(timestamp));
   }
 
   /**
@@ -207,7 +216,8 @@ public final class Timeline {
     pageCache.invalidateAll();
   }
 
-  private static HistoryUnavailableException createLossException(long timestamp) {
+  /** Describes the loss of a {@code timestamp} that was mapped. */
+  public static HistoryUnavailableException createLossException(long timestamp) {
     return new HistoryUnavailableException(
         "the metadata servers have lost the source's version for %s, which the backup has used: they have returned with an old disk"
             .formatted(Timestamps.format(timestamp)));

@@ -28,6 +28,8 @@ import io.tidemark.restore.sort.VersionPolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -52,6 +54,7 @@ public final class BackupReader {
   private final Backup backup;
   private final long sliceBytes;
   private final SortResources resources;
+  private final Set<Long> checkedTimestamps = ConcurrentHashMap.newKeySet();
 
   public BackupReader(Backup backup, SortResources resources) {
     this(
@@ -103,12 +106,20 @@ public final class BackupReader {
         || !backup.selectRanges(KeyRanges.ALL).encloses(VersionRecords.RANGE)) {
       return OptionalLong.empty();
     }
+    checkVersionOrder(timestamp);
     try (ExternalSorter sorter =
         sortVersions(KeyRanges.of(VersionRecords.RANGE), scan -> scan.scanState(timestamp))) {
       RecordCursor cursor = sorter.openCursor(KeyRange.ALL);
       return cursor.advanceLiveRecord()
           ? OptionalLong.of(VersionRecords.parseVersion(cursor.decodeChange()))
           : OptionalLong.empty();
+    }
+  }
+
+  private void checkVersionOrder(long timestamp) {
+    if (!checkedTimestamps.contains(timestamp)) {
+      new VersionHistory(backup, resources).checkState(timestamp);
+      checkedTimestamps.add(timestamp);
     }
   }
 
@@ -127,6 +138,7 @@ public final class BackupReader {
    * of each key at {@code timestamp}, deletes included.
    */
   private void sortSlices(long timestamp, KeyRanges ranges, Consumer<ExternalSorter> reader) {
+    checkVersionOrder(timestamp);
     List<KeyRanges> slices =
         backup.readWithCurrentWindow(
             current ->
@@ -180,6 +192,8 @@ public final class BackupReader {
    */
   public void exportChanges(
       long afterTs, long untilTs, KeyRanges ranges, Consumer<Change> consumer) {
+    checkInterval(backup, afterTs, untilTs);
+    new VersionHistory(backup, resources).checkInterval(afterTs, untilTs);
     try (ExternalSorter sorter =
         backup.readWithCurrentWindow(current -> sortChanges(current, afterTs, untilTs, ranges))) {
       for (RecordCursor cursor = sorter.openCursor(KeyRange.ALL); cursor.advanceRecord(); ) {
@@ -201,6 +215,8 @@ public final class BackupReader {
       KeyRanges ranges,
       BiConsumer<Change, @Nullable ByteString> consumer) {
     checkInterval(backup, afterTs, untilTs);
+    checkVersionOrder(afterTs);
+    new VersionHistory(backup, resources).checkInterval(afterTs, untilTs);
     try (ExternalSorter versions =
             backup.readWithCurrentWindow(
                 current -> sortHistory(current, afterTs, untilTs, ranges));

@@ -9,6 +9,7 @@ import io.tidemark.cli.option.RangeOptions;
 import io.tidemark.cli.option.TimestampConverter;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.HistoryPeriod;
+import io.tidemark.restore.read.VersionHistory;
 import io.tidemark.restore.scan.ScanTotals;
 import io.tidemark.restore.verify.BackupVerifier;
 import io.tidemark.restore.verify.Shard;
@@ -197,6 +198,11 @@ final class BackupVerifyCommand extends BaseCommand {
         checksum = Optional.of(checked.checksum().toString());
       } else {
         result = verifier.verifyBackup(period.backup(), position, totals, listener);
+      }
+      if (request.depth() == VerificationRequest.Depth.FULL && request.shard().number() == 1) {
+        // Not part of the verifier, because a copy must go on past these times.
+        new VersionHistory(period.backup(), temporaryDirectory.getResources())
+            .checkInterval(result.fromTs(), result.toTs());
       }
       verified.add(new VerifiedPeriod(incarnation, result.fromTs(), result.toTs()));
       position = VerificationPosition.START;
