@@ -11,6 +11,7 @@ import io.tidemark.api.store.StoreAdapter;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.coordinator.admin.TaskAdminService;
 import io.tidemark.coordinator.admin.TaskQueryService;
+import io.tidemark.coordinator.context.ClockStepRecorder;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.StorageCache;
 import io.tidemark.coordinator.failover.OwnerDuties;
@@ -41,6 +42,7 @@ import java.util.function.Function;
 public final class Coordinator implements AutoCloseable {
   private static final Duration STATUS_READ_TIMEOUT = Duration.ofMillis(1500);
   private static final Duration WARM_UP_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration CLOCK_STEP_INTERVAL = Duration.ofSeconds(1);
 
   private final CoordinatorContext context;
   private final Membership.Registration registration;
@@ -49,6 +51,7 @@ public final class Coordinator implements AutoCloseable {
   private final StatusMonitor statusMonitor;
   private final TaskMetrics taskMetrics;
   private final PeriodicTask warmUpTask;
+  private final PeriodicTask clockStepTask;
 
   /** Adds the role's services to {@code server}, and joins the election. */
   private Coordinator(ServerContext server, CoordinatorContext context) {
@@ -83,6 +86,12 @@ public final class Coordinator implements AutoCloseable {
         Map.of(TaskQueryGrpc.getPollCheckpointMethod(), Role.CLIENT));
     warmUpTask =
         PeriodicTask.start("warm-up", WARM_UP_INTERVAL, new StandbyWarmUp(context, heapMonitor));
+    clockStepTask =
+        PeriodicTask.start(
+            "record-clock-steps",
+            CLOCK_STEP_INTERVAL,
+            new ClockStepRecorder(
+                context.sourceStore(), context.getRegistry()::getCachedState, context.storages()));
     candidate = metadata.joinElection(server, MemberRole.COORDINATOR, ownerService);
   }
 
@@ -118,6 +127,7 @@ public final class Coordinator implements AutoCloseable {
     candidate.close();
     heapMonitor.close();
     warmUpTask.close();
+    clockStepTask.close();
     PrometheusRegistry.defaultRegistry.unregister(taskMetrics);
     statusMonitor.close();
     registration.close();

@@ -4,7 +4,9 @@ import com.google.common.collect.ImmutableSortedMap;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.api.store.ClockStep;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -67,6 +69,15 @@ public record Checkpoint(
     return findCheckpointTs().orElse(task.startTs());
   }
 
+  /** Returns the recorded step because of which the state at {@code timestamp} lacks commits. */
+  public Optional<ClockStep> findClockStep(long timestamp) {
+    return listClockSteps().stream().filter(step -> step.containsTimestamp(timestamp)).findFirst();
+  }
+
+  private List<ClockStep> listClockSteps() {
+    return publication.map(Publication::clockSteps).orElse(List.of());
+  }
+
   Checkpoint withTask(TaskDescriptor newTask) {
     return new Checkpoint(newTask, revision + 1, owner, lifecycle, publication, streams);
   }
@@ -80,9 +91,13 @@ public record Checkpoint(
     return new Checkpoint(task, revision + 1, owner, newLifecycle, publication, streams);
   }
 
-  /** The streams of the result enclose those of this version and of {@code newPublication}. */
+  /**
+   * The streams and clock steps of the result enclose those of this version and of {@code
+   * newPublication}.
+   */
   Checkpoint withPublication(Publication newPublication) {
-    return extendStreams(Optional.of(newPublication), newPublication.streams());
+    return extendStreams(
+        Optional.of(newPublication.addClockSteps(listClockSteps())), newPublication.streams());
   }
 
   /** The streams of the result enclose those of this version and {@code newStreams}. */

@@ -15,6 +15,7 @@ import io.tidemark.api.TaskName;
 import io.tidemark.api.feed.Lineage;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.proto.LineageMessage;
+import io.tidemark.api.store.ClockStep;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -43,6 +44,8 @@ record CheckpointDocument(
     List<StreamEntry> streams,
     @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
         Map<String, Publication.SequenceRange> foundSegments,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        List<ClockStepEntry> clockSteps,
     @JsonSetter(nulls = Nulls.SET) @JsonInclude(JsonInclude.Include.NON_NULL)
         @Nullable ParentEntry parent) {
 
@@ -50,6 +53,9 @@ record CheckpointDocument(
 
   /** The version of a checkpoint with a parent, which release 0.4.0 must refuse. */
   static final int CONTINUED_FORMAT_VERSION = 2;
+
+  record ClockStepEntry(
+      @JsonFormat(shape = STRING) long afterTs, @JsonFormat(shape = STRING) long untilTs) {}
 
   record ParentEntry(
       String incarnation, @JsonFormat(shape = STRING) long restoredTs, boolean hasAllRanges) {
@@ -119,6 +125,9 @@ record CheckpointDocument(
         publication.map(Publication::snapshot).orElse(null),
         StreamEntry.listEntries(checkpoint),
         publication.map(Publication::foundSegments).orElse(Map.of()),
+        publication.map(Publication::clockSteps).orElse(List.of()).stream()
+            .map(step -> new ClockStepEntry(step.afterTs(), step.untilTs()))
+            .toList(),
         task.parent().map(ParentEntry::fromLink).orElse(null));
   }
 
@@ -171,7 +180,15 @@ record CheckpointDocument(
             .collect(
                 toImmutableMap(entry -> new GroupId(entry.group()), StreamEntry::decodeLineage));
     return Optional.of(
-        new Publication(checkpointTs, snapshot, toOffsets(), lineages, foundSegments));
+        new Publication(
+            checkpointTs,
+            snapshot,
+            toOffsets(),
+            lineages,
+            foundSegments,
+            clockSteps.stream()
+                .map(entry -> new ClockStep(entry.afterTs(), entry.untilTs()))
+                .toList()));
   }
 
   private Map<GroupId, OffsetRange> toOffsets() {

@@ -1,6 +1,7 @@
 package io.tidemark.archive.checkpoint;
 
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.store.ClockStep;
 import io.tidemark.archive.checkpoint.Decision.AlreadyApplied;
 import io.tidemark.archive.checkpoint.Decision.Reject;
 import io.tidemark.archive.checkpoint.Decision.Write;
@@ -9,6 +10,7 @@ import io.tidemark.archive.checkpoint.Transition.Claim;
 import io.tidemark.archive.checkpoint.Transition.Publish;
 import io.tidemark.archive.checkpoint.Transition.RecordOffsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -107,6 +109,16 @@ public final class CheckpointTransitions {
     }
     return current.withLifecycle(
         new Lifecycle(CheckpointState.REMOVED, current.lifecycle().intentVersion() + 1));
+  }
+
+  /** Records {@code steps}, unless nothing is published yet or the incarnation is removed. */
+  public static Checkpoint addClockSteps(Checkpoint current, List<ClockStep> steps) {
+    if (current.publication().isEmpty() || current.getState() == CheckpointState.REMOVED) {
+      return current;
+    }
+    Publication previous = current.publication().orElseThrow();
+    Publication next = previous.addClockSteps(steps);
+    return next.equals(previous) ? current : current.withPublication(next);
   }
 
   /**

@@ -4,6 +4,8 @@ import com.google.common.collect.ImmutableSortedMap;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.feed.Lineage;
 import io.tidemark.api.feed.OffsetRange;
+import io.tidemark.api.store.ClockStep;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -15,13 +17,15 @@ import java.util.Map;
  * @param lineages the longest lineage of each group that reports one
  * @param foundSegments by run, recent segments that an owner has found. The next owner need not ask
  *     storage for them again.
+ * @param clockSteps the wall times whose commits have later timestamps
  */
 public record Publication(
     long checkpointTs,
     String snapshot,
     Map<GroupId, OffsetRange> streams,
     Map<GroupId, Lineage> lineages,
-    Map<String, SequenceRange> foundSegments) {
+    Map<String, SequenceRange> foundSegments,
+    List<ClockStep> clockSteps) {
   /** The segments of one run with a sequence in {@code [first, last)}. */
   public record SequenceRange(long first, long last) {
     public boolean contains(long sequence) {
@@ -33,6 +37,16 @@ public record Publication(
     streams = ImmutableSortedMap.copyOf(streams);
     lineages = ImmutableSortedMap.copyOf(lineages);
     foundSegments = ImmutableSortedMap.copyOf(foundSegments);
+    clockSteps = List.copyOf(clockSteps);
+  }
+
+  public Publication(
+      long checkpointTs,
+      String snapshot,
+      Map<GroupId, OffsetRange> streams,
+      Map<GroupId, Lineage> lineages,
+      Map<String, SequenceRange> foundSegments) {
+    this(checkpointTs, snapshot, streams, lineages, foundSegments, List.of());
   }
 
   public Publication(
@@ -48,6 +62,16 @@ public record Publication(
   }
 
   Publication withStreams(Map<GroupId, OffsetRange> newStreams) {
-    return new Publication(checkpointTs, snapshot, newStreams, lineages, foundSegments);
+    return new Publication(checkpointTs, snapshot, newStreams, lineages, foundSegments, clockSteps);
+  }
+
+  Publication addClockSteps(List<ClockStep> steps) {
+    return new Publication(
+        checkpointTs,
+        snapshot,
+        streams,
+        lineages,
+        foundSegments,
+        ClockStep.mergeSteps(clockSteps, steps));
   }
 }

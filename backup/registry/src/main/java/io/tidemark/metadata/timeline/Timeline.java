@@ -12,12 +12,14 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.source.ChangeSource;
 import io.tidemark.api.source.SourceWatermark;
+import io.tidemark.api.store.ClockStep;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.timeline.TimelinePage.Interval;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.metadata.zookeeper.DocumentDirectory;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -40,6 +42,7 @@ public final class Timeline {
   private final Ticker ticker;
   private final Document<TimelinePage> newestPage;
   private final DocumentDirectory<TimelinePage> fullPages;
+  private final Document<ClockHistory> clockHistory;
 
   /** The index of the oldest full page that may exist. */
   private final Document<Long> firstIndex;
@@ -59,6 +62,12 @@ public final class Timeline {
     newestPage = metadata.openDocument("timeline", TimelinePage.class, TimelinePage.EMPTY);
     fullPages = metadata.openDirectory("timeline-pages", TimelinePage.class);
     firstIndex = metadata.openDocument("timeline-first-page", Long.class, 0L);
+    clockHistory = metadata.openDocument("timeline-clock", ClockHistory.class, ClockHistory.EMPTY);
+  }
+
+  /** Returns the wall times whose commits have later timestamps, because the clock stepped back. */
+  public List<ClockStep> readClockSteps() {
+    return clockHistory.readValue().backwardSteps();
   }
 
   /** Returns the highest timestamp that any process has closed. */
@@ -115,6 +124,9 @@ public final class Timeline {
                   .formatted(age.toMillis(), MAX_WATERMARK_AGE.toMillis()));
         }
         continue;
+      }
+      if (!before.entries().isEmpty() && ClockHistory.isIrregular(before.closedTs(), nowTs)) {
+        clockHistory.updateValue(history -> history.addReading(before.closedTs(), nowTs));
       }
       TimelinePage after = appendWatermark(before, source.addFingerprint(watermark), nowTs);
       // Another process's entry suffices if it has the first version read here, so no caller

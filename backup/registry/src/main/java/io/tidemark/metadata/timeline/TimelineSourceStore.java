@@ -3,8 +3,10 @@ package io.tidemark.metadata.timeline;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.source.ChangeSource;
 import io.tidemark.api.source.VersionRecords;
+import io.tidemark.api.store.ClockStep;
 import io.tidemark.api.store.SourceStore;
 import io.tidemark.metadata.MetadataClient;
+import java.util.List;
 
 /** Answers a coordinator from the timeline of a source, which it closes. */
 public final class TimelineSourceStore implements SourceStore {
@@ -35,6 +37,11 @@ public final class TimelineSourceStore implements SourceStore {
   @Override
   public KeyRanges extendTaskRanges(KeyRanges ranges) {
     return ranges.union(KeyRanges.of(VersionRecords.RANGE));
+  }
+
+  @Override
+  public List<ClockStep> readClockSteps() {
+    return timeline.readClockSteps();
   }
 
   @Override

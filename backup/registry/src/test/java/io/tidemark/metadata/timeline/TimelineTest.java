@@ -14,6 +14,7 @@ import io.tidemark.api.source.ChangeSource;
 import io.tidemark.api.source.CommitReader;
 import io.tidemark.api.source.Row;
 import io.tidemark.api.source.SourceWatermark;
+import io.tidemark.api.store.ClockStep;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.TestMetadataServer;
 import io.tidemark.metadata.zookeeper.DocumentCodec;
@@ -71,25 +72,31 @@ class TimelineTest {
     expected.forEach((timestamp, value) -> assertThat(readVersion(timestamp)).isEqualTo(value));
   }
 
-  /** Expected to fail: a closed timestamp is permanent, so later commits get times after it. */
   @Test
-  void knownIssueWallTimeHasEarlierCommitsAfterAClockStepAheadAndBack() {
+  void recordsEveryWallTimeThatLacksCommitsAfterAClockStepAheadAndBack() {
     Instant correctTime = now;
-    timeline.advanceTimeline();
+    long correctTs = appendEntries(1);
     now = correctTime.plusSeconds(3600);
-    timeline.advanceTimeline();
-    now = correctTime.plusSeconds(10);
-    version++;
-    timeline.advanceTimeline();
-    long actualVersion = readVersion(Timestamps.fromInstant(now.plusSeconds(10)));
+    long aheadTs = appendEntries(1);
+    assertThat(timeline.readClockSteps()).as("an outage looks the same").isEmpty();
 
-    assertThatThrownBy(
-            () ->
-                assertThat(actualVersion)
-                    .as("the version 10 s after the commit")
-                    .isEqualTo(version))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("the version 10 s after the commit");
+    now = correctTime.plusSeconds(10);
+    otherTimeline.advanceTimeline();
+    appendEntries(2);
+
+    assertThat(readVersion(Timestamps.fromInstant(now.plusSeconds(10)))).isLessThan(version);
+    var step = new ClockStep(correctTs, Timestamps.plus(aheadTs, Duration.ofMillis(1)));
+    assertThat(timeline.readClockSteps()).containsExactly(step);
+    assertThat(readVersion(step.untilTs())).isEqualTo(version);
+  }
+
+  @Test
+  void recordsNoClockStepWithinTheTolerance() {
+    appendEntries(1);
+    now = now.minusSeconds(2);
+    appendEntries(1);
+
+    assertThat(timeline.readClockSteps()).isEmpty();
   }
 
   @Test

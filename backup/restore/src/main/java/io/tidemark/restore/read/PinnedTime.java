@@ -15,7 +15,7 @@ public record PinnedTime(
    * storage. A keyword means another time in a copy or in an earlier view of the bucket.
    */
   public boolean isRequestedBy(RecoveryTarget target, String requestedStorageUrl) {
-    return target instanceof RecoveryTarget.At(long requestedTs)
+    return target instanceof RecoveryTarget.At(long requestedTs, _)
         ? requestedTs == timestamp
         : TargetKind.fromTarget(target) == targetKind && requestedStorageUrl.equals(storageUrl);
   }

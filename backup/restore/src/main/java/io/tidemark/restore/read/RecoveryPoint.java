@@ -1,7 +1,10 @@
 package io.tidemark.restore.read;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Timestamps;
+import io.tidemark.api.store.ClockStep;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.storage.ObjectStore;
@@ -9,6 +12,7 @@ import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.BackupLocation;
 import io.tidemark.restore.proof.UnprovenTimeException;
 import io.tidemark.restore.scan.DamagedSnapshotException;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** A time and ranges to recover, and the view of the backup to recover them from. */
@@ -43,6 +47,21 @@ public record RecoveryPoint(Backup backup, long timestamp, KeyRanges ranges) {
     Backup backup = Backup.open(store, layout, encryption).withManifestCache();
     long timestamp = target.findTimestamp().orElse(backup.getCheckpointTs());
     backup.checkTimestamp(timestamp);
+    if (target instanceof RecoveryTarget.At at && at.isWallTime()) {
+      checkWallTime(backup, timestamp);
+    }
     return read.apply(new RecoveryPoint(backup, timestamp, backup.selectRanges(requestedRanges)));
+  }
+
+  private static void checkWallTime(Backup backup, long timestamp) {
+    Optional<ClockStep> step = backup.checkpoint().findClockStep(timestamp);
+    if (step.isPresent()) {
+      throw new InvalidInputException(
+          "time %s is ambiguous: the backup's clock stepped back, so the writes made after %s can have timestamps up to %s; pass a time outside that period, 'latest', or a decimal timestamp, which 'backup changes' prints for each write"
+              .formatted(
+                  Timestamps.toInstant(timestamp),
+                  Timestamps.format(step.get().afterTs()),
+                  Timestamps.format(step.get().untilTs())));
+    }
   }
 }

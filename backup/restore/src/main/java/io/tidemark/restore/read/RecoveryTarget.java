@@ -4,8 +4,16 @@ import java.util.OptionalLong;
 
 /** The time that an operator asks to restore or export. */
 public sealed interface RecoveryTarget {
-  /** Exactly {@code timestamp}. */
-  record At(long timestamp) implements RecoveryTarget {}
+  /**
+   * Exactly {@code timestamp}.
+   *
+   * @param isWallTime whether the operator named a time of the clock, not a timestamp of the backup
+   */
+  record At(long timestamp, boolean isWallTime) implements RecoveryTarget {
+    public At(long timestamp) {
+      this(timestamp, /* isWallTime= */ false);
+    }
+  }
 
   /** The published checkpoint. */
   record Latest() implements RecoveryTarget {}
@@ -24,6 +32,6 @@ public sealed interface RecoveryTarget {
 
   /** Returns the timestamp if it does not depend on the backup. */
   default OptionalLong findTimestamp() {
-    return this instanceof At(long timestamp) ? OptionalLong.of(timestamp) : OptionalLong.empty();
+    return this instanceof At at ? OptionalLong.of(at.timestamp()) : OptionalLong.empty();
   }
 }

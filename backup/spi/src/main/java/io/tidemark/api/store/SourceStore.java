@@ -3,6 +3,7 @@ package io.tidemark.api.store;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.UnavailableException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -53,6 +54,14 @@ public interface SourceStore extends AutoCloseable {
    */
   default Optional<RejoinVersion> readLastRejoin() {
     return Optional.empty();
+  }
+
+  /**
+   * Returns the wall times whose commits have later timestamps, because the clock has stepped back.
+   * A restore to such a time would lack them.
+   */
+  default List<ClockStep> readClockSteps() {
+    return List.of();
   }
 
   @Override

@@ -16,7 +16,10 @@ public final class RecoveryTargetConverter implements ITypeConverter<RecoveryTar
     return switch (text) {
       case "latest" -> new RecoveryTarget.Latest();
       case "latest-provable" -> new RecoveryTarget.LatestProvable();
-      default -> new RecoveryTarget.At(new TimestampConverter().convert(text));
+      default ->
+          new RecoveryTarget.At(
+              new TimestampConverter().convert(text),
+              /* isWallTime= */ !TimestampConverter.isDecimal(text));
     };
   }
 }

@@ -29,6 +29,10 @@ public final class TimestampConverter implements ITypeConverter<Long> {
     return Converters.convertArgument(text, TimestampConverter::parseTimestamp);
   }
 
+  public static boolean isDecimal(String text) {
+    return text.matches("[0-9]+");
+  }
+
   /** Parses {@code text}. A relative time is measured from this machine's clock. */
   public static long parseTimestamp(String text) {
     return parseTimestamp(text, Instant.now());
@@ -36,7 +40,7 @@ public final class TimestampConverter implements ITypeConverter<Long> {
 
   static long parseTimestamp(String text, Instant now) {
     try {
-      if (text.matches("[0-9]+")) {
+      if (isDecimal(text)) {
         return parseDecimal(text);
       }
       Instant time =

@@ -1,0 +1,33 @@
+# After a clock step ahead and back, a restore of etcd to a wall time lacked writes
+
+A limit that the manual listed. The metadata server's clock was an hour ahead for some seconds. Every write of the following hour got a
+timestamp at the end of that hour, and a restore to a wall time within it exited 0 with the state from before the step.
+
+## Cause
+
+A closed timestamp is permanent, so later versions must get later timestamps. Nothing in the backup showed that they were no longer times.
+
+## Fix
+
+The timeline records each reading that is over 3 s from the closed timestamp in `ClockHistory`. A reading that is behind makes the times up to
+the closed timestamp ambiguous, from the start of the gap that it falls into. The coordinators copy those periods to `checkpoint.json`, and a
+read refuses a wall time in one. Decimal timestamps and `latest` still work, and so does a resumed restore.
+
+## Rejected
+
+- Ignoring a step ahead. It may correct a slow clock, and a restore would then have writes from after its time.
+- Refusing every gap. A reboot looks the same as a step ahead, and the times of an outage are promised to be restorable.
+- Marking the version records. The records that show the step follow the ambiguous time at any distance.
+
+## Remaining
+
+The step back must be seen: if the backup never runs between it and the end of the period, nothing is recorded. A checkpoint that `backup repair`
+rebuilds lacks the periods, and release 0.5.0 neither records nor refuses them.
+
+## Cost
+
+Each coordinator reads one document a second. A period can begin at the start of an outage that adjoins the step ahead.
+
+## Test
+
+`TimelineTest.recordsEveryWallTimeThatLacksCommitsAfterAClockStepAheadAndBack`, `ClockStepRecorderTest` and `WallTimeTest`.
