@@ -1,5 +1,8 @@
 package io.tidemark.etcd;
 
+import com.google.common.annotations.VisibleForTesting;
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
@@ -25,9 +28,11 @@ import io.tidemark.etcd.proto.WatchGrpc;
 import io.tidemark.etcd.proto.WatchRequest;
 import io.tidemark.etcd.proto.WatchResponse;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Sends requests to one member, and moves to the next when it fails. Thread-safe. */
 final class EtcdClient implements AutoCloseable {
@@ -38,7 +43,11 @@ final class EtcdClient implements AutoCloseable {
   static final Duration SHORT_TIMEOUT = Duration.ofSeconds(2);
   static final Duration LONG_TIMEOUT = Duration.ofSeconds(10);
 
+  /** etcd reads the whole backlog of a watch before it sends each part. */
+  private static final Duration WATCH_TIMEOUT = Duration.ofMinutes(1);
+
   private static final int MAX_RESPONSE_BYTES = 32 << 20;
+  private static final int SCAN_PAGE_BYTES = 8 << 20;
 
   /** etcd sends up to 1,000 revisions at once, and is slow to fragment them if they are small. */
   static final int MAX_WATCH_RESPONSE_BYTES =
@@ -61,6 +70,8 @@ final class EtcdClient implements AutoCloseable {
   }
 
   private final List<MemberChannel> members;
+  private final GrowingTimeout rangeTimeout;
+  private final GrowingTimeout watchTimeout;
   private final AtomicInteger memberIndex = new AtomicInteger();
 
   /** etcd limits a page by rows, so the limit in bytes is met through the previous page's mean. */
@@ -70,16 +81,27 @@ final class EtcdClient implements AutoCloseable {
   private volatile long maxRowCount = MAX_PAGE_ROW_COUNT;
 
   EtcdClient(EtcdUrl url) {
-    this(url.endpoints().stream().map(endpoint -> new MemberChannel(endpoint, url)).toList());
+    this(url, LONG_TIMEOUT);
   }
 
-  private EtcdClient(List<MemberChannel> members) {
+  @VisibleForTesting
+  EtcdClient(EtcdUrl url, Duration initialRangeTimeout) {
+    this(
+        url.endpoints().stream().map(endpoint -> new MemberChannel(endpoint, url)).toList(),
+        new GrowingTimeout(initialRangeTimeout),
+        new GrowingTimeout(WATCH_TIMEOUT));
+  }
+
+  private EtcdClient(
+      List<MemberChannel> members, GrowingTimeout rangeTimeout, GrowingTimeout watchTimeout) {
     this.members = members;
+    this.rangeTimeout = rangeTimeout;
+    this.watchTimeout = watchTimeout;
   }
 
   /** Returns a client of only the member that answered last. The caller must not close it. */
   EtcdClient pinMember() {
-    return new EtcdClient(List.of(members.get(memberIndex.get())));
+    return new EtcdClient(List.of(members.get(memberIndex.get())), rangeTimeout, watchTimeout);
   }
 
   /**
@@ -130,10 +152,24 @@ final class EtcdClient implements AutoCloseable {
 
   /** Takes time in proportion to the number of keys. */
   RangeResponse countKeys(long revision) {
-    return readRange(
+    return readLargeRange(
         RangeRequest.newBuilder().setKey(ZERO_BYTE).setRangeEnd(ZERO_BYTE).setCountOnly(true),
-        revision,
-        LONG_TIMEOUT);
+        revision);
+  }
+
+  /** For a request that cannot be made smaller. etcd visits each key of its range. */
+  private RangeResponse readLargeRange(RangeRequest.Builder request, long revision) {
+    Duration timeout = rangeTimeout.getTimeout();
+    try {
+      return readRange(request, revision, timeout);
+    } catch (DeadlineException e) {
+      rangeTimeout.recordExpiry(timeout);
+      throw e;
+    }
+  }
+
+  GrowingTimeout getWatchTimeout() {
+    return watchTimeout;
   }
 
   StatusResponse readStatus() {
@@ -156,6 +192,25 @@ final class EtcdClient implements AutoCloseable {
         .toList();
   }
 
+  /** Returns all pairs at {@code revision} in key order, and reads their pages on demand. */
+  Iterator<KeyValue> iteratePairs(long revision) {
+    return Iterators.concat(
+        new AbstractIterator<Iterator<KeyValue>>() {
+          private Key startKey = Key.MINIMUM;
+
+          @Override
+          protected @Nullable Iterator<KeyValue> computeNext() {
+            List<KeyValue> page =
+                scanPairs(revision, new KeyRange(startKey, KeyRange.ALL.endKey()), SCAN_PAGE_BYTES);
+            if (page.isEmpty()) {
+              return endOfData();
+            }
+            startKey = Key.of(page.getLast().getKey()).getSuccessor();
+            return page.iterator();
+          }
+        });
+  }
+
   /** Returns the first pairs of {@code range}, up to about {@code maxBytes}. */
   List<KeyValue> scanPairs(long revision, KeyRange range, int maxBytes) {
     ByteString endKey = range.endKey().toByteString();
@@ -169,7 +224,10 @@ final class EtcdClient implements AutoCloseable {
             .setLimit(Math.clamp(maxBytes / meanRowBytes, 1, maxRowCount));
     while (true) {
       try {
-        RangeResponse response = readRange(request, revision, LONG_TIMEOUT);
+        RangeResponse response =
+            request.getLimit() == 1
+                ? readLargeRange(request, revision)
+                : readRange(request, revision, LONG_TIMEOUT);
         if (response.getKvsCount() > 0) {
           meanRowBytes = response.getSerializedSize() / response.getKvsCount();
         }

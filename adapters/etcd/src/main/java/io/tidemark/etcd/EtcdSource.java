@@ -10,7 +10,6 @@ import io.tidemark.api.source.CommitReader;
 import io.tidemark.api.source.Row;
 import io.tidemark.api.source.SourceWatermark;
 import io.tidemark.etcd.proto.Position;
-import io.tidemark.etcd.proto.RangeResponse;
 import io.tidemark.etcd.proto.ResponseHeader;
 import io.tidemark.etcd.proto.StatusResponse;
 import java.util.List;
@@ -26,8 +25,15 @@ import java.util.List;
 final class EtcdSource implements ChangeSource {
   private final EtcdClient client;
   private final Fingerprints fingerprints;
+  private final LargeRevisions largeRevisions;
 
   EtcdSource(EtcdClient client) {
+    this(client, Runtime.getRuntime().maxMemory() / 5 * 3);
+  }
+
+  /** A reader stalls at a revision whose deletes need more heap than {@code maxRevisionBytes}. */
+  EtcdSource(EtcdClient client, long maxRevisionBytes) {
+    largeRevisions = new LargeRevisions(maxRevisionBytes);
     this.client = client;
     fingerprints = new Fingerprints(client);
   }
@@ -82,13 +88,12 @@ final class EtcdSource implements ChangeSource {
   public CommitReader openReader(int partition, SourceWatermark after) {
     client.readHeader(after.version());
     EtcdClient member = client.pinMember();
-    RangeResponse response = member.countKeys(after.version());
-    String clusterId = formatClusterId(response.getHeader());
+    String clusterId = formatClusterId(member.readHeader(after.version()));
     if (!clusterId.equals(after.historyId())) {
       throw new HistoryUnavailableException(
           "etcd has the cluster ID %s; expected %s".formatted(clusterId, after.historyId()));
     }
-    return new WatchReader(member, fingerprints, after.version(), response.getCount());
+    return new WatchReader(member, fingerprints, largeRevisions, after.version());
   }
 
   @Override

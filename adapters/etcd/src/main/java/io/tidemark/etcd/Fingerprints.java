@@ -2,20 +2,20 @@ package io.tidemark.etcd;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.UncheckedExecutionException;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
-import io.tidemark.api.KeyRange;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.etcd.proto.Event;
 import io.tidemark.etcd.proto.Fingerprint;
 import io.tidemark.etcd.proto.KeyValue;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 
 /**
@@ -26,7 +26,6 @@ final class Fingerprints {
   /** The revision of a new cluster, which has no events. */
   private static final long INITIAL_REVISION = 1;
 
-  private static final int SCAN_PAGE_BYTES = 8 << 20;
   private static final int MAX_CACHED_COUNT = 4096;
 
   private record CacheKey(long connectionNumber, long revision) {}
@@ -82,12 +81,13 @@ final class Fingerprints {
   }
 
   private static Fingerprint loadFingerprint(EtcdClient member, CacheKey key) {
-    Fingerprint fingerprint;
+    Optional<Fingerprint> ofEvents;
     try {
-      fingerprint = readFingerprint(member, key.revision());
+      ofEvents = readFingerprint(member, key.revision());
     } catch (HistoryUnavailableException _) {
-      fingerprint = hashStoredPuts(member, key.revision());
+      ofEvents = Optional.empty();
     }
+    Fingerprint fingerprint = ofEvents.orElseGet(() -> hashStoredPuts(member, key.revision()));
     if (member.getConnectionNumber() != key.connectionNumber()) {
       throw new UnavailableException(
           "the connection to etcd changed while revision %d was read".formatted(key.revision()));
@@ -95,8 +95,9 @@ final class Fingerprints {
     return fingerprint;
   }
 
-  private static Fingerprint readFingerprint(EtcdClient member, long number) {
-    var revision = new Revision(number, List.of());
+  /** Returns empty if the revision has too many events for a watch. */
+  private static Optional<Fingerprint> readFingerprint(EtcdClient member, long number) {
+    Optional<Revision> revision = Optional.of(new Revision(number, List.of()));
     if (number > INITIAL_REVISION) {
       member.checkRetained(number - 1);
       try (var watch = new RevisionWatch(member, number - 1)) {
@@ -105,15 +106,15 @@ final class Fingerprints {
       // Only a read after the events shows that no compaction has dropped a delete from them.
       member.checkRetained(number - 1);
     }
-    return hashRevision(revision);
+    return revision.map(Fingerprints::hashRevision);
   }
 
   private static Fingerprint hashRevision(Revision revision) {
     List<KeyValue> puts = revision.listPairs(Event.Type.PUT);
-    var fingerprint =
-        Fingerprint.newBuilder()
-            .setPutHash(hashPairs(puts))
-            .setDeleteHash(hashPairs(revision.listPairs(Event.Type.DELETE)));
+    var fingerprint = Fingerprint.newBuilder().setPutHash(hashPairs(puts));
+    if (revision.deletedKeys().isEmpty()) {
+      fingerprint.setDeleteHash(hashPairs(revision.listPairs(Event.Type.DELETE)));
+    }
     List<KeyValue> survivingPuts = revision.listSurvivingPuts();
     if (survivingPuts.size() < puts.size()) {
       fingerprint.setSurvivingPutHash(hashPairs(survivingPuts));
@@ -123,14 +124,10 @@ final class Fingerprints {
 
   /** A compaction at {@code revision} keeps its puts, but a watch cannot show that it has none. */
   private static Fingerprint hashStoredPuts(EtcdClient member, long revision) {
-    List<KeyValue> puts = new ArrayList<>();
-    List<KeyValue> page = member.scanPairs(revision, KeyRange.ALL, SCAN_PAGE_BYTES);
-    while (!page.isEmpty()) {
-      page.stream().filter(pair -> pair.getModRevision() == revision).forEach(puts::add);
-      var remaining =
-          new KeyRange(Key.of(page.getLast().getKey()).getSuccessor(), KeyRange.ALL.endKey());
-      page = member.scanPairs(revision, remaining, SCAN_PAGE_BYTES);
-    }
+    List<KeyValue> puts =
+        Streams.stream(member.iteratePairs(revision))
+            .filter(pair -> pair.getModRevision() == revision)
+            .toList();
     return Fingerprint.newBuilder().setPutHash(hashPairs(puts)).build();
   }
 

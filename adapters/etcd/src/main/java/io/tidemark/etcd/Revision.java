@@ -10,8 +10,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** The events of one revision, in the order in which etcd applied them. */
-record Revision(long number, List<Event> events) {
+/**
+ * The events of one revision, in the order in which etcd applied them.
+ *
+ * @param deletedKeys deletes that precede the events. Only {@link LargeRevisions} uses this form.
+ */
+record Revision(long number, List<Event> events, List<Key> deletedKeys) {
+  Revision(long number, List<Event> events) {
+    this(number, events, List.of());
+  }
+
   List<KeyValue> listPairs(Event.Type type) {
     return events.stream().filter(event -> event.getType() == type).map(Event::getKv).toList();
   }
@@ -26,15 +34,18 @@ record Revision(long number, List<Event> events) {
   /** Returns the number of created keys minus the number of deleted keys. */
   long computeKeyCountChange() {
     return listPairs(Event.Type.PUT).stream().filter(pair -> pair.getVersion() == 1).count()
-        - listPairs(Event.Type.DELETE).size();
+        - listPairs(Event.Type.DELETE).size()
+        - deletedKeys.size();
   }
 
   long computeSizeBytes() {
-    return events.stream().mapToLong(Event::getSerializedSize).sum();
+    return events.stream().mapToLong(Event::getSerializedSize).sum()
+        + deletedKeys.stream().mapToLong(Key::size).sum();
   }
 
   SourceCommit toCommit() {
     Map<Key, Optional<ByteString>> writes = new HashMap<>();
+    deletedKeys.forEach(key -> writes.put(key, Optional.empty()));
     for (Event event : events) {
       writes.put(
           Key.of(event.getKv().getKey()),

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,8 @@ final class RevisionWatch implements AutoCloseable {
   private static final int MAX_WATCH_COUNT = 64;
 
   private static final int MAX_BUFFER_BYTES = EtcdClient.MAX_WATCH_RESPONSE_BYTES;
+
+  private static final int MAX_FRAGMENTED_EVENT_COUNT = 10_000;
 
   private final EtcdClient client;
   private final long connectionNumber;
@@ -55,23 +58,39 @@ final class RevisionWatch implements AutoCloseable {
     return returnedRevision;
   }
 
-  /** Returns the next revision, which etcd must have committed. */
-  Revision readRevision() {
+  /**
+   * Returns the next revision, which etcd must have committed. Skips it and returns empty if it has
+   * too many events to receive in fragments.
+   */
+  Optional<Revision> readRevision() {
     while (events.isEmpty()
         || (isWithinResponse && getRevision(events.getLast()) == getRevision(events.getFirst()))) {
+      if (events.size() > MAX_FRAGMENTED_EVENT_COUNT) {
+        returnedRevision = getFirstRevision();
+        close();
+        events.clear();
+        isWithinResponse = false;
+        isFragmented = false;
+        return Optional.empty();
+      }
       receiveEvents();
     }
-    long revision = getRevision(events.getFirst());
-    if (revision != returnedRevision + 1) {
-      throw new HistoryUnavailableException(
-          "etcd's watch sent revision %d after revision %d".formatted(revision, returnedRevision));
-    }
+    long revision = getFirstRevision();
     List<Event> revisionEvents = new ArrayList<>();
     while (!events.isEmpty() && getRevision(events.getFirst()) == revision) {
       revisionEvents.add(events.remove());
     }
     returnedRevision = revision;
-    return new Revision(revision, revisionEvents);
+    return Optional.of(new Revision(revision, revisionEvents));
+  }
+
+  private long getFirstRevision() {
+    long revision = getRevision(events.getFirst());
+    if (revision != returnedRevision + 1) {
+      throw new HistoryUnavailableException(
+          "etcd's watch sent revision %d after revision %d".formatted(revision, returnedRevision));
+    }
+    return revision;
   }
 
   /** Throws {@link UnavailableException} if the member may have restarted since the watch began. */

@@ -14,20 +14,26 @@ import java.util.Optional;
  */
 final class WatchReader implements CommitReader {
   private static final int BATCH_BYTES = 4 << 20;
+  private static final long UNCOUNTED = -1;
 
   private final EtcdClient client;
   private final Fingerprints fingerprints;
+  private final LargeRevisions largeRevisions;
   private final RevisionWatch watch;
   private final Deque<Revision> revisions = new ArrayDeque<>();
 
   /** The number of keys at the watch's returned revision. */
-  private long keyCount;
+  private long keyCount = UNCOUNTED;
 
   /** {@code client} has one member. */
-  WatchReader(EtcdClient client, Fingerprints fingerprints, long afterRevision, long keyCount) {
+  WatchReader(
+      EtcdClient client,
+      Fingerprints fingerprints,
+      LargeRevisions largeRevisions,
+      long afterRevision) {
     this.fingerprints = fingerprints;
     this.client = client;
-    this.keyCount = keyCount;
+    this.largeRevisions = largeRevisions;
     watch = new RevisionWatch(client, afterRevision);
   }
 
@@ -37,6 +43,10 @@ final class WatchReader implements CommitReader {
     if (revisions.isEmpty() && lastRevision < untilVersion) {
       // A member that lags can keep its watch alive for ever. The next reader takes another one.
       client.awaitRevision(untilVersion);
+      if (keyCount == UNCOUNTED) {
+        largeRevisions.checkReadable(client, lastRevision);
+        keyCount = client.countKeys(lastRevision).getCount();
+      }
       receiveBatch(untilVersion);
       if (client.isCompacted(lastRevision)) {
         checkKeyCount(lastRevision);
@@ -52,7 +62,10 @@ final class WatchReader implements CommitReader {
   private void receiveBatch(long untilRevision) {
     long byteCount = 0;
     while (watch.getReturnedRevision() < untilRevision && byteCount < BATCH_BYTES) {
-      Revision revision = watch.readRevision();
+      Revision revision =
+          watch
+              .readRevision()
+              .orElseGet(() -> largeRevisions.readRevision(client, watch.getReturnedRevision()));
       revisions.add(revision);
       keyCount += revision.computeKeyCountChange();
       byteCount += revision.computeSizeBytes();

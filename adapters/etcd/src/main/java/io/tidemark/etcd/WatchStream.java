@@ -30,13 +30,11 @@ final class WatchStream implements AutoCloseable {
 
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
 
-  /** etcd reads the whole backlog of a watch before it sends each part. */
-  private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(1);
-
   private final BlockingClientCall<WatchRequest, WatchResponse> call;
   private final WatchCreateRequest firstWatch;
   private final int watchCount;
   private final Runnable probe;
+  private final GrowingTimeout responseTimeout;
   private int requestedWatchCount;
 
   /** {@code probe} runs each second without a response, and throws to end the wait. */
@@ -44,6 +42,7 @@ final class WatchStream implements AutoCloseable {
       EtcdClient client, long startRevision, int watchCount, boolean isFragmented, Runnable probe) {
     this.watchCount = watchCount;
     this.probe = probe;
+    responseTimeout = client.getWatchTimeout();
     call = client.openWatch();
     firstWatch =
         WatchCreateRequest.newBuilder()
@@ -87,7 +86,8 @@ final class WatchStream implements AutoCloseable {
   /** Returns the next response that has events or reports a compaction. */
   private WatchResponse receiveResponse() {
     var stopwatch = Stopwatch.createStarted();
-    while (stopwatch.elapsed().compareTo(RESPONSE_TIMEOUT) < 0) {
+    Duration timeout = responseTimeout.getTimeout();
+    while (stopwatch.elapsed().compareTo(timeout) < 0) {
       try {
         requestWatches();
         WatchResponse response = call.read(PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
@@ -111,8 +111,9 @@ final class WatchStream implements AutoCloseable {
         throw new UnavailableException("interrupted while watching etcd", e);
       }
     }
+    responseTimeout.recordExpiry(timeout);
     throw new UnavailableException(
-        "etcd has sent no event to %s for %d s".formatted(this, RESPONSE_TIMEOUT.toSeconds()));
+        "etcd has sent no event to %s for %d s".formatted(this, timeout.toSeconds()));
   }
 
   private void requestWatches() throws StatusException, InterruptedException, TimeoutException {

@@ -61,6 +61,19 @@ class EtcdConnectionTest {
   }
 
   @Test
+  void doublesTheTimeoutOfAKeyCountUntilItSuffices() {
+    try (var client = new EtcdClient(EtcdUrl.parse(etcd.getUrl()), Duration.ofNanos(1000))) {
+      assertThatThrownBy(() -> client.countKeys(EtcdClient.CURRENT_REVISION))
+          .isInstanceOf(UnavailableException.class);
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptionsInstanceOf(UnavailableException.class)
+          .until(() -> client.pinMember().countKeys(EtcdClient.CURRENT_REVISION).getCount() == 0);
+    }
+  }
+
+  @Test
   void replacesAConnectionThatIsSilentlyDropped() throws IOException {
     try (var proxy = new FaultyProxy(etcd.getUrl(), Double.MAX_VALUE);
         var client = new EtcdClient(EtcdUrl.parse(proxy.getUrl()))) {
