@@ -1,14 +1,27 @@
-# A delayed put of a very large row can overwrite a write after an etcd restore
+# A delayed put of a very large row could overwrite a write after an etcd restore
 
-**Open.** Found by the model that fenced the writes of a restore into etcd.
+Found by the model that fenced the writes of a restore into etcd. A value was within about 50 bytes of `--max-request-bytes`. Its put
+arrived after the restore had ended, and replaced a later write of that key.
 
-**How it shows.** A value is within about 50 bytes of `--max-request-bytes`. Its put arrives after the restore has ended, and replaces a
-later write of that key.
+## Cause
 
-**Cause.** The value leaves no space for the comparison with the progress key, so `EtcdTarget.writeLargeRow` checks in one request and
-writes in another.
+The value leaves no space for the comparison with the progress key, so `EtcdTarget.writeLargeRow` checked in one request and wrote in another.
 
-**Left to try.** Refuse such a row, and ask for a higher `--max-request-bytes` on the target. A target with the limit of its source could
-then not restore every backup.
+## Fix
 
-**Test.** `EtcdTargetTest.knownIssueDelayedLargeRowOverwritesAWriteAfterTheRestore`.
+The put cannot be fenced, so the end of the restore is. A fenced transaction creates `/tidemark/unfinished-restore-put`, the put is sent once,
+and its answer deletes that key. The transaction that deletes the progress key requires it to be absent.
+
+## Rejected
+
+Refusing such a row would stop every restore of it into a target with the source's limit. A lease as the fence takes up to 10 bytes, which the
+largest values lack too, and its revocation deletes the key if a duplicate has attached it again.
+
+## Cost
+
+If the put gets no answer, or the command dies during it, the operator must restart the target's members and delete that key. Such rows are
+written one at a time. Release 0.5.0 does not know the key.
+
+## Test
+
+`EtcdTargetTest.noRestoreEndsWhileThePutOfALargeRowMayArrive`.

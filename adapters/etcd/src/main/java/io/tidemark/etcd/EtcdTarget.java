@@ -8,6 +8,7 @@ import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.api.source.BatchTarget;
 import io.tidemark.api.source.Row;
 import io.tidemark.etcd.proto.Compare;
@@ -19,10 +20,17 @@ import io.tidemark.etcd.proto.RequestOp;
 import io.tidemark.etcd.proto.TxnRequest;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 
 /** Writes rows in transactions that commit only while this restore's progress key exists. */
 class EtcdTarget implements BatchTarget {
   private static final Key PROGRESS_KEY = Key.ofUtf8("/tidemark/unfinished-restore");
+
+  /** Exists while a put without a comparison may still arrive. No restore ends meanwhile. */
+  private static final Key PENDING_PUT_KEY = Key.ofUtf8("/tidemark/unfinished-restore-put");
+
+  private static final KeyRanges RESERVED_RANGES =
+      KeyRanges.of(KeyRange.ofKey(PROGRESS_KEY), KeyRange.ofKey(PENDING_PUT_KEY));
 
   /** The default of etcd's {@code --max-txn-ops}. */
   private static final int MAX_TRANSACTION_ROW_COUNT = 128;
@@ -35,6 +43,9 @@ class EtcdTarget implements BatchTarget {
   /** Identifies the progress key that this object last stored, whose value changes. */
   private volatile long progressCreateRevision = -1;
 
+  /** The value of {@link #PENDING_PUT_KEY} for the next large row. Guarded by this. */
+  private ByteString putId = createPutId();
+
   EtcdTarget(EtcdClient client) {
     this.client = client;
     creationLease = new RevocableLease(client);
@@ -42,15 +53,18 @@ class EtcdTarget implements BatchTarget {
 
   @Override
   public KeyRanges getReservedRanges() {
-    return KeyRanges.of(new KeyRange(PROGRESS_KEY, PROGRESS_KEY.getSuccessor()));
+    return RESERVED_RANGES;
   }
 
   @Override
   public List<Row> scanRows(KeyRange range, int maxBytes) {
     List<Row> page = client.scanRows(EtcdClient.CURRENT_REVISION, range, maxBytes);
-    List<Row> rows = page.stream().filter(row -> !row.key().equals(PROGRESS_KEY)).toList();
-    Key nextKey = PROGRESS_KEY.getSuccessor();
-    return rows.isEmpty() && !page.isEmpty() && range.contains(nextKey)
+    List<Row> rows = page.stream().filter(row -> !RESERVED_RANGES.contains(row.key())).toList();
+    if (!rows.isEmpty() || page.isEmpty()) {
+      return rows;
+    }
+    Key nextKey = page.getLast().key().getSuccessor();
+    return range.contains(nextKey)
         ? scanRows(new KeyRange(nextKey, range.endKey()), maxBytes)
         : rows;
   }
@@ -79,6 +93,14 @@ class EtcdTarget implements BatchTarget {
   }
 
   private void commitRows(List<Row> rows) {
+    if (!commitTransaction(createFencedPuts(rows))) {
+      throw new InvalidInputException(
+          "another process has ended the restore: it has deleted the key '%s'"
+              .formatted(PROGRESS_KEY));
+    }
+  }
+
+  private TxnRequest.Builder createFencedPuts(List<Row> rows) {
     var request =
         TxnRequest.newBuilder()
             .addCompare(
@@ -86,37 +108,79 @@ class EtcdTarget implements BatchTarget {
                     .setTarget(Compare.Target.CREATE)
                     .setCreateRevision(progressCreateRevision));
     rows.forEach(row -> request.addSuccess(RequestOp.newBuilder().setPut(createPut(row))));
-    if (!commitTransaction(request)) {
-      throw new InvalidInputException(
-          "another process has ended the restore: it has deleted the key '%s'"
-              .formatted(PROGRESS_KEY));
-    }
+    return request;
   }
 
   /**
-   * The largest value that the source accepted leaves no space for a comparison, so a transaction
-   * without rows makes it directly before.
+   * The largest value that the source accepted leaves no space for a comparison. Its put is sent
+   * once, and {@link #PENDING_PUT_KEY} exists until it is answered.
    */
-  private void writeLargeRow(Row row) {
-    commitRows(List.of());
+  private synchronized void writeLargeRow(Row row) {
+    announcePut();
     try {
-      client.callMember(EtcdClient.LONG_TIMEOUT, stub -> stub.put(createPut(row)));
+      client.pinMember().callMember(EtcdClient.LONG_TIMEOUT, stub -> stub.put(createPut(row)));
+    } catch (UnavailableException e) {
+      InvalidInputException failure = createPendingPutException();
+      failure.addSuppressed(e);
+      // The next put must not take the key for its own.
+      putId = createPutId();
+      throw failure;
     } catch (EtcdClient.TooLargeException e) {
+      deletePendingPut();
       throw new InvalidInputException(
           ("the target cannot hold key '%s', whose value has %d bytes; raise its"
                   + " --max-request-bytes limit and repeat the restore (%s)")
               .formatted(row.key(), row.value().size(), e.getMessage()),
           e);
+    } catch (InvalidInputException e) {
+      deletePendingPut();
+      throw e;
     }
+    deletePendingPut();
+  }
+
+  private void announcePut() {
+    TxnRequest.Builder request =
+        createFencedPuts(List.of(new Row(PENDING_PUT_KEY, putId)))
+            .addCompare(comparePendingPut().setVersion(0));
+    if (!commitTransaction(request)) {
+      commitRows(List.of());
+      // An attempt whose reply was lost may have created the key.
+      if (readPair(PENDING_PUT_KEY).filter(pair -> pair.getValue().equals(putId)).isEmpty()) {
+        throw createPendingPutException();
+      }
+    }
+  }
+
+  /** A delayed copy of this request must not end the next put, so that one gets a new ID. */
+  private void deletePendingPut() {
+    var _ =
+        commitTransaction(
+            TxnRequest.newBuilder()
+                .addCompare(comparePendingPut().setTarget(Compare.Target.VALUE).setValue(putId))
+                .addSuccess(createDelete(PENDING_PUT_KEY)));
+    putId = createPutId();
+  }
+
+  private static ByteString createPutId() {
+    return ByteString.copyFromUtf8(UUID.randomUUID().toString());
+  }
+
+  private static InvalidInputException createPendingPutException() {
+    return new InvalidInputException(
+        ("the put of a value near the target's --max-request-bytes is unanswered, and could"
+                + " overwrite a write after the restore; stop every other restore, restart each"
+                + " member of the target, delete the key '%s', and repeat this command")
+            .formatted(PENDING_PUT_KEY));
   }
 
   @Override
   public Optional<String> readProgress() {
-    return readProgressPair().map(pair -> pair.getValue().toStringUtf8());
+    return readPair(PROGRESS_KEY).map(pair -> pair.getValue().toStringUtf8());
   }
 
-  private Optional<KeyValue> readProgressPair() {
-    var request = RangeRequest.newBuilder().setKey(PROGRESS_KEY.toByteString());
+  private Optional<KeyValue> readPair(Key key) {
+    var request = RangeRequest.newBuilder().setKey(key.toByteString());
     return client
         .readRange(request, EtcdClient.CURRENT_REVISION, EtcdClient.SHORT_TIMEOUT)
         .getKvsList()
@@ -130,10 +194,14 @@ class EtcdTarget implements BatchTarget {
         (expected.isEmpty() && replacement.isPresent())
             ? createProgress(replacement.get())
             : commitProgress(expected, replacement, NO_LEASE);
+    if (!isReplaced && replacement.isEmpty() && readPair(PENDING_PUT_KEY).isPresent()) {
+      throw createPendingPutException();
+    }
     // Also after a failed comparison: a call whose reply was lost may have stored the record.
     replacement
         .flatMap(
-            text -> readProgressPair().filter(pair -> pair.getValue().toStringUtf8().equals(text)))
+            text ->
+                readPair(PROGRESS_KEY).filter(pair -> pair.getValue().toStringUtf8().equals(text)))
         .ifPresent(pair -> progressCreateRevision = pair.getCreateRevision());
     return isReplaced;
   }
@@ -160,14 +228,17 @@ class EtcdTarget implements BatchTarget {
                 .setValue(ByteString.copyFromUtf8(expected.get()));
     RequestOp.Builder operation =
         replacement.isEmpty()
-            ? RequestOp.newBuilder()
-                .setDeleteRange(DeleteRangeRequest.newBuilder().setKey(PROGRESS_KEY.toByteString()))
+            ? createDelete(PROGRESS_KEY)
             : RequestOp.newBuilder()
                 .setPut(
                     createPut(new Row(PROGRESS_KEY, ByteString.copyFromUtf8(replacement.get())))
                         .toBuilder()
                         .setLease(leaseId));
-    return commitTransaction(TxnRequest.newBuilder().addCompare(comparison).addSuccess(operation));
+    var request = TxnRequest.newBuilder().addCompare(comparison).addSuccess(operation);
+    if (replacement.isEmpty()) {
+      request.addCompare(comparePendingPut().setVersion(0));
+    }
+    return commitTransaction(request);
   }
 
   @VisibleForTesting
@@ -179,6 +250,15 @@ class EtcdTarget implements BatchTarget {
 
   private static Compare.Builder compareProgress() {
     return Compare.newBuilder().setKey(PROGRESS_KEY.toByteString());
+  }
+
+  private static Compare.Builder comparePendingPut() {
+    return Compare.newBuilder().setKey(PENDING_PUT_KEY.toByteString());
+  }
+
+  private static RequestOp.Builder createDelete(Key key) {
+    return RequestOp.newBuilder()
+        .setDeleteRange(DeleteRangeRequest.newBuilder().setKey(key.toByteString()));
   }
 
   private static PutRequest createPut(Row row) {

@@ -2,6 +2,7 @@ package io.tidemark.etcd;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
@@ -12,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -70,35 +70,39 @@ class EtcdTargetTest {
     assertThat(etcd.readState("row/", 0)).hasSameSizeAs(rows);
   }
 
-  /** Expected to fail: the put of a row near etcd's request limit has no comparison. */
   @Test
-  void knownIssueDelayedLargeRowOverwritesAWriteAfterTheRestore() {
-    Key key = Key.ofUtf8("large");
-    ByteString laterValue = ByteString.copyFromUtf8("later");
+  void noRestoreEndsWhileThePutOfALargeRowMayArrive() {
     // The default of --max-request-bytes admits this value in a put, but not in a transaction.
-    var row = new Row(key, ByteString.copyFrom(new byte[(1536 << 10) - 50]));
+    var row = new Row(Key.ofUtf8("large"), ByteString.copyFrom(new byte[(1536 << 10) - 50]));
+    List<Throwable> refusals = new ArrayList<>();
     try (var delayedTarget =
         new EtcdTarget(new EtcdClient(EtcdUrl.parse(etcd.getUrl()))) {
+          private boolean isWriting;
+
+          @Override
+          public void writeRows(List<Row> rows) {
+            isWriting = true;
+            super.writeRows(rows);
+          }
+
           @Override
           boolean commitTransaction(TxnRequest.Builder request) {
             boolean isCommitted = super.commitTransaction(request);
-            if (request.getSuccessCount() == 0) {
-              // Between the check and the put, another process ends the restore.
-              assertThat(target.replaceProgress(PROGRESS, Optional.empty())).isTrue();
-              var _ = etcd.commitWrites(Map.of(key, Optional.of(laterValue)));
+            if (isWriting && refusals.isEmpty()) {
+              // Between the check and the put, another process tries to end the restore.
+              refusals.add(
+                  catchThrowable(() -> target.replaceProgress(PROGRESS, Optional.empty())));
             }
             return isCommitted;
           }
         }) {
       assertThat(delayedTarget.replaceProgress(Optional.empty(), PROGRESS)).isTrue();
-      delayedTarget.writeRows(List.of(row));
+      delayedTarget.writeRows(List.of(row, row));
     }
-    assertThat(target.readProgress()).isEmpty();
-    int valueBytes =
-        target.scanRows(new KeyRange(key, key.getSuccessor()), 4 << 20).getFirst().value().size();
 
-    assertThatThrownBy(() -> assertThat(valueBytes).isEqualTo(laterValue.size()))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("but was: " + row.value().size());
+    assertThat(refusals.getFirst()).hasMessageContaining("is unanswered");
+    assertThat(target.replaceProgress(PROGRESS, Optional.empty())).isTrue();
+    assertThat(target.scanRows(KeyRange.ofKey(row.key()), 4 << 20)).containsExactly(row);
+    assertThat(etcd.readState("/tidemark/", 0)).isEmpty();
   }
 }
