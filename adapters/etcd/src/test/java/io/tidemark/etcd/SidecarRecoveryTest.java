@@ -15,6 +15,7 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.source.ChangeSource;
+import io.tidemark.api.source.VersionRecords;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointStore;
@@ -134,6 +135,24 @@ class SidecarRecoveryTest {
 
     assertThatThrownBy(this::openStream).hasMessageContaining("old disk");
     assertThat(readTask().hasFailed()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void scanOfACompactedVersionFailsOnlyATaskWithoutItsBaseSnapshot(boolean isPublished)
+      throws IOException {
+    startTask();
+    long offset = commitRevisions();
+    if (isPublished) {
+      publishCheckpoint(offset);
+    }
+    etcd.compactHistory(etcd.readRevision());
+
+    KeyRanges ranges = KeyRanges.ALL.subtract(KeyRanges.of(VersionRecords.RANGE));
+    assertThatThrownBy(() -> feed.scanSnapshot(GROUP, ranges, startPage.originTs(), 1 << 20))
+        .isInstanceOf(HistoryUnavailableException.class);
+
+    assertThat(readTask().hasFailed()).isEqualTo(!isPublished);
   }
 
   /** The standby has sealed a segment, whose upload can land at any time. */

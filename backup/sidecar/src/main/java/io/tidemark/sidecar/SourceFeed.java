@@ -156,7 +156,7 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
     try {
       return scanRange(parts.getFirst(), snapshotTs, maxBytes);
     } catch (HistoryUnavailableException e) {
-      streams.failTasksStartedAt(snapshotTs, e);
+      streams.failTasksStartedAt(group, snapshotTs, e);
       throw e;
     }
   }

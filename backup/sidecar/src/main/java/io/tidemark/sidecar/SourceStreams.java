@@ -159,10 +159,14 @@ final class SourceStreams {
     }
   }
 
-  /** Fails the tasks whose base snapshot is at {@code startTs}. */
-  void failTasksStartedAt(long startTs, HistoryUnavailableException cause) {
+  /**
+   * Fails the tasks whose base snapshot is at {@code startTs} and unfinished. A paused process can
+   * resume a scan that another has completed, and whose version the source may then discard.
+   */
+  void failTasksStartedAt(GroupId group, long startTs, HistoryUnavailableException cause) {
     registry.readState().listLiveTasks().stream()
         .filter(task -> task.spec().startTs() == startTs)
+        .filter(task -> storedStreams.readStream(task.spec(), group).checkpointTs().isEmpty())
         .forEach(task -> failTask(task, cause));
   }
 

@@ -1,6 +1,7 @@
 package io.tidemark.sidecar;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
@@ -27,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Reads how far a task's stream has come in its storage. Thread-safe. */
@@ -43,23 +45,43 @@ final class StoredStreamReader {
   record StoredStream(
       OptionalLong recordedOffset, OptionalLong checkpointTs, List<Long> uploadedOffsets) {}
 
-  /** By task name, the time since the first of the reads that have not succeeded. */
+  /** By task name, the time since the last response to a read that has not succeeded. */
   private final Cache<String, Stopwatch> readAges =
       CacheBuilder.newBuilder().expireAfterAccess(READ_AGE_RETENTION).build();
 
+  private final Function<String, ObjectStore> storeFactory;
+  private final Ticker ticker;
+
+  StoredStreamReader() {
+    this(ObjectStores::open, Ticker.systemTicker());
+  }
+
+  StoredStreamReader(Function<String, ObjectStore> storeFactory, Ticker ticker) {
+    this.storeFactory = storeFactory;
+    this.ticker = ticker;
+  }
+
   StoredStream readStream(TaskSpec spec, GroupId group) {
-    readAges.asMap().computeIfAbsent(spec.name().value(), _ -> Stopwatch.createStarted());
+    String task = spec.name().value();
+    // The responses of a retry are no progress, because it may fail at the same request again.
+    Runnable recordProgress =
+        readAges.asMap().putIfAbsent(task, Stopwatch.createStarted(ticker)) == null
+            ? () -> readAges.asMap().replace(task, Stopwatch.createStarted(ticker))
+            : () -> {};
     var layout = new BackupLayout(spec.name(), spec.incarnation());
-    try (ObjectStore store = ObjectStores.open(spec.storageUrl())) {
+    try (ObjectStore store = storeFactory.apply(spec.storageUrl())) {
       Checkpoint checkpoint = new CheckpointStore(store, layout).readCheckpoint();
+      recordProgress.run();
       Encryption encryption = Encryption.load(spec.findKeysetFile().orElse(null));
       List<Long> uploadedOffsets = new ArrayList<>();
-      for (List<ObjectSummary> run : listSegmentsByRun(store, layout, checkpoint.getFloorTs())) {
+      for (List<ObjectSummary> run :
+          listSegmentsByRun(store, layout, checkpoint.getFloorTs(), recordProgress)) {
+        recordProgress.run();
         for (SegmentFooter footer : readLastIntactFooters(store, run, encryption)) {
           uploadedOffsets.addAll(listEndOffsets(footer, group));
         }
       }
-      readAges.invalidate(spec.name().value());
+      readAges.invalidate(task);
       OffsetRange recorded = checkpoint.streams().get(group);
       return new StoredStream(
           recorded == null ? OptionalLong.empty() : OptionalLong.of(recorded.last()),
@@ -81,17 +103,18 @@ final class StoredStreamReader {
   }
 
   private static Collection<List<ObjectSummary>> listSegmentsByRun(
-      ObjectStore store, BackupLayout layout, long floorTs) {
+      ObjectStore store, BackupLayout layout, long floorTs, Runnable recordProgress) {
     Map<String, List<ObjectSummary>> segmentsByRun = new HashMap<>();
     try (Stream<ObjectSummary> objects =
         store.listObjects(
             layout.getLogDirectory(), layout.getLogPosition(Timestamps.toInstant(floorTs)))) {
       objects.forEachOrdered(
-          object ->
-              BackupLayout.findSegmentRun(object.name())
-                  .ifPresent(
-                      run ->
-                          segmentsByRun.computeIfAbsent(run, _ -> new ArrayList<>()).add(object)));
+          object -> {
+            recordProgress.run();
+            BackupLayout.findSegmentRun(object.name())
+                .ifPresent(
+                    run -> segmentsByRun.computeIfAbsent(run, _ -> new ArrayList<>()).add(object));
+          });
     }
     return segmentsByRun.values();
   }
