@@ -81,15 +81,15 @@ final class EtcdClient implements AutoCloseable {
   private volatile long maxRowCount = MAX_PAGE_ROW_COUNT;
 
   EtcdClient(EtcdUrl url) {
-    this(url, LONG_TIMEOUT);
+    this(url, LONG_TIMEOUT, WATCH_TIMEOUT);
   }
 
   @VisibleForTesting
-  EtcdClient(EtcdUrl url, Duration initialRangeTimeout) {
+  EtcdClient(EtcdUrl url, Duration initialRangeTimeout, Duration initialWatchTimeout) {
     this(
         url.endpoints().stream().map(endpoint -> new MemberChannel(endpoint, url)).toList(),
         new GrowingTimeout(initialRangeTimeout),
-        new GrowingTimeout(WATCH_TIMEOUT));
+        new GrowingTimeout(initialWatchTimeout));
   }
 
   private EtcdClient(
@@ -102,6 +102,13 @@ final class EtcdClient implements AutoCloseable {
   /** Returns a client of only the member that answered last. The caller must not close it. */
   EtcdClient pinMember() {
     return new EtcdClient(List.of(members.get(memberIndex.get())), rangeTimeout, watchTimeout);
+  }
+
+  /** Moves on from the member of {@code pinned}. Returns false if there is no other. */
+  boolean avoidMember(EtcdClient pinned) {
+    int index = members.indexOf(pinned.members.getFirst());
+    memberIndex.compareAndSet(index, (index + 1) % members.size());
+    return members.size() > 1;
   }
 
   /**
@@ -124,8 +131,8 @@ final class EtcdClient implements AutoCloseable {
     var _ = readRange(request.setSerializable(true), revision, LONG_TIMEOUT);
   }
 
-  /** Throws {@link UnavailableException} unless the member applies {@code revision} in time. */
-  void awaitRevision(long revision) {
+  /** Returns the applied revision, or throws unless it reaches {@code revision} in time. */
+  long awaitRevision(long revision) {
     var request =
         RangeRequest.newBuilder().setKey(ZERO_BYTE).setCountOnly(true).setSerializable(true);
     long appliedRevision =
@@ -139,6 +146,7 @@ final class EtcdClient implements AutoCloseable {
           "etcd at %s has applied only revision %d; expected %d"
               .formatted(members.get(memberIndex.get()).getEndpoint(), appliedRevision, revision));
     }
+    return appliedRevision;
   }
 
   boolean isCompacted(long revision) {

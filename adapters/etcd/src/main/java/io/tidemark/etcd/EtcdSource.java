@@ -1,5 +1,6 @@
 package io.tidemark.etcd;
 
+import com.google.common.base.Ticker;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.TidemarkException;
@@ -26,6 +27,7 @@ final class EtcdSource implements ChangeSource {
   private final EtcdClient client;
   private final Fingerprints fingerprints;
   private final LargeRevisions largeRevisions;
+  private final GrowingTimeout pacePeriod = new GrowingTimeout(EtcdClient.LONG_TIMEOUT);
 
   EtcdSource(EtcdClient client) {
     this(client, Runtime.getRuntime().maxMemory() / 5 * 3);
@@ -93,7 +95,13 @@ final class EtcdSource implements ChangeSource {
       throw new HistoryUnavailableException(
           "etcd has the cluster ID %s; expected %s".formatted(clusterId, after.historyId()));
     }
-    return new WatchReader(member, fingerprints, largeRevisions, after.version());
+    return new WatchReader(
+        member,
+        fingerprints,
+        largeRevisions,
+        new ReaderPace(pacePeriod, Ticker.systemTicker()),
+        () -> client.avoidMember(member),
+        after.version());
   }
 
   @Override

@@ -25,6 +25,10 @@ final class GrowingTimeout {
     return sinceExpiry.elapsed().compareTo(RESET_DELAY) < 0 ? timeout : initialTimeout;
   }
 
+  boolean isRaised() {
+    return !getTimeout().equals(initialTimeout);
+  }
+
   synchronized void recordExpiry(Duration expiredTimeout) {
     timeout = Comparators.min(expiredTimeout.multipliedBy(2), MAX_TIMEOUT);
     sinceExpiry.reset().start();

@@ -42,13 +42,12 @@ final class RevisionWatch implements AutoCloseable {
   /** The heap size of the last response, summed over its fragments. */
   private long responseBytes;
 
-  /**
-   * Set only once a response is too large: etcd builds a fragment in time quadratic in its events.
-   */
+  /** Not the default: etcd builds a fragment in time quadratic in its events. */
   private boolean isFragmented;
 
   /** Watches the revisions above {@code afterRevision} on the one member of {@code client}. */
-  RevisionWatch(EtcdClient client, long afterRevision) {
+  RevisionWatch(EtcdClient client, long afterRevision, boolean isFragmented) {
+    this.isFragmented = isFragmented;
     this.client = client;
     connectionNumber = client.getConnectionNumber();
     returnedRevision = afterRevision;
@@ -154,9 +153,12 @@ final class RevisionWatch implements AutoCloseable {
 
   private WatchStream getStream() {
     if (stream == null) {
+      // A slow link needs fragments too: the timeout discards a response that is still arriving.
+      boolean needsFragments =
+          isFragmented || (watchCount == 1 && client.getWatchTimeout().isRaised());
       stream =
           new WatchStream(
-              client, returnedRevision + 1, watchCount, isFragmented, this::probeMember);
+              client, returnedRevision + 1, watchCount, needsFragments, this::probeMember);
     }
     return stream;
   }

@@ -6,6 +6,7 @@ import io.tidemark.api.source.SourceCommit;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /**
  * Returns the revisions of a watch once it has proved that no compaction has dropped a delete from
@@ -19,30 +20,41 @@ final class WatchReader implements CommitReader {
   private final EtcdClient client;
   private final Fingerprints fingerprints;
   private final LargeRevisions largeRevisions;
+  private final ReaderPace pace;
+  private final BooleanSupplier memberSwitch;
   private final RevisionWatch watch;
   private final Deque<Revision> revisions = new ArrayDeque<>();
 
   /** The number of keys at the watch's returned revision. */
   private long keyCount = UNCOUNTED;
 
-  /** {@code client} has one member. */
+  /**
+   * Reads from the one member of {@code client}.
+   *
+   * @param memberSwitch makes the next reader use another member, and returns whether there is one
+   */
   WatchReader(
       EtcdClient client,
       Fingerprints fingerprints,
       LargeRevisions largeRevisions,
+      ReaderPace pace,
+      BooleanSupplier memberSwitch,
       long afterRevision) {
     this.fingerprints = fingerprints;
     this.client = client;
     this.largeRevisions = largeRevisions;
-    watch = new RevisionWatch(client, afterRevision);
+    this.pace = pace;
+    this.memberSwitch = memberSwitch;
+    watch = new RevisionWatch(client, afterRevision, /* isFragmented= */ false);
   }
 
   @Override
   public Optional<SourceCommit> readCommit(long untilVersion) {
     long lastRevision = watch.getReturnedRevision();
     if (revisions.isEmpty() && lastRevision < untilVersion) {
+      pace.startBatch();
       // A member that lags can keep its watch alive for ever. The next reader takes another one.
-      client.awaitRevision(untilVersion);
+      long appliedRevision = client.awaitRevision(untilVersion);
       if (keyCount == UNCOUNTED) {
         largeRevisions.checkReadable(client, lastRevision);
         keyCount = client.countKeys(lastRevision).getCount();
@@ -53,10 +65,16 @@ final class WatchReader implements CommitReader {
       }
       watch.checkSameConnection();
       fingerprints.checkRevision(revisions.getLast());
+      pace.finishBatch(appliedRevision - lastRevision);
     }
     return revisions.isEmpty() || revisions.getFirst().number() > untilVersion
         ? Optional.empty()
         : Optional.of(revisions.remove().toCommit());
+  }
+
+  @Override
+  public boolean shouldReopen() {
+    return pace.isFallingBehind() && memberSwitch.getAsBoolean();
   }
 
   private void receiveBatch(long untilRevision) {

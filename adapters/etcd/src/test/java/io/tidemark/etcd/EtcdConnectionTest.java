@@ -25,6 +25,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,7 +63,9 @@ class EtcdConnectionTest {
 
   @Test
   void doublesTheTimeoutOfAKeyCountUntilItSuffices() {
-    try (var client = new EtcdClient(EtcdUrl.parse(etcd.getUrl()), Duration.ofNanos(1000))) {
+    try (var client =
+        new EtcdClient(
+            EtcdUrl.parse(etcd.getUrl()), Duration.ofNanos(1000), Duration.ofMinutes(1))) {
       assertThatThrownBy(() -> client.countKeys(EtcdClient.CURRENT_REVISION))
           .isInstanceOf(UnavailableException.class);
 
@@ -70,6 +73,33 @@ class EtcdConnectionTest {
           .atMost(Duration.ofMinutes(1))
           .ignoreExceptionsInstanceOf(UnavailableException.class)
           .until(() -> client.pinMember().countKeys(EtcdClient.CURRENT_REVISION).getCount() == 0);
+    }
+  }
+
+  /** The whole backlog is one response, which takes 10 s. */
+  @Test
+  void readsABacklogInFragmentsAfterItsResponseHasTimedOut() throws IOException {
+    var value = Optional.of(ByteString.copyFrom(new byte[1 << 20]));
+    for (int index = 0; index < 40; index++) {
+      etcd.commitWrites(Map.of(Key.ofUtf8("key"), value));
+    }
+    try (var proxy = new FaultyProxy(etcd.getUrl(), 4 << 20);
+        var client =
+            new EtcdClient(
+                EtcdUrl.parse(proxy.getUrl()), EtcdClient.LONG_TIMEOUT, Duration.ofSeconds(1))) {
+      awaitResponse(client);
+      Callable<Long> readFirstRevision =
+          () -> {
+            try (var watch = new RevisionWatch(client.pinMember(), 1, /* isFragmented= */ false)) {
+              return watch.readRevision().orElseThrow().number();
+            }
+          };
+      assertThatThrownBy(readFirstRevision::call).hasMessageContaining("has sent no event");
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptionsInstanceOf(UnavailableException.class)
+          .until(readFirstRevision, revision -> revision == 2);
     }
   }
 

@@ -54,6 +54,10 @@ final class PartitionReader implements AutoCloseable {
     return partition == expectedPartition && nextOffset == offset;
   }
 
+  boolean shouldReopen() {
+    return commits.shouldReopen();
+  }
+
   /** Returns whole commits from the start of {@code offsets}, up to about {@code maxBytes}. */
   ChangeBatch readBatch(OffsetRange offsets, int maxBytes) {
     timeline.checkMapped(offsets.first());

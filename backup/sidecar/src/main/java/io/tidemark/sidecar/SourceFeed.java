@@ -125,7 +125,11 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
             .orElseGet(() -> new PartitionReader(source, timeline, partition, offsets.first()));
     try {
       ChangeBatch batch = reader.readBatch(offsets, maxBytes);
-      readers.returnReader(reader);
+      if (reader.shouldReopen()) {
+        reader.close();
+      } else {
+        readers.returnReader(reader);
+      }
       return batch;
     } catch (RuntimeException e) {
       reader.close();

@@ -18,6 +18,14 @@ public interface CommitReader extends AutoCloseable {
    */
   Optional<SourceCommit> readCommit(long untilVersion);
 
+  /**
+   * Returns whether a new reader is likely to be faster, for example on another server. The caller
+   * then replaces this one when it can do so without losing a commit that it has read.
+   */
+  default boolean shouldReopen() {
+    return false;
+  }
+
   @Override
   void close();
 }
