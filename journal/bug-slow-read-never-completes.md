@@ -13,10 +13,17 @@ grew. The node limited a page by its bytes, although each overwritten row costs 
 The client still tries another replica, but keeps the pending read for 10 s, and uses it if it returns to that node. A scan halves
 its pages after a slow round. The node counts 512 bytes for each lookup in the history.
 
+The same mistake was left in writes. A later tester could not commit 6 MB over the same link: each prewrite was sent again behind its own first
+copy, 40 to 77 MB in all. A late answer to a prewrite is now used too.
+
+**Open.** On a path that queues over about 2.4 s of data, such as a tunnel at 3 Mbit/s, `PathSelector` takes the connection for dead and replaces it,
+with the answer in it. Counting received bytes as a response would cure that, but would also keep every server on a connection that only trickles.
+`client.relayed_calls = false` avoids it.
+
 ## Cost
 
 An unused answer stays in memory for 10 s or until the next read after that. Scans of overwritten rows take more pages.
 
 ## Test
 
-`SnapshotTest.usesAResponseThatArrivesAfterTheAttemptTimeout` and `ScanTest.historyLookupsCountTowardMaxBytes`.
+`SnapshotTest.usesAResponseThatArrivesAfterTheAttemptTimeout`, `TransactionTest.usesTheAnswerToAPrewriteThatArrivesAfterTheAttemptTimeout` and `ScanTest.historyLookupsCountTowardMaxBytes`.

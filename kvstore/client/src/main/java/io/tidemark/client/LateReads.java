@@ -10,6 +10,7 @@ import com.google.protobuf.Message;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.NodeAddress;
+import io.tidemark.api.proto.PrewriteRequest;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -19,13 +20,22 @@ import org.jspecify.annotations.Nullable;
  * The reads that have timed out, each of which answers the next equal read at its node. A response
  * that takes longer than one attempt would otherwise never be used, and each repetition would queue
  * behind it. A read has a fixed timestamp, so its result never becomes outdated. Thread-safe.
+ *
+ * <p>Prewrites are treated like reads. If a lock has expired since its answer, the commit fails.
  */
 final class LateReads {
   /** Long enough for the caller to try each other replica and to return to the node. */
   private static final Duration RETENTION = Duration.ofSeconds(10);
 
   /** Identifies a read and the node that it is sent to. */
-  record ReadId(NodeAddress node, int group, KvOperation.RequestCase kind, Message request) {}
+  record ReadId(NodeAddress node, int group, KvOperation.RequestCase kind, Message request) {
+    /** Each attempt of a prewrite has a new expiry time. */
+    private ReadId normalizeRequest() {
+      return request instanceof PrewriteRequest prewrite
+          ? new ReadId(node, group, kind, prewrite.toBuilder().clearExpiryTs().build())
+          : this;
+    }
+  }
 
   private final Cache<ReadId, CompletableFuture<KvResult>> resultsById =
       CacheBuilder.newBuilder()
@@ -34,13 +44,14 @@ final class LateReads {
           .removalListener(LateReads::cancelUnusedResult)
           .build();
 
-  /** Returns null if {@code operation} is not a read. */
+  /** Returns null if {@code operation} is neither a read nor a prewrite. */
   static @Nullable ReadId createReadId(NodeAddress node, KvOperation.Builder operation) {
     Message request =
         switch (operation.getRequestCase()) {
           case GET -> operation.getGet();
           case SCAN -> operation.getScan();
           case CHECKSUM -> operation.getChecksum();
+          case PREWRITE -> operation.getPrewrite();
           default -> null;
         };
     return request == null
@@ -49,14 +60,14 @@ final class LateReads {
   }
 
   void putResult(ReadId id, CompletableFuture<KvResult> result) {
-    resultsById.put(id, result);
+    resultsById.put(id.normalizeRequest(), result);
   }
 
   /** Removes and returns the result of an equal read, unless its stream has failed. */
   Optional<CompletableFuture<KvResult>> takeResult(@Nullable ReadId id) {
     return id == null || resultsById.size() == 0
         ? Optional.empty()
-        : Optional.ofNullable(resultsById.asMap().remove(id))
+        : Optional.ofNullable(resultsById.asMap().remove(id.normalizeRequest()))
             .filter(result -> !result.isCompletedExceptionally());
   }
 

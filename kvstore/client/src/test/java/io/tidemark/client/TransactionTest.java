@@ -33,6 +33,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -74,6 +75,32 @@ class TransactionTest {
             });
 
     assertThat(result).isInstanceOf(CommitResult.Committed.class);
+  }
+
+  @Test
+  void usesTheAnswerToAPrewriteThatArrivesAfterTheAttemptTimeout() {
+    var redirectCount = new Semaphore(0);
+    cluster.handler =
+        (node, operation) -> {
+          if (node.equals("second")) {
+            if (operation.hasPrewrite()) {
+              redirectCount.release();
+            }
+            return createError(KvError.Code.NOT_LEADER, error -> error.setLeaderNode("first"));
+          }
+          if (operation.hasPrewrite()) {
+            // The leader answers only after the client has given it up and asked another replica.
+            redirectCount.acquireUninterruptibly();
+          }
+          return FakeCluster.createSuccess(operation);
+        };
+
+    try (var client = cluster.connectClient(Map.of("client.attempt_timeout", "200ms"))) {
+      assertThat(client.runTransaction(transaction -> transaction.put(PRIMARY, VALUE)))
+          .isInstanceOf(CommitResult.Committed.class);
+    } finally {
+      redirectCount.release(Short.MAX_VALUE);
+    }
   }
 
   @Test
