@@ -74,7 +74,7 @@ Take a transaction with its primary in group A and a secondary in B, and let A l
 | A's commit; A reports first | Yes | B rolls back its lock | The task fails | The same |
 | A's commit; B reports first | Yes | The same | The owner combines A's old report with B's new one. **An export had 1 of the 2 keys.** | The task fails |
 | A's commit, in a segment that no living owner had a report of | Yes | The same | The owner publishes; a restore combines the same two footers | The task fails |
-| A's commit after B has committed, or a secondary's prewrite | No | It keeps half of the transaction | The backup equals the store | The same |
+| A's commit after B has committed, or a secondary's prewrite | No | It keeps half of the transaction | The backup equals the store | [The task fails](bug-half-transaction-after-short-rollback.md) |
 
 `LostDisksIT` reproduces the second row in 20 s. The third follows from the code, and has only a unit test. In the first
 attempt A's new segment landed late under an earlier name, so the checkpoint was wrong but the export exited with status 3.
@@ -104,7 +104,8 @@ both runs, and B stores no list of a transaction's keys. The second run is an or
 no rule over the stored data can refuse the first.
 
 Telling them apart needs new evidence before every commit is acknowledged: a third copy of each entry, which ends the
-tolerance of one slow replica, or the lineages of all participants in each commit and footer. Neither was built.
+tolerance of one slow replica, or the lineages of all participants in each commit and footer.
+[Release 0.6.0 built the second](bug-half-transaction-after-short-rollback.md).
 
 Reading only the last segment of each run, and only once, left [two more gaps](bug-owner-publishes-over-fork.md).
 

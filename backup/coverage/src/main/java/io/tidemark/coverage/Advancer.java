@@ -156,7 +156,7 @@ public final class Advancer {
   private void mergeGroupReport(GroupReport report) {
     Watermark watermark = report.getWatermark();
     GroupId group = watermark.group();
-    forkDetector.recordLineage(group, watermark.lineage());
+    forkDetector.recordWatermark(watermark);
     if (forkDetector.findFork().isPresent()) {
       // Any group may now roll back a lock whose transaction had committed before the fork.
       return;

@@ -1,10 +1,14 @@
 package io.tidemark.coverage;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Table;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.Dependency;
 import io.tidemark.api.feed.Lineage;
+import io.tidemark.api.feed.Watermark;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -12,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Detects that a group has lost committed entries, so that its changelog no longer continues the
- * one in backup storage. Lineages may arrive in any order. Not thread-safe.
+ * one in backup storage, or no longer has an entry on which another group depends. Lineages and
+ * dependencies may arrive in any order. Not thread-safe.
  */
 public final class ForkDetector {
   /** A loss of entries in {@code group}. Only times up to {@code lastValidTs} precede it. */
@@ -24,17 +29,54 @@ public final class ForkDetector {
   }
 
   private final Map<GroupId, Lineage> longestLineages = new HashMap<>();
+
+  /**
+   * By group and epoch ID, the last dependency that the group's longest lineage has not reached.
+   */
+  private final Table<GroupId, Long, Dependency> pendingDependencies = HashBasedTable.create();
+
   private @Nullable Fork earliestFork;
+
+  public void recordWatermark(Watermark watermark) {
+    recordLineage(watermark.group(), watermark.lineage());
+    watermark.dependencies().forEach(this::recordDependency);
+  }
 
   public void recordLineage(GroupId group, Lineage lineage) {
     Lineage longest = longestLineages.getOrDefault(group, Lineage.UNTRACKED);
     if (lineage.conflictsWith(longest)) {
       long lastValidTs = Math.min(lineage.closedTs(), longest.closedTs());
-      if (earliestFork == null || lastValidTs < earliestFork.lastValidTs()) {
-        earliestFork = new Fork(group, lastValidTs);
-      }
+      recordFork(group, lastValidTs);
     } else if (lineage.isTracked() && lineage.index() > longest.index()) {
       longestLineages.put(group, lineage);
+      pendingDependencies
+          .row(group)
+          .values()
+          .removeIf(dependency -> tryCheckDependency(dependency, lineage));
+    }
+  }
+
+  private void recordDependency(Dependency dependency) {
+    GroupId group = dependency.epoch().group();
+    if (!tryCheckDependency(dependency, longestLineages.getOrDefault(group, Lineage.UNTRACKED))) {
+      pendingDependencies
+          .row(group)
+          .merge(dependency.epoch().id(), dependency, Dependency::mergeWith);
+    }
+  }
+
+  /** Returns false if only a longer lineage can show whether the entry is lost. */
+  private boolean tryCheckDependency(Dependency dependency, Lineage lineage) {
+    if (dependency.conflictsWith(lineage)) {
+      recordFork(dependency.epoch().group(), Math.min(dependency.closedTs(), lineage.closedTs()));
+      return true;
+    }
+    return dependency.index() <= lineage.index();
+  }
+
+  private void recordFork(GroupId group, long lastValidTs) {
+    if (earliestFork == null || lastValidTs < earliestFork.lastValidTs()) {
+      earliestFork = new Fork(group, lastValidTs);
     }
   }
 

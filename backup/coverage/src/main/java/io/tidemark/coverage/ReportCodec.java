@@ -10,6 +10,7 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.RegionSet;
+import io.tidemark.api.feed.Dependency;
 import io.tidemark.api.feed.FinalWatermark;
 import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.feed.Lineage;
@@ -22,7 +23,9 @@ import io.tidemark.api.proto.FlushReportMessage;
 import io.tidemark.api.proto.StreamFlushMessage;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,6 +116,11 @@ public final class ReportCodec {
         .setClosedTs(watermark.closedTs())
         .setRetentionTs(watermark.retentionTs())
         .setLineage(watermark.lineage().toMessage())
+        .addAllRemovedDependencies(
+            Lists.transform(listRemovedDependencies(base, watermark), Dependency::toMessage))
+        .addAllAddedDependencies(
+            Lists.transform(
+                subtract(watermark.dependencies(), base.dependencies()), Dependency::toMessage))
         .addAllRemovedRegionBounds(encodeBounds(regions.removed()))
         .addAllAddedRegionBounds(encodeBounds(regions.added()))
         .addAllLockedRegions(Lists.transform(watermark.lockedRegions(), RegionWatermark::toMessage))
@@ -158,7 +166,28 @@ public final class ReportCodec {
                     message.getRemovedReleasedRegionsList(), FinalWatermark::fromMessage),
                 Lists.transform(
                     message.getAddedReleasedRegionsList(), FinalWatermark::fromMessage)),
-            Lineage.fromMessage(message.getLineage())));
+            Lineage.fromMessage(message.getLineage()),
+            decodeDependencies(message, base)));
+  }
+
+  private static List<Dependency> listRemovedDependencies(Watermark base, Watermark watermark) {
+    var epochs = new HashSet<>(Lists.transform(watermark.dependencies(), Dependency::epoch));
+    return base.dependencies().stream()
+        .filter(dependency -> !epochs.contains(dependency.epoch()))
+        .toList();
+  }
+
+  private static List<Dependency> decodeDependencies(StreamFlushMessage message, Watermark base) {
+    if (message.getRemovedDependenciesCount() == 0 && message.getAddedDependenciesCount() == 0) {
+      return base.dependencies();
+    }
+    Map<Dependency.GroupEpoch, Dependency> dependencies = new LinkedHashMap<>();
+    base.dependencies().forEach(dependency -> dependencies.put(dependency.epoch(), dependency));
+    Lists.transform(message.getRemovedDependenciesList(), Dependency::fromMessage)
+        .forEach(dependency -> dependencies.remove(dependency.epoch()));
+    Lists.transform(message.getAddedDependenciesList(), Dependency::fromMessage)
+        .forEach(dependency -> dependencies.put(dependency.epoch(), dependency));
+    return List.copyOf(dependencies.values());
   }
 
   private static List<ByteString> encodeBounds(List<KeyRange> regions) {

@@ -95,7 +95,8 @@ public final class StoreFeed implements ChangeFeed, SnapshotSource {
     Watermark watermark = closed.watermark();
     long retentionTs = Math.min(floorTs, Timestamps.minus(watermark.closedTs(), historyWindow));
     return new WatermarkWithLocks(
-        replica.getStore().raiseRetention(watermark, retentionTs), closed.locks());
+        replica.getStore().raiseRetention(watermark, retentionTs).dropDependenciesUpTo(floorTs),
+        closed.locks());
   }
 
   @Override

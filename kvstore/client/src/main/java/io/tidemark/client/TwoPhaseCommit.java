@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
@@ -15,11 +16,14 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.CommitRequest;
 import io.tidemark.api.proto.ForgetTransactionRequest;
 import io.tidemark.api.proto.KvOperation;
+import io.tidemark.api.proto.KvResult;
+import io.tidemark.api.proto.LogPosition;
 import io.tidemark.api.proto.Mutation;
 import io.tidemark.api.proto.PrewriteRequest;
 import io.tidemark.api.proto.ResolveLocksRequest;
 import io.tidemark.api.proto.TransactionStatus;
 import io.tidemark.protocol.StatusChecksums;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -55,6 +59,9 @@ final class TwoPhaseCommit {
 
   /** The largest min_commit_ts that a prewrite returned. The primary knows only its own. */
   private long minCommitTs;
+
+  /** The entries that locked the secondary keys, other than the one that locked the primary. */
+  private final List<LogPosition> prewritePositions = new ArrayList<>();
 
   private boolean isCommitted;
 
@@ -102,6 +109,9 @@ final class TwoPhaseCommit {
           throw createExpiryException();
         }
         minCommitTs = Math.max(minCommitTs, status.getMinCommitTs());
+        if (reply.result().hasPosition() && !reply.keys().contains(primaryKey)) {
+          prewritePositions.add(reply.result().getPosition());
+        }
       }
     } catch (RuntimeException e) {
       rollBackKeys();
@@ -225,6 +235,7 @@ final class TwoPhaseCommit {
                 .setPrimaryKey(primaryKey.toByteString())
                 .setCommitTs(commitTs)
                 .addAllSecondaryKeys(Iterables.transform(colocatedKeys, Key::toByteString))
+                .addAllDependencies(prewritePositions)
                 .setIncludesAllKeys(includesAllKeys()));
   }
 
@@ -233,11 +244,17 @@ final class TwoPhaseCommit {
   }
 
   private void commitSecondaries(TransactionStatus status) {
-    resolveKeys(Sets.difference(getSecondaryKeys(), colocatedKeys), status);
+    List<LogPosition> positions =
+        resolveKeys(Sets.difference(getSecondaryKeys(), colocatedKeys), status).stream()
+            .map(KvDispatcher.Reply::result)
+            .filter(KvResult::hasPosition)
+            .map(KvResult::getPosition)
+            .toList();
     var request =
         ForgetTransactionRequest.newBuilder()
             .setStartTs(startTs)
-            .setPrimaryKey(primaryKey.toByteString());
+            .setPrimaryKey(primaryKey.toByteString())
+            .addAllDependencies(positions);
     context
         .dispatcher()
         .executeAtKey(
@@ -246,9 +263,10 @@ final class TwoPhaseCommit {
             context.createOperationDeadline());
   }
 
-  private void resolveKeys(Set<Key> keys, TransactionStatus status) {
+  @CanIgnoreReturnValue
+  private List<KvDispatcher.Reply> resolveKeys(Set<Key> keys, TransactionStatus status) {
     var request = KeyedRequest.createBatched(batch -> buildResolve(batch, status), Key::size);
-    context
+    return context
         .dispatcher()
         .executeRequest(request, keys, LockHandler.NONE, context.createOperationDeadline());
   }

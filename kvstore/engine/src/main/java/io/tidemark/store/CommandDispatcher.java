@@ -7,6 +7,7 @@ import io.tidemark.api.ProtocolVersion;
 import io.tidemark.store.error.CommandRejectedException;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.CommandResult;
+import io.tidemark.store.proto.MovePage;
 import io.tidemark.store.proto.Rejection;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -34,8 +35,14 @@ final class CommandDispatcher {
         case BEGIN_MOVE -> result.setMove(state.outgoingMoves.beginMove(command.getBeginMove()));
         case RELEASE_REGION ->
             result.setMove(state.outgoingMoves.releaseRegion(command.getReleaseRegion()));
-        case IMPORT_MOVE_PAGE ->
-            state.incomingMoves.importPage(command.getImportMovePage(), sstFile);
+        case IMPORT_MOVE_PAGE -> {
+          MovePage page = command.getImportMovePage();
+          state.incomingMoves.importPage(page, sstFile);
+          if (version.isAtLeast(ProtocolVersion.V3)) {
+            state.dependencies.recordDependency(
+                page.getSourcePosition(), page.getHandoff().getClosedTs());
+          }
+        }
         case FINISH_MOVE -> state.outgoingMoves.finishMove(command.getFinishMove());
         case ABORT_MOVE -> state.outgoingMoves.abortMove(command.getAbortMove());
         case LIST_REGION_CLAIMS -> result.setRegionClaims(state.regionRepairs.listClaims());

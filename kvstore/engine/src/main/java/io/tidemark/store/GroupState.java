@@ -28,6 +28,7 @@ import io.tidemark.store.transaction.LockTable;
 import io.tidemark.store.transaction.OutcomeStore;
 import io.tidemark.store.transaction.Prewriter;
 import io.tidemark.store.transaction.TransactionResolver;
+import io.tidemark.store.watermark.DependencyTracker;
 import io.tidemark.store.watermark.FloorReader;
 import io.tidemark.store.watermark.LineageTracker;
 import io.tidemark.store.watermark.WatermarkTracker;
@@ -44,6 +45,7 @@ final class GroupState {
   final Changelog changelog;
   final StreamTable streams;
   final LineageTracker lineage;
+  final DependencyTracker dependencies;
   final WatermarkTracker watermarks;
   final FloorReader floorReader;
   final Prewriter prewriter;
@@ -71,9 +73,17 @@ final class GroupState {
     changelog = new Changelog(storage, snapshot);
     streams = new StreamTable(changelog, timestamps, snapshot);
     lineage = new LineageTracker(timestamps, snapshot);
+    dependencies = new DependencyTracker(timestamps, snapshot);
     watermarks =
         new WatermarkTracker(
-            timestamps, regions, locks, changelog, lineage, fences.getRollbacks(), snapshot);
+            timestamps,
+            regions,
+            locks,
+            changelog,
+            lineage,
+            dependencies,
+            fences.getRollbacks(),
+            snapshot);
     floorReader = new FloorReader(timestamps, regions, locks, outcomes, watermarks);
     splitKeyFinder = new SplitKeyFinder(storage, regions);
 
@@ -104,6 +114,7 @@ final class GroupState {
   void advanceRetention(AdvanceRetention command) {
     streams.dropEndedStreams(command.getLiveIncarnationsList(), command.getRegistryVersion());
     watermarks.raiseRetentionTs(command.getRetentionTs());
+    dependencies.dropExpiredDependencies();
     long firstHeldOffset =
         LongStream.concat(streams.streamCursors(), outgoingMoves.streamHeldOffsets())
             .reduce(changelog.getOffsets().last(), Math::min);
@@ -134,6 +145,7 @@ final class GroupState {
     changelog.saveState(snapshot);
     streams.saveState(snapshot);
     lineage.saveState(snapshot);
+    dependencies.saveState(snapshot);
     watermarks.saveState(snapshot);
     outgoingMoves.saveState(snapshot);
     incomingMoves.saveState(snapshot);

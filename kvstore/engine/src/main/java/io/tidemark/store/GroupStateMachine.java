@@ -21,6 +21,7 @@ import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.ListRestoresResponse;
 import io.tidemark.api.proto.LockInfo;
+import io.tidemark.api.proto.LogPosition;
 import io.tidemark.protocol.DamagedFileException;
 import io.tidemark.store.changelog.StagedChunks;
 import io.tidemark.store.maintenance.GarbageCollector;
@@ -36,6 +37,7 @@ import io.tidemark.store.proto.FloorRequest;
 import io.tidemark.store.proto.FloorResponse;
 import io.tidemark.store.proto.GroupSnapshot;
 import io.tidemark.store.proto.IncomingMove;
+import io.tidemark.store.proto.MovePage;
 import io.tidemark.store.proto.MovePosition;
 import io.tidemark.store.proto.OutgoingMove;
 import io.tidemark.store.proto.RollbackState;
@@ -335,9 +337,17 @@ public final class GroupStateMachine implements AutoCloseable {
   public Iterator<Command> readMoveCommands(
       OutgoingMove move, MovePosition startPosition, PageLimits limits) {
     return new MoveCommandIterator(
-        move,
-        startPosition,
-        start -> readInBulk(state -> state.outgoingMoves.preparePage(move, start, limits)));
+        move, startPosition, start -> readInBulk(state -> preparePage(state, move, start, limits)));
+  }
+
+  private static PreparedRead<MovePage> preparePage(
+      GroupState state, OutgoingMove move, MovePosition start, PageLimits limits) {
+    PreparedRead<MovePage> read = state.outgoingMoves.preparePage(move, start, limits);
+    LogPosition position = state.lineage.getPosition();
+    return snapshot -> {
+      MovePage page = read.readFrom(snapshot);
+      return page.hasHandoff() ? page.toBuilder().setSourcePosition(position).build() : page;
+    };
   }
 
   /**

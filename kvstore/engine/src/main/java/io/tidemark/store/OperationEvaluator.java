@@ -2,13 +2,17 @@ package io.tidemark.store;
 
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.ProtocolVersion;
+import io.tidemark.api.proto.CommitRequest;
+import io.tidemark.api.proto.ForgetTransactionRequest;
 import io.tidemark.api.proto.KvError;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.ScanResponse;
+import io.tidemark.api.proto.TransactionStatus;
 import io.tidemark.store.error.OperationFailedException;
 import io.tidemark.store.storage.PreparedRead;
 import io.tidemark.store.transaction.TransactionResolver;
+import io.tidemark.store.watermark.DependencyTracker;
 
 /**
  * Passes each key-value operation to its component, and turns a refusal into a result. Operations
@@ -37,10 +41,33 @@ final class OperationEvaluator {
             throw new InvalidInputException(
                 "request " + operation.getRequestCase() + " is not a write");
       }
+      if (version.isAtLeast(ProtocolVersion.V3)) {
+        recordDependencies(state.dependencies, operation);
+        if (!operation.hasForgetTransaction()) {
+          result.setPosition(state.lineage.getPosition());
+        }
+      }
     } catch (OperationFailedException | InvalidInputException exception) {
       result.setError(toError(exception));
     }
     return result.build();
+  }
+
+  private static void recordDependencies(DependencyTracker tracker, KvOperation operation) {
+    if (operation.hasCommit()) {
+      CommitRequest commit = operation.getCommit();
+      commit
+          .getDependenciesList()
+          .forEach(position -> tracker.recordDependency(position, commit.getCommitTs()));
+    } else if (operation.hasResolveLocks()) {
+      TransactionStatus status = operation.getResolveLocks().getStatus();
+      tracker.recordDependency(status.getPosition(), status.getCommitTs());
+    } else if (operation.hasForgetTransaction()) {
+      ForgetTransactionRequest forget = operation.getForgetTransaction();
+      forget
+          .getDependenciesList()
+          .forEach(position -> tracker.recordDependency(position, forget.getStartTs()));
+    }
   }
 
   static KvResult executeGet(GroupState state, KvOperation operation) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.feed.Lineage;
+import io.tidemark.store.proto.CommandBatch;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,5 +44,22 @@ class LineageTest extends GroupTestBase {
     assertThat(group.readLineage().epochs())
         .map(Lineage.LeaderEpoch::id)
         .containsExactly(11L, 12L, 13L);
+  }
+
+  /** The configuration entry of the next leader takes the index of the lost entry. */
+  @Test
+  void lossOfASingleEntryConflicts() throws IOException {
+    TestGroup group = openGroup(1, KeyRange.ALL);
+    TestGroup oldCopy = copyReplica(group);
+    group.applyCommands(createClose(10));
+    Lineage uploaded = group.readLineage();
+
+    oldCopy
+        .machine()
+        .applyBatch(
+            uploaded.index() + 1,
+            CommandBatch.newBuilder().setEpochId(2).addCommands(createClose(20)).build());
+
+    assertThat(oldCopy.readLineage().conflictsWith(uploaded)).isTrue();
   }
 }

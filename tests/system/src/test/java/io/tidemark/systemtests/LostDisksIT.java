@@ -3,7 +3,6 @@ package io.tidemark.systemtests;
 import static io.tidemark.systemtests.fixture.TaskFaultFixture.TIMEOUT;
 import static io.tidemark.systemtests.fixture.TaskFaultFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
@@ -146,12 +145,9 @@ class LostDisksIT {
     assertThat(countExportedLostValues()).as("exported keys of the transaction").isIn(0L, 2L);
   }
 
-  /**
-   * Expected to fail: a group loses an acknowledged commit that no progress record or upload shows,
-   * and the task publishes the other group's part of the transaction.
-   */
+  /** A group loses its part of an acknowledged commit, which no progress record or upload shows. */
   @Test
-  void knownIssuePublishesPartOfATransactionWhoseUnrecordedCommitIsLost() throws IOException {
+  void publishesNoPartOfATransactionWhoseUnrecordedCommitIsLost() throws IOException {
     List<RegionLocation> regions = fixture.client.getAdmin().listRegions(KeyRanges.ALL);
     RegionLocation lost = regions.getLast();
     RegionLocation intact =
@@ -182,11 +178,9 @@ class LostDisksIT {
               || checkpoint.getFloorTs() > restartTs;
         });
 
-    long keyCount = countExportedLostValues();
-    assertThatThrownBy(
-            () -> assertThat(keyCount).as("exported keys of the transaction").isIn(0L, 2L))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("1L");
+    assertThat(countExportedLostValues()).as("exported keys of the transaction").isIn(0L, 2L);
+    assertThat(fixture.readCheckpoint(layout).lifecycle().failureReason().orElseThrow())
+        .contains("group " + lost.group() + " forked");
   }
 
   @Test

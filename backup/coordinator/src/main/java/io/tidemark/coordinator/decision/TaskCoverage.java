@@ -45,7 +45,7 @@ public final class TaskCoverage {
 
   synchronized void recordLineages(FlushReport report) {
     for (StreamFlush stream : report.streams()) {
-      advancer.getForkDetector().recordLineage(stream.getGroup(), stream.watermark().lineage());
+      advancer.getForkDetector().recordWatermark(stream.watermark());
     }
   }
 

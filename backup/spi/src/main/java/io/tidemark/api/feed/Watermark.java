@@ -26,6 +26,8 @@ import java.util.function.UnaryOperator;
  * @param predecessors the predecessors of {@code regions}; each gates only its own range
  * @param releasedRegions recently released regions
  * @param lineage the applied position, by which a backup detects that the group has lost entries
+ * @param dependencies entries of other groups, by which it detects that those have; at most one for
+ *     each epoch
  */
 public record Watermark(
     GroupId group,
@@ -36,13 +38,39 @@ public record Watermark(
     List<RegionWatermark> lockedRegions,
     List<Predecessor> predecessors,
     List<FinalWatermark> releasedRegions,
-    Lineage lineage) {
+    Lineage lineage,
+    List<Dependency> dependencies) {
   private static final Duration RECENT_LOCK_AGE = Duration.ofMillis(300);
 
   public Watermark {
     lockedRegions = List.copyOf(lockedRegions);
     predecessors = List.copyOf(predecessors);
     releasedRegions = List.copyOf(releasedRegions);
+    dependencies = List.copyOf(dependencies);
+  }
+
+  /** Creates the watermark of a group whose writes rely on no other group. */
+  public Watermark(
+      GroupId group,
+      long offset,
+      long closedTs,
+      long retentionTs,
+      RegionSet regions,
+      List<RegionWatermark> lockedRegions,
+      List<Predecessor> predecessors,
+      List<FinalWatermark> releasedRegions,
+      Lineage lineage) {
+    this(
+        group,
+        offset,
+        closedTs,
+        retentionTs,
+        regions,
+        lockedRegions,
+        predecessors,
+        releasedRegions,
+        lineage,
+        List.of());
   }
 
   /** Creates the watermark of a store that cannot lose committed entries. */
@@ -123,7 +151,23 @@ public record Watermark(
                     released.range(),
                     released.resolvedTs(),
                     filter.apply(released.predecessors()))),
-        lineage.dropEpochsBefore(firstIndex));
+        lineage.dropEpochsBefore(firstIndex),
+        dependencies);
+  }
+
+  /** Returns this watermark without the dependencies that only times up to {@code floorTs} have. */
+  public Watermark dropDependenciesUpTo(long floorTs) {
+    return new Watermark(
+        group,
+        offset,
+        closedTs,
+        retentionTs,
+        regions,
+        lockedRegions,
+        predecessors,
+        releasedRegions,
+        lineage,
+        dependencies.stream().filter(dependency -> dependency.lastTs() > floorTs).toList());
   }
 
   public Watermark withRegions(RegionSet regions) {
@@ -141,7 +185,8 @@ public record Watermark(
         lockedRegions,
         predecessors,
         releasedRegions,
-        lineage);
+        lineage,
+        dependencies);
   }
 
   private long findLowestTs(Predicate<RegionWatermark> filter) {

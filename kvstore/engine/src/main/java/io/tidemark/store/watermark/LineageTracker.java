@@ -2,6 +2,7 @@ package io.tidemark.store.watermark;
 
 import com.google.common.collect.Lists;
 import io.tidemark.api.feed.Lineage;
+import io.tidemark.api.proto.LogPosition;
 import io.tidemark.store.mvcc.GroupTimestamps;
 import io.tidemark.store.proto.GroupSnapshot;
 import io.tidemark.store.proto.LeaderEpochState;
@@ -13,11 +14,13 @@ import java.util.List;
  * retention timestamp, and therefore the one that any live task's checkpoint names.
  */
 public final class LineageTracker {
+  private final int group;
   private final GroupTimestamps timestamps;
   private final List<LeaderEpochState> epochs;
   private long appliedIndex;
 
   public LineageTracker(GroupTimestamps timestamps, GroupSnapshot snapshot) {
+    group = snapshot.getGroup();
     this.timestamps = timestamps;
     epochs = new ArrayList<>(snapshot.getLineage().getEpochsList());
     appliedIndex = snapshot.getLineage().getAppliedIndex();
@@ -25,11 +28,13 @@ public final class LineageTracker {
 
   /** Records an entry, before its commands are applied. */
   public void recordEntry(long index, long epochId) {
+    // An epoch includes the entries of Raft's own before it, which can have replaced lost ones.
+    long firstIndex = epochs.isEmpty() ? index : appliedIndex + 1;
     appliedIndex = index;
     if (epochs.isEmpty() || epochs.getLast().getEpoch().getId() != epochId) {
       epochs.add(
           LeaderEpochState.newBuilder()
-              .setEpoch(new Lineage.LeaderEpoch(epochId, index).toMessage())
+              .setEpoch(new Lineage.LeaderEpoch(epochId, firstIndex).toMessage())
               .setInitialClosedTs(timestamps.getClosedTs())
               .build());
     }
@@ -49,6 +54,16 @@ public final class LineageTracker {
       count++;
     }
     return count;
+  }
+
+  /** Returns the position of the last recorded entry, of which there must be one. */
+  public LogPosition getPosition() {
+    return LogPosition.newBuilder()
+        .setGroup(group)
+        .setIndex(appliedIndex)
+        .setEpochId(epochs.getLast().getEpoch().getId())
+        .setClosedTs(timestamps.getClosedTs())
+        .build();
   }
 
   Lineage getLineage() {

@@ -50,6 +50,7 @@ public final class WatermarkTracker {
   private final LockTable locks;
   private final Changelog changelog;
   private final LineageTracker lineage;
+  private final DependencyTracker dependencies;
   private final RollbackFences rollbacks;
   private final List<Predecessor> predecessors = new ArrayList<>();
   private final List<ReleasedRegion> releasedRegions = new ArrayList<>();
@@ -60,6 +61,7 @@ public final class WatermarkTracker {
       LockTable locks,
       Changelog changelog,
       LineageTracker lineage,
+      DependencyTracker dependencies,
       RollbackFences rollbacks,
       GroupSnapshot snapshot) {
     this.group = new GroupId(snapshot.getGroup());
@@ -68,6 +70,7 @@ public final class WatermarkTracker {
     this.locks = locks;
     this.changelog = changelog;
     this.lineage = lineage;
+    this.dependencies = dependencies;
     this.rollbacks = rollbacks;
     predecessors.addAll(Lists.transform(snapshot.getPredecessorsList(), Predecessor::fromMessage));
     for (ReleasedRegionState state : snapshot.getReleasedRegionsList()) {
@@ -162,7 +165,8 @@ public final class WatermarkTracker {
         lockedRegions,
         predecessors,
         Lists.transform(releasedRegions, ReleasedRegion::watermark),
-        lineage.getLineage());
+        lineage.getLineage(),
+        dependencies.listDependencies());
   }
 
   /** Releases a region, fixes its final watermark, and returns what its next group inherits. */

@@ -1,10 +1,12 @@
 package io.tidemark.node.kv;
 
+import com.google.common.primitives.Longs;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
+import io.tidemark.api.proto.LogPosition;
 import io.tidemark.api.proto.TransactionStatus;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.node.group.HostedGroup;
@@ -54,13 +56,20 @@ final class OperationValidator {
     dispatcher.dispatchOperations(validOperations, session);
   }
 
-  /** Adds the checksum to {@code result} if it is an answer of the transaction's primary. */
+  /**
+   * If {@code result} is an answer of the transaction's primary, adds the checksum to its status,
+   * and moves its position there.
+   */
   static KvResult addStatusChecksum(KvOperation operation, KvResult result) {
-    return !result.hasStatus() || operation.hasPrewrite()
-        ? result
-        : result.toBuilder()
-            .setStatus(StatusChecksums.addChecksum(getStartTs(operation), result.getStatus()))
-            .build();
+    if (!result.hasStatus() || operation.hasPrewrite()) {
+      return result;
+    }
+    TransactionStatus status =
+        StatusChecksums.addChecksum(getStartTs(operation), result.getStatus());
+    if (result.hasPosition()) {
+      status = status.toBuilder().setPosition(result.getPosition()).build();
+    }
+    return result.toBuilder().clearPosition().setStatus(status).build();
   }
 
   private void validateAndDispatch(
@@ -120,12 +129,30 @@ final class OperationValidator {
     TransactionStatus status = operation.getResolveLocks().getStatus();
     return switch (operation.getRequestCase()) {
       case PREWRITE, ROLLBACK -> getStartTs(operation);
-      case COMMIT -> Math.max(getStartTs(operation), operation.getCommit().getCommitTs());
+      case COMMIT ->
+          Longs.max(
+              getStartTs(operation),
+              operation.getCommit().getCommitTs(),
+              findLargestClosedTs(operation.getCommit().getDependenciesList()));
       case CHECK_TRANSACTION ->
           Math.max(getStartTs(operation), operation.getCheckTransaction().getCurrentTs());
-      case RESOLVE_LOCKS -> Math.max(status.getCommitTs(), status.getMinCommitTs());
+      case RESOLVE_LOCKS ->
+          Longs.max(
+              status.getCommitTs(), status.getMinCommitTs(), status.getPosition().getClosedTs());
+      case FORGET_TRANSACTION ->
+          Math.max(
+              operation.getForgetTransaction().getStartTs(),
+              findLargestClosedTs(operation.getForgetTransaction().getDependenciesList()));
       default -> 0;
     };
+  }
+
+  private static long findLargestClosedTs(List<LogPosition> positions) {
+    long largestTs = 0;
+    for (LogPosition position : positions) {
+      largestTs = Math.max(largestTs, position.getClosedTs());
+    }
+    return largestTs;
   }
 
   private static long getStartTs(KvOperation operation) {

@@ -1,0 +1,120 @@
+package io.tidemark.store;
+
+import static io.tidemark.store.TestCommands.createClose;
+import static io.tidemark.store.TestCommands.createCommit;
+import static io.tidemark.store.TestCommands.createForget;
+import static io.tidemark.store.TestCommands.createPrewrite;
+import static io.tidemark.store.TestCommands.createRange;
+import static io.tidemark.store.TestCommands.createResolve;
+import static io.tidemark.store.TestCommands.createRetention;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.feed.Dependency;
+import io.tidemark.api.proto.KvResult;
+import io.tidemark.api.proto.LogPosition;
+import io.tidemark.store.proto.Command;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One group loses an entry on which {@link #intact} relies. */
+class DependencyTest extends GroupTestBase {
+  private static final long START_TS = 10;
+  private static final long COMMIT_TS = 20;
+
+  private TestGroup intact;
+  private TestGroup original;
+  private TestGroup oldCopy;
+
+  @BeforeEach
+  void openGroups() throws IOException {
+    intact = openGroup(1, createRange("a", "m"));
+    original = openGroup(2, createRange("m", "z"));
+    oldCopy = copyReplica(original);
+  }
+
+  @Test
+  void commitRevealsALostPrewrite() throws IOException {
+    intact.applyCommands(prewriteAndCreateCommit());
+
+    assertLossIsRevealed();
+  }
+
+  @Test
+  void resolutionRevealsALostCommit() throws IOException {
+    intact.applyCommands(createPrewrite(START_TS, "p", "a=1"));
+    original.applyCommands(createPrewrite(START_TS, "p", "p=1"));
+    oldCopy = copyReplica(original);
+    KvResult commit = original.applyCommands(createCommit(START_TS, "p", COMMIT_TS)).getKv();
+
+    intact.applyCommands(
+        createResolve(
+            START_TS, commit.getStatus().toBuilder().setPosition(commit.getPosition()).build()));
+
+    assertLossIsRevealed();
+  }
+
+  @Test
+  void forgetRevealsALostResolution() throws IOException {
+    var status = intact.applyForStatus(prewriteAndCreateCommit());
+    oldCopy = copyReplica(original);
+    LogPosition position =
+        original.applyCommands(createResolve(START_TS, status)).getKv().getPosition();
+    Command.Builder forget = createForget(START_TS, "a").toBuilder();
+    forget.getKvBuilder().getForgetTransactionBuilder().addDependencies(position);
+
+    intact.applyCommands(forget.build());
+
+    assertLossIsRevealed();
+  }
+
+  @Test
+  void installedRegionRevealsALostRelease() throws IOException {
+    original.moveRegion("p", intact, COMMIT_TS);
+
+    assertLossIsRevealed();
+  }
+
+  @Test
+  void dependencyEndsAtItsCommitTimestamp() {
+    intact.applyCommands(prewriteAndCreateCommit(), createRetention(COMMIT_TS - 1, 1));
+    var watermark = intact.machine().readWatermark();
+    assertThat(watermark.dropDependenciesUpTo(COMMIT_TS - 1).dependencies()).hasSize(1);
+    assertThat(watermark.dropDependenciesUpTo(COMMIT_TS).dependencies()).isEmpty();
+
+    intact.applyCommands(createRetention(COMMIT_TS, 1));
+
+    assertThat(intact.machine().readWatermark().dependencies()).isEmpty();
+  }
+
+  @Test
+  void entryOfProtocolVersion2RecordsNoDependency() {
+    intact.applyEntry(/* epochId= */ 1, /* protocolVersion= */ 2, prewriteAndCreateCommit());
+
+    assertThat(intact.machine().readWatermark().dependencies()).isEmpty();
+  }
+
+  private Command prewriteAndCreateCommit() {
+    intact.applyCommands(createPrewrite(START_TS, "a", "a=1"));
+    LogPosition position =
+        original.applyCommands(createPrewrite(START_TS, "a", "p=1")).getKv().getPosition();
+    Command.Builder commit = createCommit(START_TS, "a", COMMIT_TS).toBuilder();
+    commit.getKvBuilder().getCommitBuilder().addDependencies(position);
+    return commit.build();
+  }
+
+  private void assertLossIsRevealed() throws IOException {
+    List<Dependency> dependencies = copyReplica(intact).machine().readWatermark().dependencies();
+    assertThat(dependencies).hasSize(1);
+    Dependency dependency = dependencies.getFirst();
+    // Until it closes a timestamp, the old copy is a replica that lags.
+    assertThat(dependency.conflictsWith(oldCopy.readLineage())).isFalse();
+    for (long closedTs = 30; closedTs < 40; closedTs++) {
+      original.applyEntry(/* epochId= */ 2, createClose(closedTs));
+      oldCopy.applyEntry(/* epochId= */ 3, createClose(closedTs));
+      assertThat(dependency.conflictsWith(original.readLineage())).isFalse();
+      assertThat(dependency.conflictsWith(oldCopy.readLineage())).isTrue();
+    }
+  }
+}
