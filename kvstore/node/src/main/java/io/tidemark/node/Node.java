@@ -23,6 +23,8 @@ import io.tidemark.node.group.CommittedMembers;
 import io.tidemark.node.group.DiskOrigin;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
+import io.tidemark.node.group.OverrideCopier;
+import io.tidemark.node.group.OverrideFiles;
 import io.tidemark.node.group.PeerProbe;
 import io.tidemark.node.group.RemovalCheck;
 import io.tidemark.node.group.ReplicaComparer;
@@ -62,6 +64,8 @@ import java.util.Optional;
 public final class Node implements Closeable {
   private static final Duration MOVE_RESUME_INTERVAL = Duration.ofSeconds(1);
 
+  private static final Duration OVERRIDE_COPY_INTERVAL = Duration.ofSeconds(1);
+
   private static final Duration HANDOFF_TIMEOUT = Duration.ofSeconds(3);
 
   private final ServerContext context;
@@ -98,6 +102,7 @@ public final class Node implements Closeable {
     if (!StoreMetadata.of(metadata).getGroupTable().readValue().groups().isEmpty()) {
       origin.verifyDisk();
     }
+    var overrideCopier = new OverrideCopier(metadata, origin, replicaHost);
     var removalCheck = new RemovalCheck(name, new CommittedMembers(this::getChannel));
     var supervisor =
         new ReplicaSupervisor(
@@ -111,11 +116,12 @@ public final class Node implements Closeable {
     parts.register(supervisor::close);
     groups = supervisor.getGroups();
     context.getHttpEndpoint().addHealthCheck("replicas", supervisor::hasRecovered);
+    startOverrideCopier(overrideCopier);
     var probe = new PeerProbe(name, this::findChannel);
     startComparer(supervisor, probe);
     parts.register(
         new AssignmentReconciler(
-                name, groups, metadata, config.store(), probe, hooks::failLiveTasks)
+                name, groups, metadata, config.store(), probe, overrideCopier, hooks::failLiveTasks)
             ::close);
 
     closer = startCloser();
@@ -129,7 +135,8 @@ public final class Node implements Closeable {
     startAdminServices(
         startHeartbeats(),
         startMonitor(probe, hooks),
-        new LocalReplicas(name, origin, replicaHost, groups));
+        new LocalReplicas(
+            name, origin, replicaHost, groups, new OverrideFiles(context.getDataDirectory())));
 
     parts.register(() -> replicaHost.transferAllLeaderships(HANDOFF_TIMEOUT));
   }
@@ -243,6 +250,17 @@ public final class Node implements Closeable {
     return eligibility;
   }
 
+  private void startOverrideCopier(OverrideCopier copier) {
+    // A virtual thread that waits for a stalled disk would occupy its carrier.
+    PeriodicTask task =
+        PeriodicTask.start(
+            Thread.ofPlatform().name("override-copier").daemon(),
+            OVERRIDE_COPY_INTERVAL,
+            () -> copier.updateFiles(groups));
+    parts.register(task::close);
+    StoreMetadata.of(metadata).getLossyOverrides().addListener(task::requestRun);
+  }
+
   private void startAdminServices(
       HeartbeatSender heartbeats, LeaderEligibility eligibility, LocalReplicas localReplicas) {
     var caller = new PeerLeaderCaller(StoreMetadata.of(metadata).getGroupTable(), this::getChannel);
@@ -253,15 +271,16 @@ public final class Node implements Closeable {
         .getRpcServer()
         .addService(
             new MetadataRebuildService(
-                localReplicas,
-                StoreMetadata.of(metadata).getGroupTable(),
-                initializer,
-                inventories),
+                localReplicas, StoreMetadata.of(metadata), initializer, inventories),
             Role.ADMIN);
     var service =
         new NodeAdminService(
             initializer,
-            new RegionAdministrator(groups, startMover(caller), heartbeats::requestHeartbeat),
+            new RegionAdministrator(
+                groups,
+                StoreMetadata.of(metadata).getLossyOverrides(),
+                startMover(caller),
+                heartbeats::requestHeartbeat),
             new GroupAdministrator(
                 context.getName(),
                 groups,

@@ -11,10 +11,12 @@ import io.tidemark.api.proto.InitializeGroupRequest;
 import io.tidemark.api.proto.MergeRegionsRequest;
 import io.tidemark.api.proto.MoveRegionRequest;
 import io.tidemark.api.proto.SplitRegionRequest;
+import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
 import io.tidemark.node.move.RegionMover;
+import io.tidemark.placement.metadata.LossyOverrides;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.CreateRegions;
 import io.tidemark.store.proto.MergeRegions;
@@ -27,12 +29,18 @@ import java.util.List;
  */
 public final class RegionAdministrator {
   private final HostedGroups groups;
+  private final Document<LossyOverrides> overrides;
   private final RegionMover mover;
   private final Runnable installListener;
 
   /** Creates the administrator. {@code installListener} runs after a group's initialization. */
-  public RegionAdministrator(HostedGroups groups, RegionMover mover, Runnable installListener) {
+  public RegionAdministrator(
+      HostedGroups groups,
+      Document<LossyOverrides> overrides,
+      RegionMover mover,
+      Runnable installListener) {
     this.groups = groups;
+    this.overrides = overrides;
     this.mover = mover;
     this.installListener = installListener;
   }
@@ -82,11 +90,11 @@ public final class RegionAdministrator {
 
   /** A repair must read all groups twice without a move that begins or ends in between. */
   private void checkNoPendingRepair() {
-    List<GroupId> fencedGroups = groups.listFencedGroups();
-    if (!fencedGroups.isEmpty()) {
+    List<GroupId> unrepairedGroups = overrides.getCachedValue().listUnrepairedGroups();
+    if (!unrepairedGroups.isEmpty()) {
       throw new UnavailableException(
           "no move begins until the groups %s have repaired their regions after an override; see 'node list'"
-              .formatted(fencedGroups));
+              .formatted(unrepairedGroups));
     }
   }
 

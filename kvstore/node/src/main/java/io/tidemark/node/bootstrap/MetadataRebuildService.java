@@ -2,6 +2,7 @@ package io.tidemark.node.bootstrap;
 
 import static io.tidemark.placement.metadata.GroupAssignment.REPLICA_COUNT;
 
+import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.UnavailableException;
@@ -14,11 +15,16 @@ import io.tidemark.api.proto.RebuildMetadataResponse;
 import io.tidemark.api.proto.StoredReplica;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.metadata.zookeeper.DocumentCodec;
 import io.tidemark.node.group.CommittedMembers;
 import io.tidemark.node.group.DiskOrigin;
 import io.tidemark.node.group.HostedGroups;
+import io.tidemark.node.group.OverrideCopier;
+import io.tidemark.node.group.OverrideFiles;
 import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.GroupTable;
+import io.tidemark.placement.metadata.LossyOverrides;
+import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.replication.ReplicaHost;
 import io.tidemark.runtime.rpc.RpcErrors;
 import io.tidemark.runtime.text.InputChecks;
@@ -32,21 +38,27 @@ import java.util.stream.Stream;
 public final class MetadataRebuildService extends MetadataRebuildGrpc.MetadataRebuildImplBase {
   /** This node's replicas. */
   public record LocalReplicas(
-      String nodeName, DiskOrigin origin, ReplicaHost host, HostedGroups groups) {}
+      String nodeName,
+      DiskOrigin origin,
+      ReplicaHost host,
+      HostedGroups groups,
+      OverrideFiles overrideFiles) {}
 
   private final LocalReplicas local;
   private final Document<GroupTable> groupTable;
+  private final Document<LossyOverrides> lossyOverrides;
   private final ClusterInitializer initializer;
   private final NodeInventories inventories;
   private final CommittedMembers committedMembers;
 
   public MetadataRebuildService(
       LocalReplicas local,
-      Document<GroupTable> groupTable,
+      StoreMetadata metadata,
       ClusterInitializer initializer,
       NodeInventories inventories) {
     this.local = local;
-    this.groupTable = groupTable;
+    groupTable = metadata.getGroupTable();
+    lossyOverrides = metadata.getLossyOverrides();
     this.initializer = initializer;
     this.inventories = inventories;
     committedMembers = new CommittedMembers(inventories.channelResolver());
@@ -60,6 +72,10 @@ public final class MetadataRebuildService extends MetadataRebuildGrpc.MetadataRe
             NodeInventory.newBuilder()
                 .setNode(local.nodeName())
                 .setInitializationId(local.origin().readDiskId())
+                .setLossyOverrides(
+                    ByteString.copyFrom(
+                        DocumentCodec.encodeDocument(
+                            "lossy_overrides", local.overrideFiles().readCopy())))
                 .addAllReplicas(
                     local.host().listStoredGroups().stream().map(this::describeReplica).toList())
                 .build());
@@ -78,6 +94,7 @@ public final class MetadataRebuildService extends MetadataRebuildGrpc.MetadataRe
 
   private StoredReplica describeReplica(GroupId id) {
     StoredReplica.Builder replica = StoredReplica.newBuilder().setGroup(id.value());
+    local.overrideFiles().findNumber(id).ifPresent(replica::setOverrideNumber);
     local
         .groups()
         .findGroup(id)
@@ -95,13 +112,17 @@ public final class MetadataRebuildService extends MetadataRebuildGrpc.MetadataRe
     List<Member> nodes = initializer.awaitNodes(nodeCount);
     List<NodeInventory> disks = inventories.fetchInventories(nodes);
     GroupTable table = groupTable.readValue();
+    LossyOverrides overrides = RebuiltLayout.mergeOverrides(disks, lossyOverrides.readValue());
     if (table.groups().isEmpty()) {
-      GroupTable rebuilt = RebuiltLayout.assignReplicas(disks);
-      var _ = local.origin().proposeId(RebuiltLayout.findInitializationId(disks));
+      String initializationId = RebuiltLayout.findInitializationId(disks);
+      GroupTable rebuilt = RebuiltLayout.assignReplicas(disks, overrides);
+      var _ = local.origin().proposeId(initializationId);
+      OverrideCopier.restoreRecord(lossyOverrides, overrides);
       initializer.markComplete();
       groupTable.updateValue(current -> current.groups().isEmpty() ? rebuilt : current);
     } else {
-      GroupTable lost = RebuiltLayout.assignLostReplicas(disks, table);
+      GroupTable lost = RebuiltLayout.assignLostReplicas(disks, table, overrides);
+      OverrideCopier.restoreRecord(lossyOverrides, overrides);
       groupTable.updateValue(current -> current.withMissingGroups(lost));
     }
     List<GroupAssignment> settledGroups =

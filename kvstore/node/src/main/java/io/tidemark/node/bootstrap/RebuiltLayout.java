@@ -4,16 +4,24 @@ import static io.tidemark.placement.metadata.GroupAssignment.REPLICA_COUNT;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeBasedTable;
 import com.google.common.collect.TreeMultimap;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.proto.NodeInventory;
+import io.tidemark.api.proto.StoredReplica;
+import io.tidemark.metadata.zookeeper.DocumentCodec;
 import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.GroupTable;
+import io.tidemark.placement.metadata.LossyOverride;
+import io.tidemark.placement.metadata.LossyOverrides;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 
 /** Derives a group table from the nodes' inventories. Pure. */
 final class RebuiltLayout {
@@ -32,9 +40,22 @@ final class RebuiltLayout {
     return nodesById.isEmpty() ? "" : nodesById.keySet().first();
   }
 
+  /** Returns {@code known} plus the newer entries of the nodes' copies. */
+  static LossyOverrides mergeOverrides(List<NodeInventory> inventories, LossyOverrides known) {
+    return inventories.stream()
+        .filter(node -> !node.getLossyOverrides().isEmpty())
+        .map(
+            node ->
+                DocumentCodec.decodeDocument(
+                    "lossy_overrides of " + node.getNode(),
+                    node.getLossyOverrides().toByteArray(),
+                    LossyOverrides.class))
+        .reduce(known, LossyOverrides::withNewerEntries);
+  }
+
   /** Assigns each group to the nodes that store it. */
-  static GroupTable assignReplicas(List<NodeInventory> inventories) {
-    GroupTable table = assignLostReplicas(inventories, GroupTable.EMPTY);
+  static GroupTable assignReplicas(List<NodeInventory> inventories, LossyOverrides overrides) {
+    GroupTable table = assignLostReplicas(inventories, GroupTable.EMPTY, overrides);
     if (table.groups().isEmpty()) {
       throw new InvalidInputException(
           "none of the %d nodes has a replica; use 'cluster initialize' for a new cluster"
@@ -50,31 +71,66 @@ final class RebuiltLayout {
   }
 
   /** Returns a table of the stored groups that {@code known} lacks. */
-  static GroupTable assignLostReplicas(List<NodeInventory> inventories, GroupTable known) {
-    TreeMultimap<Integer, String> nodesByGroup = TreeMultimap.create();
+  static GroupTable assignLostReplicas(
+      List<NodeInventory> inventories, GroupTable known, LossyOverrides overrides) {
+    TreeBasedTable<Integer, String, StoredReplica> replicas = TreeBasedTable.create();
     for (NodeInventory node : inventories) {
       node.getReplicasList()
-          .forEach(replica -> nodesByGroup.put(replica.getGroup(), node.getNode()));
+          .forEach(replica -> replicas.put(replica.getGroup(), node.getNode(), replica));
     }
-    known.groups().forEach(group -> nodesByGroup.removeAll(group.group().value()));
-    if (nodesByGroup.isEmpty()) {
+    known.groups().forEach(group -> replicas.rowKeySet().remove(group.group().value()));
+    if (replicas.isEmpty()) {
       return GroupTable.EMPTY;
     }
     Multiset<String> leaderCounts = HashMultiset.create();
     List<GroupAssignment> groups = new ArrayList<>();
-    for (int group : nodesByGroup.keySet()) {
-      List<String> nodes = List.copyOf(nodesByGroup.get(group));
-      // A membership change accounts for one more. Beyond that, former members could elect a
-      // leader, and a log that an override discarded can have the highest term.
-      if (nodes.size() > REPLICA_COUNT + 1) {
-        throw new InvalidInputException(
-            "group %d is stored on %s; empty the disks of the nodes that were drained or removed"
-                .formatted(group, nodes));
-      }
+    for (int id : replicas.rowKeySet()) {
+      var group = new GroupId(id);
+      List<String> nodes = selectHolders(group, replicas.row(id), overrides);
       String leader = Collections.min(nodes, Comparator.comparingInt(leaderCounts::count));
       leaderCounts.add(leader);
-      groups.add(new GroupAssignment(new GroupId(group), nodes, leader, null, false));
+      groups.add(new GroupAssignment(group, nodes, leader, null, false));
     }
-    return new GroupTable(nodesByGroup.keySet().last() + 1, groups);
+    return new GroupTable(replicas.rowKeySet().last() + 1, groups);
+  }
+
+  /**
+   * Omits each log that an override may have discarded, because it can have the highest term. Of
+   * the others, the newest decides. An omitted node that this log names is added later.
+   */
+  private static List<String> selectHolders(
+      GroupId group, Map<String, StoredReplica> replicasByNode, LossyOverrides overrides) {
+    Optional<LossyOverride> override = overrides.findOverride(group);
+    Map<String, StoredReplica> candidates = new TreeMap<>(replicasByNode);
+    if (override.isPresent()) {
+      candidates
+          .entrySet()
+          .removeIf(
+              entry ->
+                  override
+                      .get()
+                      .excludesReplica(entry.getKey(), entry.getValue().getOverrideNumber()));
+      if (candidates.isEmpty()) {
+        throw new InvalidInputException(
+            ("group %s is stored only on %s, but an override continued it on %s; start those nodes"
+                    + " or their replacements, or restore a backup into a new cluster")
+                .formatted(group, replicasByNode.keySet(), override.get().survivors()));
+      }
+    }
+    // An override before protocol version 3 left no record. Its excluded replicas have no number.
+    if (candidates.values().stream().anyMatch(StoredReplica::hasOverrideNumber)) {
+      List<String> survivors = override.map(LossyOverride::survivors).orElse(List.of());
+      candidates
+          .entrySet()
+          .removeIf(
+              entry ->
+                  !entry.getValue().hasOverrideNumber() && !survivors.contains(entry.getKey()));
+    } else if (candidates.size() > REPLICA_COUNT + 1) { // A membership change accounts for one.
+      throw new InvalidInputException(
+          ("group %s is stored on %s, none of which has run it under protocol version 3; stop the"
+                  + " nodes that were replaced, drained or removed, and run 'node remove' for each")
+              .formatted(group, candidates.keySet()));
+    }
+    return List.copyOf(candidates.keySet());
   }
 }

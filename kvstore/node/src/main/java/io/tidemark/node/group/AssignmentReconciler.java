@@ -41,6 +41,7 @@ public final class AssignmentReconciler implements AutoCloseable {
   private final Consumer<String> taskFailureHandler;
   private final Duration leaderReturnDelay;
   private final PeerProbe probe;
+  private final OverrideCopier overrideCopier;
   private final VoterReconciler voters;
   private final Set<GroupId> busyGroups = ConcurrentHashMap.newKeySet();
 
@@ -55,6 +56,7 @@ public final class AssignmentReconciler implements AutoCloseable {
       MetadataClient metadata,
       StoreConfig config,
       PeerProbe probe,
+      OverrideCopier overrideCopier,
       Consumer<String> taskFailureHandler) {
     this.nodeName = nodeName;
     this.groups = groups;
@@ -63,6 +65,7 @@ public final class AssignmentReconciler implements AutoCloseable {
     this.taskFailureHandler = taskFailureHandler;
     this.leaderReturnDelay = config.leaderReturnDelay();
     this.probe = probe;
+    this.overrideCopier = overrideCopier;
     voters = new VoterReconciler(metadata, config.electionTimeout());
     task = PeriodicTask.start("assignment-reconciler", INTERVAL, this::startSteps);
   }
@@ -168,6 +171,7 @@ public final class AssignmentReconciler implements AutoCloseable {
           .updateValue(
               overrides ->
                   overrides.withOverride(assignment.group(), assignment.replicas(), nowMillis));
+      overrideCopier.copyRecord();
     }
   }
 

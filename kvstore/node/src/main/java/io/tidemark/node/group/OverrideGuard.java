@@ -6,7 +6,10 @@ import io.tidemark.placement.metadata.LossyOverride;
 import io.tidemark.placement.metadata.LossyOverrides;
 import io.tidemark.replication.ReplicaHost;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,11 +19,11 @@ final class OverrideGuard {
 
   private final String nodeName;
   private final Document<LossyOverrides> overrides;
-  private final Path dataDirectory;
+  private final OverrideFiles files;
   private final ReplicaHost replicaHost;
   private final HostedGroups groups;
   private final ProgressRecorder progress;
-  private boolean hasReadOverrides;
+  private final Set<GroupId> checkedGroups = new HashSet<>();
 
   OverrideGuard(
       String nodeName,
@@ -31,7 +34,7 @@ final class OverrideGuard {
       ProgressRecorder progress) {
     this.nodeName = nodeName;
     this.overrides = overrides;
-    this.dataDirectory = dataDirectory;
+    files = new OverrideFiles(dataDirectory);
     this.replicaHost = replicaHost;
     this.groups = groups;
     this.progress = progress;
@@ -43,19 +46,16 @@ final class OverrideGuard {
    * cannot repair them: it never truncates a snapshot, and the group may reuse their terms.
    */
   void prepareStart(GroupId group) {
-    // Read once, so that a failed replica can restart while ZooKeeper is down.
-    if (!hasReadOverrides) {
-      overrides.readValue();
+    // Only a failed replica relies on the cache, so that it can restart while ZooKeeper is down.
+    if (!checkedGroups.contains(group) || !groups.listStoppedGroups().contains(group)) {
+      checkedGroups.remove(group);
+      OverrideCopier.restoreRecord(overrides, OverrideCopier.readCopyOrEmpty(files));
       updateFences();
-      hasReadOverrides = true;
+      checkedGroups.add(group);
     }
-    Optional<LossyOverride> override =
-        overrides
-            .getCachedValue()
-            .findOverride(group)
-            .filter(candidate -> !candidate.survivors().contains(nodeName));
-    var numberFile = new NumberFile(dataDirectory.resolve("override-group-" + group));
-    if (override.isEmpty() || numberFile.readNumber() >= override.get().number()) {
+    Optional<LossyOverride> override = overrides.getCachedValue().findOverride(group);
+    if (override.isEmpty()
+        || !override.get().excludesReplica(nodeName, files.findNumber(group).orElse(0))) {
       return;
     }
     if (replicaHost.listStoredGroups().contains(group)) {
@@ -63,11 +63,14 @@ final class OverrideGuard {
       logger.warn("Set aside the replica of group {}, which continued without this node", group);
     }
     progress.forgetGroup(group);
-    numberFile.writeNumber(override.get().number());
+    files.writeNumber(group, override.get().number());
   }
 
   /** The lock keeps a slow call from applying an older value than a later call. */
   private synchronized void updateFences() {
-    groups.setFencedGroups(overrides.getCachedValue().listUnrepairedGroups());
+    LossyOverrides current = overrides.getCachedValue();
+    groups.setFencedGroups(
+        Stream.concat(current.listUnrepairedGroups().stream(), current.listSkippedGroups().stream())
+            .toList());
   }
 }

@@ -19,6 +19,7 @@ import io.tidemark.node.proto.MoveTargetGrpc;
 import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.GroupTable;
 import io.tidemark.placement.metadata.LossyOverride;
+import io.tidemark.placement.metadata.LossyOverride.RepairState;
 import io.tidemark.placement.metadata.LossyOverrides;
 import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.store.proto.Command;
@@ -116,7 +117,9 @@ public record RegionRepairer(
           plan.missingRanges(),
           group.getId());
     }
-    metadata.getLossyOverrides().updateValue(current -> current.withRepair(override));
+    metadata
+        .getLossyOverrides()
+        .updateValue(current -> current.withState(override, RepairState.REPAIRED));
     logger.info("Group {} has repaired its regions", group.getId());
   }
 

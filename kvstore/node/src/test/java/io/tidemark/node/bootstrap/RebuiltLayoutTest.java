@@ -1,24 +1,28 @@
 package io.tidemark.node.bootstrap;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import io.tidemark.api.GroupId;
 import io.tidemark.api.proto.NodeInventory;
 import io.tidemark.api.proto.StoredReplica;
+import io.tidemark.metadata.zookeeper.DocumentCodec;
 import io.tidemark.metadata.zookeeper.MetadataGeneration;
 import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.GroupTable;
+import io.tidemark.placement.metadata.LossyOverrides;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RebuiltLayoutTest {
+  private static final GroupId GROUP = new GroupId(1);
+
   @Test
   void assignsEachGroupToItsHoldersAndSpreadsTheLeaders() {
     GroupTable table =
-        RebuiltLayout.assignReplicas(
-            List.of(createNode("a", 1, 2), createNode("b", 1, 2), createNode("c", 2)));
+        assignReplicas(List.of(createNode("a", 1, 2), createNode("b", 1, 2), createNode("c", 2)));
 
     assertThat(table.nextGroupId()).isEqualTo(3);
     assertThat(table.groups())
@@ -29,26 +33,47 @@ class RebuiltLayoutTest {
 
   @Test
   void refusesAMissingGroupAndTooManyHolders() {
-    assertThatThrownBy(() -> RebuiltLayout.assignReplicas(List.of(createNode("a", 1, 3))))
+    assertThatThrownBy(() -> assignReplicas(List.of(createNode("a", 1, 3))))
         .hasMessageContaining("only the groups [1, 3] of 1 to 3");
     List<NodeInventory> holders =
         Stream.of("a", "b", "c", "d", "e").map(name -> createNode(name, 1)).toList();
-    assertThatThrownBy(() -> RebuiltLayout.assignReplicas(holders))
+    assertThatThrownBy(() -> assignReplicas(holders))
         .hasMessageContaining("group 1 is stored on [a, b, c, d, e]");
   }
 
-  /** Expected to fail: nothing tells the disks of replaced nodes from those of removed ones. */
   @Test
-  void knownIssueRefusesAGroupInWhichTwoNodesWereReplaced() {
+  void acceptsAGroupInWhichTwoNodesWereReplaced() {
     List<NodeInventory> holders =
-        Stream.of("a", "b", "c", "d", "e").map(name -> createNode(name, 1)).toList();
+        Stream.of("a", "b", "c", "d", "e").map(name -> createHolder(name, 0)).toList();
 
+    assertThat(listReplicas(holders)).containsExactly("a", "b", "c", "d", "e");
+  }
+
+  @Test
+  void omitsTheHoldersThatTheNewestOverrideHasExcluded() {
+    LossyOverrides first = LossyOverrides.EMPTY.withOverride(GROUP, List.of("a", "c"), 10);
+    LossyOverrides second = first.withOverride(GROUP, List.of("c"), 20);
+    NodeInventory removed = addCopy(createHolder("a", 0), first);
+    NodeInventory removedJoiner = createHolder("b", 10);
+
+    assertThat(
+            listReplicas(
+                List.of(
+                    removed,
+                    removedJoiner,
+                    addCopy(createNode("c", 1), second),
+                    addCopy(createHolder("d", 20), first))))
+        .containsExactly("c", "d");
     assertThatThrownBy(
-            () ->
-                assertThatCode(() -> RebuiltLayout.assignReplicas(holders))
-                    .doesNotThrowAnyException())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("group 1 is stored on");
+            () -> listReplicas(List.of(removed, removedJoiner, addCopy(createNode("e"), second))))
+        .hasMessageContaining("stored only on [a, b], but an override continued it on [c]");
+  }
+
+  @Test
+  void omitsAHolderThatAnOverrideOfAnEarlierReleaseMayHaveExcluded() {
+    assertThat(
+            listReplicas(List.of(createNode("a", 1), createHolder("b", 0), createHolder("c", 0))))
+        .containsExactly("b", "c");
   }
 
   @Test
@@ -66,10 +91,31 @@ class RebuiltLayoutTest {
   void acceptsTheGapInIdsThatAnOverrideLeaves() {
     int firstId = new MetadataGeneration(2).getMaxEarlierGroupId() + 1;
 
-    assertThat(RebuiltLayout.assignReplicas(List.of(createNode("a", 1, 2, firstId))).nextGroupId())
+    assertThat(assignReplicas(List.of(createNode("a", 1, 2, firstId))).nextGroupId())
         .isEqualTo(firstId + 1);
-    assertThatThrownBy(() -> RebuiltLayout.assignReplicas(List.of(createNode("a", 1, firstId + 1))))
+    assertThatThrownBy(() -> assignReplicas(List.of(createNode("a", 1, firstId + 1))))
         .hasMessageContaining("start the other nodes");
+  }
+
+  private static GroupTable assignReplicas(List<NodeInventory> nodes) {
+    return RebuiltLayout.assignReplicas(
+        nodes, RebuiltLayout.mergeOverrides(nodes, LossyOverrides.EMPTY));
+  }
+
+  private static List<String> listReplicas(List<NodeInventory> nodes) {
+    return assignReplicas(nodes).findGroup(GROUP).orElseThrow().replicas();
+  }
+
+  private static NodeInventory createHolder(String name, long overrideNumber) {
+    NodeInventory.Builder node = createNode(name, GROUP.value()).toBuilder();
+    node.getReplicasBuilder(0).setOverrideNumber(overrideNumber);
+    return node.build();
+  }
+
+  private static NodeInventory addCopy(NodeInventory node, LossyOverrides overrides) {
+    return node.toBuilder()
+        .setLossyOverrides(ByteString.copyFrom(DocumentCodec.encodeDocument("copy", overrides)))
+        .build();
   }
 
   private static NodeInventory createNode(String name, int... groups) {

@@ -6,15 +6,41 @@ import java.util.List;
 /**
  * The last override of a group that may have discarded committed entries.
  *
- * @param number greater than that of every earlier override of the group
+ * @param number greater than that of every earlier override of the group. It is 0 if the group has
+ *     had none, and was only skipped by the repair of another.
  * @param survivors the nodes whose replicas continue the group. A replica that any other node
  *     stored before the override can hold discarded entries.
- * @param needsRegionRepair whether the group has yet to compare its regions with the other groups.
- *     It serves nothing until then, because the discarded entries can include moves.
+ * @param revision counts the changes of {@code state}, so that the newer of two copies is known
  */
 public record LossyOverride(
-    GroupId group, long number, List<String> survivors, boolean needsRegionRepair) {
+    GroupId group, long number, List<String> survivors, RepairState state, int revision) {
+  /** A group serves only once it is repaired, because the discarded entries can include moves. */
+  public enum RepairState {
+    /** The group has yet to compare its regions with those of the other groups. */
+    PENDING,
+    /** The group had lost all replicas, so nothing waits for it. It is pending if it returns. */
+    SKIPPED,
+    REPAIRED
+  }
+
   public LossyOverride {
     survivors = List.copyOf(survivors);
+  }
+
+  /**
+   * Returns whether the replica on {@code node} can hold discarded entries.
+   *
+   * @param replicaNumber the last override for which {@code node} has discarded its files, or 0
+   */
+  public boolean excludesReplica(String node, long replicaNumber) {
+    return replicaNumber < number && !survivors.contains(node);
+  }
+
+  LossyOverride withState(RepairState newState) {
+    return new LossyOverride(group, number, survivors, newState, revision + 1);
+  }
+
+  boolean isNewerThan(LossyOverride other) {
+    return number == other.number ? revision > other.revision : number > other.number;
   }
 }

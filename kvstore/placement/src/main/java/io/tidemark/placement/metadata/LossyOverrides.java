@@ -1,6 +1,7 @@
 package io.tidemark.placement.metadata;
 
 import io.tidemark.api.GroupId;
+import io.tidemark.placement.metadata.LossyOverride.RepairState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,12 +22,13 @@ public record LossyOverrides(List<LossyOverride> overrides) {
     return overrides.stream().filter(override -> override.group().equals(group)).findFirst();
   }
 
-  /** Returns the groups that need a repair. Only the first may create a missing range. */
+  /** Returns the groups whose repair is pending. Only the first may repair its regions. */
   public List<GroupId> listUnrepairedGroups() {
-    return overrides.stream()
-        .filter(LossyOverride::needsRegionRepair)
-        .map(LossyOverride::group)
-        .toList();
+    return listGroups(RepairState.PENDING);
+  }
+
+  public List<GroupId> listSkippedGroups() {
+    return listGroups(RepairState.SKIPPED);
   }
 
   /**
@@ -35,30 +37,52 @@ public record LossyOverrides(List<LossyOverride> overrides) {
    * @param nowMillis a lower bound of its number, which must also rise after a loss of metadata
    */
   public LossyOverrides withOverride(GroupId group, List<String> survivors, long nowMillis) {
-    Optional<LossyOverride> previous = findOverride(group);
-    long number = Math.max(nowMillis, previous.map(LossyOverride::number).orElse(0L) + 1);
-    var added = new LossyOverride(group, number, survivors, /* needsRegionRepair= */ true);
-    List<LossyOverride> updated = new ArrayList<>(overrides);
-    if (previous.filter(LossyOverride::needsRegionRepair).isPresent()) {
-      updated.set(updated.indexOf(previous.get()), added);
-    } else {
-      previous.ifPresent(updated::remove);
-      updated.add(added);
-    }
-    return new LossyOverrides(updated);
+    long number =
+        Math.max(nowMillis, findOverride(group).map(LossyOverride::number).orElse(0L) + 1);
+    return withEntry(new LossyOverride(group, number, survivors, RepairState.PENDING, 0));
   }
 
-  /** Records the repair after {@code repaired}, unless a later override has replaced it. */
-  public LossyOverrides withRepair(LossyOverride repaired) {
-    var finished =
-        new LossyOverride(
-            repaired.group(),
-            repaired.number(),
-            repaired.survivors(),
-            /* needsRegionRepair= */ false);
-    return new LossyOverrides(
-        overrides.stream()
-            .map(override -> override.equals(repaired) ? finished : override)
-            .toList());
+  /** Changes the state of {@code expected}, unless its entry has changed since it was read. */
+  public LossyOverrides withState(LossyOverride expected, RepairState state) {
+    return overrides.contains(expected) ? withEntry(expected.withState(state)) : this;
+  }
+
+  /** Records that repairs and moves continue without {@code group}. */
+  public LossyOverrides withSkippedGroup(GroupId group) {
+    LossyOverride override =
+        findOverride(group).orElse(new LossyOverride(group, 0, List.of(), RepairState.REPAIRED, 0));
+    return override.state() == RepairState.SKIPPED
+        ? this
+        : withEntry(override.withState(RepairState.SKIPPED));
+  }
+
+  /** Returns the newer entry of each group from this record and {@code copy}. */
+  public LossyOverrides withNewerEntries(LossyOverrides copy) {
+    LossyOverrides merged = this;
+    for (LossyOverride override : copy.overrides) {
+      if (findOverride(override.group()).map(override::isNewerThan).orElse(true)) {
+        merged = merged.withEntry(override);
+      }
+    }
+    return merged;
+  }
+
+  private List<GroupId> listGroups(RepairState state) {
+    return overrides.stream()
+        .filter(override -> override.state() == state)
+        .map(LossyOverride::group)
+        .toList();
+  }
+
+  private LossyOverrides withEntry(LossyOverride entry) {
+    Optional<LossyOverride> previous = findOverride(entry.group());
+    List<LossyOverride> updated = new ArrayList<>(overrides);
+    if (previous.isPresent() && previous.get().state() == RepairState.PENDING) {
+      updated.set(updated.indexOf(previous.get()), entry);
+    } else {
+      previous.ifPresent(updated::remove);
+      updated.add(entry);
+    }
+    return new LossyOverrides(updated);
   }
 }

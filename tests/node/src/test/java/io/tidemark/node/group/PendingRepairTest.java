@@ -21,6 +21,8 @@ import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.node.InProcessCluster;
 import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.GroupTable;
+import io.tidemark.placement.metadata.LossyOverride;
+import io.tidemark.placement.metadata.LossyOverride.RepairState;
 import io.tidemark.placement.metadata.LossyOverrides;
 import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.store.proto.Command;
@@ -28,6 +30,7 @@ import io.tidemark.store.proto.RepairRegions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.MethodOrderer;
@@ -43,13 +46,20 @@ class PendingRepairTest {
 
   @AfterEach
   void clearOverrides() {
-    setOverrides(LossyOverrides.EMPTY);
+    updateOverrides(
+        current -> {
+          LossyOverrides repaired = current;
+          for (LossyOverride override : current.overrides()) {
+            repaired = repaired.withState(override, RepairState.REPAIRED);
+          }
+          return repaired;
+        });
   }
 
   @Test
   void beginsNoMoveUntilTheRepairIsComplete() {
     // No node hosts group 99, so its repair stays pending.
-    setOverrides(LossyOverrides.EMPTY.withOverride(new GroupId(99), NODE_NAMES, 1));
+    updateOverrides(current -> current.withOverride(new GroupId(99), NODE_NAMES, 1));
     Key key = Key.ofUtf8("p");
 
     waitUpToTimeout()
@@ -86,10 +96,11 @@ class PendingRepairTest {
     metadata
         .getGroupTable()
         .updateValue(table -> table.withMissingGroups(new GroupTable(5, List.of(assignment))));
-    setOverrides(
-        LossyOverrides.EMPTY
-            .withOverride(lostGroup, NODE_NAMES, 1)
-            .withOverride(new GroupId(1), NODE_NAMES, 1));
+    updateOverrides(
+        current ->
+            current
+                .withOverride(lostGroup, NODE_NAMES, 1)
+                .withOverride(new GroupId(1), NODE_NAMES, 1));
 
     try (var fleet = new FleetAdmin(cluster.getConfig())) {
       removeNode(fleet, "node-4");
@@ -117,7 +128,7 @@ class PendingRepairTest {
     StoreMetadata.of(cluster.getMetadata())
         .getGroupTable()
         .updateValue(table -> table.withMissingGroups(new GroupTable(6, List.of(assignment))));
-    setOverrides(LossyOverrides.EMPTY.withOverride(lostGroup, NODE_NAMES, 1));
+    updateOverrides(current -> current.withOverride(lostGroup, NODE_NAMES, 1));
     ThrowingCallable assertMoveBegins =
         () -> assertThatCode(() -> requestMove(Key.ofUtf8("h"), 2, 3)).doesNotThrowAnyException();
 
@@ -165,9 +176,10 @@ class PendingRepairTest {
     return cluster.awaitLeaderReplica(group).getAppliedRegions().containsKey(key);
   }
 
-  /** Returns once every node has applied {@code overrides}. */
-  private static void setOverrides(LossyOverrides overrides) {
-    StoreMetadata.of(cluster.getMetadata()).getLossyOverrides().updateValue(_ -> overrides);
+  /** Returns once every node has applied {@code update}. */
+  private static void updateOverrides(UnaryOperator<LossyOverrides> update) {
+    LossyOverrides overrides =
+        StoreMetadata.of(cluster.getMetadata()).getLossyOverrides().updateValue(update);
     List<GroupId> expectedGroups = overrides.listUnrepairedGroups();
     waitUpToTimeout()
         .until(
