@@ -41,6 +41,7 @@ public final class OutgoingMoves {
   private final RegionData data;
   private final NavigableMap<Long, OutgoingMove> movesBySequence = new TreeMap<>();
   private long nextSequence;
+  private int maxTargetGroup;
 
   public OutgoingMoves(
       RegionTable regions,
@@ -56,6 +57,7 @@ public final class OutgoingMoves {
     this.watermarks = watermarks;
     this.data = data;
     nextSequence = snapshot.getNextMoveSequence();
+    maxTargetGroup = snapshot.getMaxTargetGroup();
     snapshot.getOutgoingMovesList().forEach(this::putMove);
   }
 
@@ -77,6 +79,9 @@ public final class OutgoingMoves {
           Rejection.Reason.CONFLICT, "region %s is being restored", region.range());
     }
     nextSequence = Math.max(nextSequence, command.getMinSequence());
+    if (command.getMinSequence() != 0) { // Earlier releases would not record it, and diverge.
+      maxTargetGroup = Math.max(maxTargetGroup, command.getTargetGroup());
+    }
     var move =
         OutgoingMove.newBuilder()
             .setSequence(nextSequence++)
@@ -137,6 +142,10 @@ public final class OutgoingMoves {
     nextSequence = Math.max(nextSequence + 1, minSequence);
   }
 
+  public int getMaxTargetGroup() {
+    return maxTargetGroup;
+  }
+
   long getNextSequence() {
     return nextSequence;
   }
@@ -190,7 +199,10 @@ public final class OutgoingMoves {
   }
 
   public void saveState(GroupSnapshot.Builder snapshot) {
-    snapshot.setNextMoveSequence(nextSequence).addAllOutgoingMoves(movesBySequence.values());
+    snapshot
+        .setNextMoveSequence(nextSequence)
+        .setMaxTargetGroup(maxTargetGroup)
+        .addAllOutgoingMoves(movesBySequence.values());
   }
 
   private OutgoingMove releaseMove(OutgoingMove.Builder move, long releaseTs) {
