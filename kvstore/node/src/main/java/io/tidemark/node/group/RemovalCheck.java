@@ -51,13 +51,15 @@ public final class RemovalCheck {
   }
 
   /**
-   * An old table can make former members form a new, empty group with the same ID. It has no region
-   * and shares no member with the real one, and proves nothing.
+   * An old table can make former members form a new, empty group with the same ID. It has never had
+   * a region and shares no member with the real one, and proves nothing.
    */
   static boolean provesRemoval(
       DescribeGroupResponse leader, String nodeName, List<String> lastMembers) {
     List<String> members = leader.getReplicasList();
     return !members.contains(nodeName)
-        && (leader.getRegionCount() > 0 || !Collections.disjoint(members, lastMembers));
+        && (leader.getRegionCount() > 0
+            || leader.getFirstActiveMoveSequence() > 0
+            || !Collections.disjoint(members, lastMembers));
   }
 }

@@ -77,6 +77,8 @@ class StaleGroupTableTest {
         .isFalse();
     DescribeGroupResponse group = emptyGroup.setRegionCount(1).build();
     assertThat(RemovalCheck.provesRemoval(group, "a", List.of())).isTrue();
+    var emptiedGroup = group.toBuilder().setRegionCount(0).setFirstActiveMoveSequence(1).build();
+    assertThat(RemovalCheck.provesRemoval(emptiedGroup, "a", List.of())).isTrue();
     assertThat(RemovalCheck.provesRemoval(group, "b", List.of())).isFalse();
   }
 }
