@@ -6,6 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ClientInterceptors;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
@@ -21,20 +29,25 @@ import io.tidemark.node.InProcessCluster;
 import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.peer.PeerLeaderCaller;
+import io.tidemark.node.proto.ImportPageRequest;
 import io.tidemark.placement.metadata.GroupTable;
 import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.runtime.rpc.RpcErrors;
 import io.tidemark.store.proto.BeginMove;
 import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.MovePage;
 import io.tidemark.store.proto.ReleaseRegion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -192,6 +205,42 @@ class RegionMoveTest {
         .isInstanceOf(UnavailableException.class)
         .hasMessage("the node is stopping");
     assertThat(source.getStore().listOutgoingMoves()).isEmpty();
+  }
+
+  @Test
+  void givesAPageMoreTimeOnASlowLink() {
+    Duration transferTime = Duration.ofMillis(1500);
+    var timedOutCount = new AtomicInteger();
+    // Every page needs transferTime, and an empty request needs none.
+    var slowLink =
+        new ClientInterceptor() {
+          @Override
+          public <Q, R> ClientCall<Q, R> interceptCall(
+              MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+            return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
+              @Override
+              public void sendMessage(Q message) {
+                Duration timeout =
+                    Duration.ofNanos(options.getDeadline().timeRemaining(TimeUnit.NANOSECONDS));
+                if (((ImportPageRequest) message).hasPage()
+                    && timeout.compareTo(transferTime) < 0) {
+                  timedOutCount.incrementAndGet();
+                  throw Status.DEADLINE_EXCEEDED.asRuntimeException();
+                }
+                super.sendMessage(message);
+              }
+            };
+          }
+        };
+    var caller =
+        new PeerLeaderCaller(
+            StoreMetadata.of(cluster.getMetadata()).getGroupTable(),
+            node -> ClientInterceptors.intercept(cluster.getChannel(node), slowLink));
+
+    new MoveTargetClient(caller, Duration.ofMillis(100))
+        .importPage(TARGET, MovePage.newBuilder().setSourceGroup(99).build());
+
+    assertThat(timedOutCount).hasPositiveValue();
   }
 
   @Test
