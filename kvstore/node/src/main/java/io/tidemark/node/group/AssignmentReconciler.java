@@ -157,22 +157,23 @@ public final class AssignmentReconciler implements AutoCloseable {
             evidence.stream().mapToLong(LossEvidence::recordedIndex).findFirst(),
             evidence.filter(LossEvidence::hasIntactDisks).isPresent()),
         lossRisk -> {
+          // A node of an earlier release would ignore the record, and could not apply the repair.
+          metadata
+              .getClusterVersion()
+              .requireVersion(ProtocolVersion.V3, "an override that may lose writes");
           failTasks(assignment, lossRisk);
           recordLossyOverride(assignment);
         });
   }
 
-  /** A node of an earlier release would ignore the record, and could not apply the repair. */
   private void recordLossyOverride(GroupAssignment assignment) {
-    if (metadata.getClusterVersion().getActiveVersion().isAtLeast(ProtocolVersion.V3)) {
-      long nowMillis = System.currentTimeMillis();
-      StoreMetadata.of(metadata)
-          .getLossyOverrides()
-          .updateValue(
-              overrides ->
-                  overrides.withOverride(assignment.group(), assignment.replicas(), nowMillis));
-      overrideCopier.copyRecord();
-    }
+    long nowMillis = System.currentTimeMillis();
+    StoreMetadata.of(metadata)
+        .getLossyOverrides()
+        .updateValue(
+            overrides ->
+                overrides.withOverride(assignment.group(), assignment.replicas(), nowMillis));
+    overrideCopier.copyRecord();
   }
 
   /**

@@ -99,6 +99,17 @@ public final class FleetController implements AutoCloseable {
             group.value(), "repairing its regions after an override; every group needs a leader");
       }
     }
+    if (!metadata.getClusterVersion().getActiveVersion().isAtLeast(ProtocolVersion.V3)) {
+      for (GroupAssignment group : table.groups()) {
+        int id = group.group().value();
+        if (!group.getLostNodes().isEmpty() && !view.ledGroups().containsKey(group.group())) {
+          status.putUnsettledGroups(
+              id,
+              status.getUnsettledGroupsOrDefault(id, "no leader")
+                  + "; an override that may lose writes waits for the upgrade, see 'cluster version'");
+        }
+      }
+    }
     return status.build();
   }
 

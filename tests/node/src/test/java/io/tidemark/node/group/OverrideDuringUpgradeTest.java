@@ -1,0 +1,62 @@
+package io.tidemark.node.group;
+
+import static io.tidemark.node.InProcessCluster.GROUPS;
+import static io.tidemark.node.InProcessCluster.NODE_NAMES;
+import static io.tidemark.node.InProcessCluster.createValues;
+import static io.tidemark.node.InProcessCluster.waitUpToTimeout;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.admin.FleetAdmin;
+import io.tidemark.metadata.topology.Member;
+import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.metadata.zookeeper.DocumentDirectory;
+import io.tidemark.node.InProcessCluster;
+import io.tidemark.placement.metadata.LossyOverride;
+import io.tidemark.placement.metadata.LossyOverride.RepairState;
+import io.tidemark.placement.metadata.StoreMetadata;
+import java.time.Duration;
+import java.util.Map;
+import org.apache.curator.framework.CuratorFramework;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class OverrideDuringUpgradeTest {
+  @RegisterExtension static final InProcessCluster cluster = new InProcessCluster(Map.of());
+
+  @AutoClose private final FleetAdmin fleet = new FleetAdmin(cluster.getConfig());
+
+  @Test
+  void lossyOverrideWaitsForTheUpgradeAndIsThenRepaired() throws Exception {
+    cluster.putValues(createValues("a/", 10, 10));
+    for (String name : NODE_NAMES) {
+      cluster.stopNode(name);
+    }
+    var outdated = new Member("outdated", MemberRole.COMPACTOR, "", Map.of("protocol", "2"));
+    new DocumentDirectory<>(cluster.getMetadata().getSession(), "/members", Member.class)
+        .putValue(outdated.name(), outdated);
+    CuratorFramework curator = cluster.getMetadata().getSession().getCurator();
+    String identity = new String(curator.getData().forPath("/cluster"), UTF_8);
+    curator.setData().forPath("/cluster", identity.replaceFirst("\\d+", "2").getBytes(UTF_8));
+    cluster.startNode("node-3");
+
+    for (String name : NODE_NAMES.subList(0, 2)) {
+      waitUpToTimeout()
+          .ignoreExceptions()
+          .untilAsserted(() -> fleet.removeNode(name, /* isForced= */ true));
+    }
+    HostedGroups groups = cluster.getNode("node-3").getGroups();
+    waitUpToTimeout()
+        .failFast(() -> !groups.listLedGroups().isEmpty())
+        .during(Duration.ofSeconds(5))
+        .until(() -> groups.listLedGroups().isEmpty());
+
+    cluster.getMetadata().getMembership().removeMember(outdated.name());
+    GROUPS.forEach(cluster::awaitLeader);
+    assertThat(StoreMetadata.of(cluster.getMetadata()).getLossyOverrides().readValue().overrides())
+        .hasSameSizeAs(GROUPS)
+        .extracting(LossyOverride::state)
+        .containsOnly(RepairState.REPAIRED);
+  }
+}
