@@ -124,6 +124,48 @@ class LostMoveTest extends GroupTestBase {
     assertThat(target.readValue("x", 100)).isEqualTo("1");
   }
 
+  @Test
+  void repairedTargetIgnoresASupersededMove() throws IOException {
+    OutgoingMove copying = beginMove(source, "x", 0);
+    target.applyCommands(source.readPages(copying));
+    OutgoingMove released = source.applyCommands(createRelease(copying, 20)).getMove();
+    var repair =
+        RepairRegions.newBuilder()
+            .setExpectedNextMoveSequence(listClaims(target).getNextMoveSequence());
+    repair.addSupersededMovesBuilder().setSourceGroup(1).setSequence(released.getSequence());
+
+    target.applyCommands(toCommand(repair));
+    TestGroup replica = copyReplica(target);
+    replica.applyCommands(source.readPages(released));
+
+    assertThat(replica.readValue("x", 80)).isEqualTo("WRONG_GROUP");
+    assertThat(replica.machine().listIncompleteImports()).isEmpty();
+  }
+
+  @Test
+  void repairRaisesTheEpochsAboveThoseOfLostMoves() throws IOException {
+    TestGroup survivor = copyReplica(source);
+    source.moveRegion("x", target, 20);
+    long targetEpoch = listClaims(target).getClaims(0).getRegion().getEpoch();
+    source = survivor;
+
+    survivor.applyCommands(toCommand(createRepair().setRaisesEpochs(true)));
+
+    assertThat(listClaims(survivor).getClaimsList())
+        .hasSize(2)
+        .allMatch(claim -> claim.getRegion().getEpoch() > targetEpoch);
+    assertThat(survivor.readValue("x", 80)).isEqualTo("1");
+  }
+
+  @Test
+  void recordsTheHighestTargetOnlyForACommandOfProtocolVersion3() throws IOException {
+    beginMove(source, "a", 0);
+    assertThat(listClaims(source).getMaxTargetGroup()).isZero();
+
+    beginMove(source, "x", 20);
+    assertThat(listClaims(copyReplica(source)).getMaxTargetGroup()).isEqualTo(2);
+  }
+
   private OutgoingMove beginMove(TestGroup group, String key, long minSequence) {
     Command.Builder command = createBeginMove(key, target.id()).toBuilder();
     command.getBeginMoveBuilder().setMinSequence(minSequence);

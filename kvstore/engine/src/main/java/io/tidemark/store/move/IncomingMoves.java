@@ -5,6 +5,7 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.store.error.CommandRejectedException;
 import io.tidemark.store.proto.GroupSnapshot;
 import io.tidemark.store.proto.IncomingMove;
+import io.tidemark.store.proto.InstalledMove;
 import io.tidemark.store.proto.MovePage;
 import io.tidemark.store.proto.MoveSection;
 import io.tidemark.store.proto.MoveStage;
@@ -108,6 +109,16 @@ public final class IncomingMoves {
 
   void dropIncompleteImports(KeyRange range) {
     findIncompleteImports(range).forEach(this::dropMove);
+  }
+
+  /** Erases what has arrived of {@code move}, and ignores its further pages. */
+  void markInstalled(InstalledMove move) {
+    var id = new MoveId(move.getSourceGroup(), move.getSequence());
+    Optional.ofNullable(movesById.get(id)).ifPresent(this::dropMove);
+    IncomingMove.Builder installed =
+        IncomingMove.newBuilder().setSourceGroup(id.sourceGroup()).setSequence(id.sequence());
+    installed.getPositionBuilder().setStage(MoveStage.COMPLETE);
+    movesById.put(id, installed.build());
   }
 
   /** Adds the moves whose pages {@link #importPage} ignores to {@code claims}. */

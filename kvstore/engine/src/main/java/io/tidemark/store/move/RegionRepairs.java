@@ -36,7 +36,10 @@ public final class RegionRepairs {
 
   /** Returns the held and the released regions, and the incoming moves that have ended. */
   public RegionClaims listClaims() {
-    var claims = RegionClaims.newBuilder().setNextMoveSequence(outgoingMoves.getNextSequence());
+    var claims =
+        RegionClaims.newBuilder()
+            .setNextMoveSequence(outgoingMoves.getNextSequence())
+            .setMaxTargetGroup(outgoingMoves.getMaxTargetGroup());
     KeyRanges movingRanges = outgoingMoves.getMovingRanges();
     for (Region region : regions.findOverlapping(KeyRange.ALL)) {
       if (!movingRanges.overlaps(region.range())) {
@@ -71,6 +74,13 @@ public final class RegionRepairs {
         staleRanges, command.getInstalledSequencesList(), command.getTimestamp());
     for (KeyRange range : staleRanges) {
       List.copyOf(regions.findOverlapping(range)).forEach(region -> eraseOverlap(region, range));
+    }
+    command.getSupersededMovesList().forEach(incomingMoves::markInstalled);
+    if (command.getRaisesEpochs()) {
+      for (Region region : List.copyOf(regions.findOverlapping(KeyRange.ALL))) {
+        regions.raiseEpoch(
+            new Region(region.range(), Math.max(region.epoch(), command.getTimestamp())));
+      }
     }
     for (KeyRange range : missingRanges) {
       incomingMoves.dropIncompleteImports(range);

@@ -11,12 +11,14 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.store.proto.InstalledMove;
 import io.tidemark.store.proto.RegionClaim;
 import io.tidemark.store.proto.RegionClaims;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * What a group must change after it has lost entries. Pure.
@@ -26,8 +28,15 @@ import java.util.Map;
  *
  * @param staleRanges keys that the group had moved away in the lost entries
  * @param missingRanges keys that no group holds or has released
+ * @param revertedRanges keys that the group keeps, although they had left it and returned
+ * @param supersededMoves moves that their sources have not finished, although the group had
+ *     installed them in the lost entries and moved keys on. A second install would duplicate those.
  */
-record RegionRepairPlan(KeyRanges staleRanges, KeyRanges missingRanges) {
+record RegionRepairPlan(
+    KeyRanges staleRanges,
+    KeyRanges missingRanges,
+    KeyRanges revertedRanges,
+    List<InstalledMove> supersededMoves) {
   private static final Comparator<RegionClaim> CLAIM_ORDER =
       comparingLong((RegionClaim claim) -> claim.getRegion().getEpoch())
           .thenComparing(RegionClaim::getPhase);
@@ -36,28 +45,51 @@ record RegionRepairPlan(KeyRanges staleRanges, KeyRanges missingRanges) {
    * {@code claimsByGroup} has every group that has a replica, and must pass {@link #haveSameMoves}.
    */
   static RegionRepairPlan createPlan(GroupId group, Map<GroupId, RegionClaims> claimsByGroup) {
+    RegionClaims own = requireNonNull(claimsByGroup.get(group));
     RangeMap<Key, RegionClaim> ownClaims = TreeRangeMap.create();
-    requireNonNull(claimsByGroup.get(group))
-        .getClaimsList()
-        .forEach(claim -> ownClaims.put(toRange(claim), claim));
+    own.getClaimsList().forEach(claim -> ownClaims.put(toRange(claim), claim));
     List<KeyRange> claimedRanges = new ArrayList<>();
     List<KeyRange> staleRanges = new ArrayList<>();
-    for (RegionClaims claims : claimsByGroup.values()) {
-      for (RegionClaim claim : claims.getClaimsList()) {
-        claimedRanges.add(KeyRange.fromMessage(claim.getRegion().getRange()));
-        ownClaims
-            .subRangeMap(toRange(claim))
-            .asMapOfRanges()
-            .forEach(
-                (overlap, ownClaim) -> {
-                  if (CLAIM_ORDER.compare(ownClaim, claim) < 0) {
-                    staleRanges.add(new KeyRange(overlap.lowerEndpoint(), overlap.upperEndpoint()));
-                  }
-                });
-      }
-    }
+    List<KeyRange> revertedRanges = new ArrayList<>();
+    List<InstalledMove> supersededMoves = new ArrayList<>();
+    claimsByGroup.forEach(
+        (source, claims) -> {
+          for (RegionClaim claim : claims.getClaimsList()) {
+            List<KeyRange> olderRanges = listOlderRanges(ownClaims, claim);
+            if (claim.getPhase() == RegionClaim.Phase.RELEASED
+                && claim.getTargetGroup() == group.value()
+                && !hasInstalled(own, source, claim.getMoveSequence())
+                && hasLaterClaim(claim, claimsByGroup)) {
+              supersededMoves.add(
+                  InstalledMove.newBuilder()
+                      .setSourceGroup(source.value())
+                      .setSequence(claim.getMoveSequence())
+                      .build());
+              revertedRanges.addAll(olderRanges);
+            } else {
+              claimedRanges.add(toKeyRange(claim));
+              staleRanges.addAll(olderRanges);
+            }
+          }
+        });
+    streamInstalledClaims(group, claimsByGroup)
+        .forEach(claim -> revertedRanges.add(toKeyRange(claim)));
     return new RegionRepairPlan(
-        new KeyRanges(staleRanges), new KeyRanges(claimedRanges).complement());
+        new KeyRanges(staleRanges),
+        new KeyRanges(claimedRanges).complement(),
+        new KeyRanges(revertedRanges).subtract(new KeyRanges(staleRanges)),
+        supersededMoves);
+  }
+
+  RegionRepairPlan withoutMissingRanges() {
+    return new RegionRepairPlan(staleRanges, KeyRanges.of(), revertedRanges, supersededMoves);
+  }
+
+  /** Returns whether a region has moved toward a group that {@code claimsByGroup} lacks. */
+  static boolean hasUnknownTarget(Map<GroupId, RegionClaims> claimsByGroup) {
+    return claimsByGroup.values().stream()
+        .map(RegionClaims::getMaxTargetGroup)
+        .anyMatch(target -> target != 0 && !claimsByGroup.containsKey(new GroupId(target)));
   }
 
   /**
@@ -67,15 +99,7 @@ record RegionRepairPlan(KeyRanges staleRanges, KeyRanges missingRanges) {
    */
   static List<Long> listInstalledSequences(
       GroupId group, Map<GroupId, RegionClaims> claimsByGroup) {
-    return requireNonNull(claimsByGroup.get(group)).getClaimsList().stream()
-        .filter(claim -> claim.getPhase() == RegionClaim.Phase.RELEASED)
-        .filter(
-            claim -> {
-              RegionClaims target = claimsByGroup.get(new GroupId(claim.getTargetGroup()));
-              return target != null && hasInstalled(target, group, claim.getMoveSequence());
-            })
-        .map(RegionClaim::getMoveSequence)
-        .toList();
+    return streamInstalledClaims(group, claimsByGroup).map(RegionClaim::getMoveSequence).toList();
   }
 
   /**
@@ -86,6 +110,38 @@ record RegionRepairPlan(KeyRanges staleRanges, KeyRanges missingRanges) {
       Map<GroupId, RegionClaims> first, Map<GroupId, RegionClaims> second) {
     return Maps.transformValues(first, RegionRepairPlan::retainMoves)
         .equals(Maps.transformValues(second, RegionRepairPlan::retainMoves));
+  }
+
+  private static Stream<RegionClaim> streamInstalledClaims(
+      GroupId group, Map<GroupId, RegionClaims> claimsByGroup) {
+    return requireNonNull(claimsByGroup.get(group)).getClaimsList().stream()
+        .filter(claim -> claim.getPhase() == RegionClaim.Phase.RELEASED)
+        .filter(
+            claim -> {
+              RegionClaims target = claimsByGroup.get(new GroupId(claim.getTargetGroup()));
+              return target != null && hasInstalled(target, group, claim.getMoveSequence());
+            });
+  }
+
+  /** Returns the keys of {@code claim} for which {@code ownClaims} has an earlier claim. */
+  private static List<KeyRange> listOlderRanges(
+      RangeMap<Key, RegionClaim> ownClaims, RegionClaim claim) {
+    return ownClaims.subRangeMap(toRange(claim)).asMapOfRanges().entrySet().stream()
+        .filter(overlap -> CLAIM_ORDER.compare(overlap.getValue(), claim) < 0)
+        .map(
+            overlap ->
+                new KeyRange(overlap.getKey().lowerEndpoint(), overlap.getKey().upperEndpoint()))
+        .toList();
+  }
+
+  private static boolean hasLaterClaim(
+      RegionClaim claim, Map<GroupId, RegionClaims> claimsByGroup) {
+    return claimsByGroup.values().stream()
+        .flatMap(claims -> claims.getClaimsList().stream())
+        .anyMatch(
+            other ->
+                CLAIM_ORDER.compare(claim, other) < 0
+                    && toKeyRange(claim).overlaps(toKeyRange(other)));
   }
 
   private static boolean hasInstalled(RegionClaims target, GroupId source, long sequence) {
@@ -105,8 +161,12 @@ record RegionRepairPlan(KeyRanges staleRanges, KeyRanges missingRanges) {
         .build();
   }
 
+  private static KeyRange toKeyRange(RegionClaim claim) {
+    return KeyRange.fromMessage(claim.getRegion().getRange());
+  }
+
   private static Range<Key> toRange(RegionClaim claim) {
-    KeyRange range = KeyRange.fromMessage(claim.getRegion().getRange());
+    KeyRange range = toKeyRange(claim);
     return Range.closedOpen(range.startKey(), range.endKey());
   }
 }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Channel;
 import io.tidemark.api.GroupId;
-import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.GroupAdminResponse;
@@ -27,6 +26,7 @@ import io.tidemark.store.proto.RegionClaims;
 import io.tidemark.store.proto.RepairRegions;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -48,22 +48,48 @@ public record RegionRepairer(
 
   /** Repairs the next group if this node leads it. Throws unless each group answers or is lost. */
   public void repairNextGroup() {
-    if (metadata.getLossyOverrides().getCachedValue().listUnrepairedGroups().isEmpty()) {
+    LossyOverrides cached = metadata.getLossyOverrides().getCachedValue();
+    for (GroupId id : cached.listSkippedGroups()) {
+      if (findLedGroup(id).isPresent()) {
+        LossyOverride skipped = cached.findOverride(id).orElseThrow();
+        metadata
+            .getLossyOverrides()
+            .updateValue(current -> current.withState(skipped, RepairState.PENDING));
+      }
+    }
+    if (cached.listUnrepairedGroups().isEmpty()) {
       return;
     }
     LossyOverrides overrides = metadata.getLossyOverrides().readValue();
-    GroupTable table = metadata.getGroupTable().getCachedValue();
-    overrides.listUnrepairedGroups().stream()
-        .filter(id -> table.findGroup(id).filter(this::hasLostAllReplicas).isEmpty())
-        .findFirst()
-        .flatMap(groups::findGroup)
-        .filter(group -> group.getReplica().isLeader())
-        .ifPresent(group -> repairGroup(group, overrides));
+    for (GroupId id : overrides.listUnrepairedGroups().stream().limit(1).toList()) {
+      Optional<HostedGroup> group = findLedGroup(id);
+      if (group.isPresent()) {
+        repairGroup(group.get(), overrides);
+      } else if (metadata
+          .getGroupTable()
+          .getCachedValue()
+          .findGroup(id)
+          .filter(this::hasLostAllReplicas)
+          .isPresent()) {
+        skipGroup(id);
+      }
+    }
+  }
+
+  private Optional<HostedGroup> findLedGroup(GroupId id) {
+    return groups.findGroup(id).filter(group -> group.getReplica().isLeader());
+  }
+
+  /** Fences {@code id}, so that it repairs its regions if its disks return. */
+  private void skipGroup(GroupId id) {
+    metadata.getLossyOverrides().updateValue(current -> current.withSkippedGroup(id));
+    logger.warn("Group {} has lost all replicas, so repairs and moves continue without it", id);
   }
 
   private void repairGroup(HostedGroup group, LossyOverrides overrides) {
     LossyOverride override = overrides.findOverride(group.getId()).orElseThrow();
-    Map<GroupId, RegionClaims> earlierClaims = fetchAllClaims(metadata.getGroupTable().readValue());
+    Map<GroupId, RegionClaims> earlierClaims =
+        fetchAllClaims(metadata.getGroupTable().readValue(), overrides);
     // Another leader may have repaired the group since the caller's read, and let it serve.
     if (!metadata
         .getLossyOverrides()
@@ -73,27 +99,31 @@ public record RegionRepairer(
       return;
     }
     GroupTable table = metadata.getGroupTable().readValue();
-    Map<GroupId, RegionClaims> claims = fetchAllClaims(table);
+    Map<GroupId, RegionClaims> claims = fetchAllClaims(table, overrides);
     if (!RegionRepairPlan.haveSameMoves(earlierClaims, claims)) {
       throw new UnavailableException(
           "regions moved during the repair of group %s".formatted(group.getId()));
     }
+    List<GroupId> skippedGroups =
+        table.groups().stream()
+            .map(GroupAssignment::group)
+            .filter(id -> !claims.containsKey(id))
+            .toList();
+    skippedGroups.forEach(this::skipGroup);
     RegionRepairPlan plan = RegionRepairPlan.createPlan(group.getId(), claims);
-    boolean hasSkippedGroup =
-        claims.size() < table.groups().size()
-            || !overrides.listUnrepairedGroups().getFirst().equals(group.getId());
-    if (!plan.missingRanges().isEmpty() && hasSkippedGroup) {
+    if (!plan.missingRanges().isEmpty() && !skippedGroups.isEmpty()) {
       logger.error(
           "No group holds {}, but a group that has lost all replicas may have; restore a backup into a new cluster",
           plan.missingRanges());
-      plan = new RegionRepairPlan(plan.staleRanges(), KeyRanges.of());
+      plan = plan.withoutMissingRanges();
     }
     if (!plan.missingRanges().isEmpty()
-        && table.withUsedId(groups.getMaxUsedGroupId()).hasMissingGroup()) {
+        && (table.withUsedId(groups.getMaxUsedGroupId()).hasMissingGroup()
+            || RegionRepairPlan.hasUnknownTarget(claims))) {
       logger.error(
           "No group holds {}, but the group table lacks a group that may; run 'metadata rebuild'",
           plan.missingRanges());
-      plan = new RegionRepairPlan(plan.staleRanges(), KeyRanges.of());
+      plan = plan.withoutMissingRanges();
     }
     var repair =
         RepairRegions.newBuilder()
@@ -102,14 +132,23 @@ public record RegionRepairer(
             .setTimestamp(timestampSource.getAsLong())
             .addAllInstalledSequences(
                 RegionRepairPlan.listInstalledSequences(group.getId(), claims))
+            .addAllSupersededMoves(plan.supersededMoves())
+            // The regions that now serve must win against the later copies that the plan ignores.
+            .setRaisesEpochs(!skippedGroups.isEmpty() || !plan.supersededMoves().isEmpty())
             .addAllStaleRanges(plan.staleRanges().toMessages())
             .addAllMissingRanges(plan.missingRanges().toMessages());
     group.executeRepairCommand(Command.newBuilder().setRepairRegions(repair));
     if (!plan.staleRanges().isEmpty()) {
       logger.warn(
-          "Group {} erased its old copy of {}, which other groups hold",
+          "Group {} erased its copy of {}, which other groups hold",
           group.getId(),
           plan.staleRanges());
+    }
+    if (!plan.revertedRanges().isEmpty()) {
+      logger.error(
+          "Only the removed nodes held the latest rows of {}. Group {} serves older rows of these ranges; delete them and restore them from a backup",
+          plan.revertedRanges(),
+          group.getId());
     }
     if (!plan.missingRanges().isEmpty()) {
       logger.error(
@@ -124,7 +163,7 @@ public record RegionRepairer(
   }
 
   /** Returns the claims of every group in {@code table} that has not lost all replicas. */
-  private Map<GroupId, RegionClaims> fetchAllClaims(GroupTable table) {
+  private Map<GroupId, RegionClaims> fetchAllClaims(GroupTable table, LossyOverrides overrides) {
     Map<GroupId, RegionClaims> claimsByGroup = new HashMap<>();
     for (GroupAssignment assignment : table.groups()) {
       GroupId group = assignment.group();
@@ -132,7 +171,7 @@ public record RegionRepairer(
         caller.callLeader(
             group, CALL_TIMEOUT, channel -> fetchClaims(channel, group, claimsByGroup));
       } catch (UnavailableException e) {
-        if (!hasLostAllReplicas(assignment)) {
+        if (!overrides.listSkippedGroups().contains(group) && !hasLostAllReplicas(assignment)) {
           throw e;
         }
       }
@@ -141,11 +180,12 @@ public record RegionRepairer(
   }
 
   /**
-   * Returns whether an operator has removed a node of the group by force, and every remaining node
-   * reports an empty replica. A node that does not answer may still hold regions.
+   * Returns whether every node of the group reports an empty replica, after an operator has removed
+   * another by force. The last replica cannot be removed, so it needs no removal. A node that does
+   * not answer may still hold regions.
    */
   private boolean hasLostAllReplicas(GroupAssignment assignment) {
-    return !assignment.getLostNodes().isEmpty()
+    return (!assignment.getLostNodes().isEmpty() || assignment.replicas().size() == 1)
         && assignment.replicas().stream()
             .allMatch(node -> probe.hasEmptyReplica(node, assignment.group()));
   }

@@ -4,12 +4,12 @@ import static io.tidemark.store.proto.RegionClaim.Phase.COPYING;
 import static io.tidemark.store.proto.RegionClaim.Phase.HELD;
 import static io.tidemark.store.proto.RegionClaim.Phase.RELEASED;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.store.proto.InstalledMove;
 import io.tidemark.store.proto.RegionClaim;
 import io.tidemark.store.proto.RegionClaims;
 import io.tidemark.store.region.Region;
@@ -82,22 +82,49 @@ class RegionRepairPlanTest {
         .isEqualTo(isInstalled ? List.of(7L) : List.of());
   }
 
-  /** Expected to fail: neither repair erases the old copy if a skipped group's disks return. */
   @Test
-  void knownIssueLeavesARegionInTwoGroupsIfASkippedGroupReturns() {
-    RegionClaims oldCopy = createClaims(1, createClaim("", "", 1, HELD));
-    RegionClaims laterCopy = createClaims(1, createClaim("", "", 2, HELD));
+  void namesTheKeysOfAnInstalledMoveThatNoOtherGroupHolds() {
+    RegionClaims target =
+        createClaims(1, createClaim("c", "", 2, HELD)).toBuilder()
+            .putFirstActiveSequences(GROUP.value(), 8)
+            .build();
 
-    List<RegionRepairPlan> plans =
-        List.of(
-            RegionRepairPlan.createPlan(GROUP, Map.of(GROUP, oldCopy)),
-            RegionRepairPlan.createPlan(
-                OTHER_GROUP, Map.of(GROUP, oldCopy, OTHER_GROUP, laterCopy)));
+    RegionRepairPlan plan =
+        RegionRepairPlan.createPlan(
+            GROUP, Map.of(GROUP, createClaims(8, createRelease(OTHER_GROUP)), OTHER_GROUP, target));
 
-    long copyCount = plans.stream().filter(plan -> plan.staleRanges().isEmpty()).count();
-    assertThatThrownBy(() -> assertThat(copyCount).as("copyCount").isOne())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("but was: 2L");
+    assertThat(plan.revertedRanges()).isEqualTo(KeyRanges.of(createRange("", "c")));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, true", "1, false"})
+  void supersedesAnIncomingMoveOnlyIfAnotherGroupHasALaterCopy(long epoch, boolean isSuperseded) {
+    RegionRepairPlan plan =
+        RegionRepairPlan.createPlan(
+            GROUP,
+            Map.of(
+                GROUP,
+                createClaims(1),
+                OTHER_GROUP,
+                createClaims(8, createRelease(GROUP)),
+                new GroupId(3),
+                createClaims(1, createClaim("c", "", epoch, HELD))));
+
+    var move =
+        InstalledMove.newBuilder().setSourceGroup(OTHER_GROUP.value()).setSequence(7).build();
+    assertThat(plan.supersededMoves()).isEqualTo(isSuperseded ? List.of(move) : List.of());
+    assertThat(plan.missingRanges())
+        .isEqualTo(isSuperseded ? KeyRanges.of(createRange("", "c")) : KeyRanges.of());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "2, false", "3, true"})
+  void detectsAMoveToAGroupThatTheTableLacks(int maxTargetGroup, boolean isUnknown) {
+    var source = RegionClaims.newBuilder().setMaxTargetGroup(maxTargetGroup).build();
+
+    assertThat(
+            RegionRepairPlan.hasUnknownTarget(Map.of(GROUP, source, OTHER_GROUP, createClaims(1))))
+        .isEqualTo(isUnknown);
   }
 
   @Test
@@ -109,6 +136,13 @@ class RegionRepairPlanTest {
     assertThat(RegionRepairPlan.haveSameMoves(moving, finished)).isFalse();
     assertThat(RegionRepairPlan.haveSameMoves(held, finished)).isFalse();
     assertThat(RegionRepairPlan.haveSameMoves(moving, Map.copyOf(moving))).isTrue();
+  }
+
+  private static RegionClaim createRelease(GroupId target) {
+    return createClaim("", "m", 2, RELEASED).toBuilder()
+        .setMoveSequence(7)
+        .setTargetGroup(target.value())
+        .build();
   }
 
   private static RegionClaims createClaims(long nextMoveSequence, RegionClaim... claims) {

@@ -6,7 +6,6 @@ import static io.tidemark.node.InProcessCluster.TIMEOUT;
 import static io.tidemark.node.InProcessCluster.createValues;
 import static io.tidemark.node.InProcessCluster.waitUpToTimeout;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
@@ -18,20 +17,23 @@ import io.tidemark.api.proto.NodeAdminGrpc;
 import io.tidemark.client.admin.FleetAdmin;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.node.InProcessCluster;
 import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.GroupTable;
 import io.tidemark.placement.metadata.LossyOverride;
 import io.tidemark.placement.metadata.LossyOverride.RepairState;
 import io.tidemark.placement.metadata.LossyOverrides;
+import io.tidemark.placement.metadata.ReplicaProgress;
 import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.store.proto.Command;
+import io.tidemark.store.proto.RegionClaims;
 import io.tidemark.store.proto.RepairRegions;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -77,7 +79,10 @@ class PendingRepairTest {
   void skipsAGroupOnlyOnceItHasLostAllReplicasAndCreatesNoRange() {
     Map<Key, ByteString> values = createValues("a/", 10, 10);
     cluster.putValues(values);
-    eraseRange(new GroupId(2), KeyRange.ofPrefix(Key.ofUtf8("k")));
+    long startTs = cluster.getClient().fetchTimestamp();
+    applyRepair(
+        new GroupId(2),
+        RepairRegions.newBuilder().addStaleRanges(KeyRange.ofPrefix(Key.ofUtf8("k")).toMessage()));
     var lostGroup = new GroupId(4);
     List<String> deadNodes = List.of("node-4", "node-5");
     String address = cluster.getConfig().placementAddresses().getFirst();
@@ -114,30 +119,56 @@ class PendingRepairTest {
     cluster.awaitLeader(new GroupId(1));
     assertThat(cluster.scanPrefix("a/")).isEqualTo(values);
     assertThat(GROUPS).noneMatch(group -> holdsKey(group, Key.ofUtf8("k")));
+    assertThat(metadata.getLossyOverrides().readValue().listSkippedGroups()).contains(lostGroup);
+    assertThat(listClaims(new GroupId(1)).getClaimsList())
+        .allMatch(claim -> claim.getRegion().getEpoch() > startTs);
   }
 
-  /** Expected to fail: the override of a group that has lost all replicas is never repaired. */
+  @Test
+  @Order(1)
+  void repairsASkippedGroupOnceItHasALeader() {
+    var group = new GroupId(3);
+    Document<LossyOverrides> record = StoreMetadata.of(cluster.getMetadata()).getLossyOverrides();
+    // Group 1 takes a copy of a range of group 3 at a later epoch, as after a repair without it.
+    applyRepair(
+        new GroupId(1),
+        RepairRegions.newBuilder()
+            .setTimestamp(cluster.getClient().fetchTimestamp())
+            .addMissingRanges(KeyRange.ofPrefix(Key.ofUtf8("z")).toMessage()));
+    assertThat(holdsKey(group, Key.ofUtf8("z"))).isTrue();
+
+    record.updateValue(current -> current.withSkippedGroup(group));
+
+    waitUpToTimeout()
+        .until(
+            () ->
+                record.readValue().findOverride(group).orElseThrow().state()
+                    == RepairState.REPAIRED);
+    assertThat(GROUPS)
+        .filteredOn(holder -> holdsKey(holder, Key.ofUtf8("z")))
+        .containsExactly(new GroupId(1));
+    assertThat(holdsKey(group, Key.ofUtf8("y"))).isTrue();
+  }
+
   @Test
   @Order(Integer.MAX_VALUE) // Its group would slow the repairs of the other tests.
-  void knownIssueBeginsNoMoveAfterAnUnrepairedGroupHasLostAllReplicas() {
+  void beginsMovesAfterAnUnrepairedGroupHasLostItsOnlyReplica() throws IOException {
     var lostGroup = new GroupId(5);
-    GroupAssignment assignment =
+    var assignment =
         new GroupAssignment(
-                lostGroup, List.of("node-1", "node-6"), "node-1", null, /* needsRegions= */ false)
-            .markLost("node-6", null);
-    StoreMetadata.of(cluster.getMetadata())
+            lostGroup, List.of("node-1"), "node-1", null, /* needsRegions= */ false);
+    StoreMetadata metadata = StoreMetadata.of(cluster.getMetadata());
+    cluster.stopNode("node-1");
+    metadata.writeReplicaProgress("node-1", new ReplicaProgress(Map.of(lostGroup.value(), 10L)));
+    metadata
         .getGroupTable()
         .updateValue(table -> table.withMissingGroups(new GroupTable(6, List.of(assignment))));
     updateOverrides(current -> current.withOverride(lostGroup, NODE_NAMES, 1));
-    ThrowingCallable assertMoveBegins =
-        () -> assertThatCode(() -> requestMove(Key.ofUtf8("h"), 2, 3)).doesNotThrowAnyException();
 
-    waitUpToTimeout()
-        .untilAsserted(
-            () ->
-                assertThatThrownBy(assertMoveBegins)
-                    .isInstanceOf(AssertionError.class)
-                    .hasMessageContaining("no move begins until the groups [5] have repaired"));
+    cluster.startNode("node-1");
+
+    waitUpToTimeout().ignoreExceptions().untilAsserted(() -> requestMove(Key.ofUtf8("h"), 2, 3));
+    assertThat(metadata.getLossyOverrides().readValue().listSkippedGroups()).contains(lostGroup);
   }
 
   /** Sends one request, without the retries of a client. */
@@ -158,18 +189,18 @@ class PendingRepairTest {
         .untilAsserted(() -> fleet.removeNode(node, /* isForced= */ true));
   }
 
-  private static void eraseRange(GroupId group, KeyRange range) {
-    HostedGroup leader = cluster.awaitLeaderReplica(group);
-    long nextSequence =
-        leader
-            .executeRepairCommand(Command.newBuilder().setListRegionClaims(true))
-            .getRegionClaims()
-            .getNextMoveSequence();
-    var repair =
-        RepairRegions.newBuilder()
-            .setExpectedNextMoveSequence(nextSequence)
-            .addStaleRanges(range.toMessage());
-    leader.executeRepairCommand(Command.newBuilder().setRepairRegions(repair));
+  private static void applyRepair(GroupId group, RepairRegions.Builder repair) {
+    repair.setExpectedNextMoveSequence(listClaims(group).getNextMoveSequence());
+    cluster
+        .awaitLeaderReplica(group)
+        .executeRepairCommand(Command.newBuilder().setRepairRegions(repair));
+  }
+
+  private static RegionClaims listClaims(GroupId group) {
+    return cluster
+        .awaitLeaderReplica(group)
+        .executeRepairCommand(Command.newBuilder().setListRegionClaims(true))
+        .getRegionClaims();
   }
 
   private static boolean holdsKey(GroupId group, Key key) {
