@@ -50,8 +50,6 @@ Every run restored exactly. The runs show no cost beyond their own spread. Hot k
 ## Leads that nobody has run
 
 - A follower's first batch from index 1 that spans its snapshot may fail, because the fix for probes below a snapshot skips index 0.
-- A source with an unfinished release may install a region again in a repaired target that had moved it on.
-- `metadata rebuild` does not restore `/lossy-overrides`, so an unrepaired group would serve without its repair. A stale copy of that record could also set a live replica aside.
 - A rebuilt checkpoint was not tried after a fork or an override, or for an etcd task.
 - The owner's refusal of a forged parent link has only a unit test. A child's retention still comes from the cleartext checkpoint.
 - etcd: slow storage counts toward a sidecar's resignation while it opens a stream, and a damaged last segment can hide a lost timestamp. The timeline holds unsalted hashes of keys and values, also for an encrypted task.

@@ -12,7 +12,13 @@ Such a group also does not hold up the order of repairs. The repair still erases
 
 **Rejected.** Skipping a group that merely does not answer. It may hold a later copy of a region, and the overridden group would serve old rows.
 
-**Still open.** If the skipped group's disks return after all, a region that had moved to it in the lost entries can be in two groups.
-If the lost group has an unrepaired override of its own, no move begins in that cluster again.
+**What that left.** If the skipped group's disks returned, a region that had moved to it in the lost entries was in two groups. If the lost group had an
+unrepaired override of its own, no move began again. And a group with one replica could not be skipped, because its node cannot be removed.
 
-**Test.** `PendingRepairTest.skipsAGroupOnlyOnceItHasLostAllReplicasAndCreatesNoRange`.
+**Second fix.** The record marks the group as skipped. It is then fenced, and no move or repair waits for it. The repair that skips it raises its own epochs to
+a fresh timestamp. If the skipped group gets a leader again, it repairs its regions like any other, and so erases the keys that have been served elsewhere since.
+A group's only replica counts as lost once it reports no term.
+
+**Also rejected.** Giving the group up for good. The cluster only infers the loss, and a disk that was merely not mounted would have cost the whole group.
+
+**Tests.** `PendingRepairTest`, `LostMoveTest.repairRaisesTheEpochsAboveThoseOfLostMoves`.

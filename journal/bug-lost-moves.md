@@ -26,13 +26,14 @@ it had seen with success, so the source erased its rows. And nothing compared th
 
 **Cost.** After such an override, the group is unavailable until every group has a leader. A move with a pre-copy fetches one more timestamp.
 
-**Still open.** An override before the upgrade is complete gets no repair. A range is created empty although its group is only missing from old
-metadata, if neither a gap in the IDs nor the repairing node's memory shows that group.
+**During an upgrade.** At first, an override before protocol version 3 went ahead without a repair. It now waits until the remaining processes are upgraded, and
+`node list` says so. Refusing the removal itself would not do, because the dead nodes' own records hold the version back. A survivor that still runs 0.5.0 does not wait.
 
 A model that retested the fix found more cases:
 
 - [The repair erased a released region](bug-repair-erases-released-region.md).
 - [Moves between other groups starved the repair](bug-moves-starve-repair.md).
 - [A group that had lost all replicas blocked the repair](bug-lost-group-blocks-repair.md).
+- [A region returned with older rows, and no log named it](bug-returned-region-serves-old-rows.md).
 
-**Tests.** `LostMoveTest`, `RegionRepairPlanTest`, `LossyOverrideTest`, `RegionMoveTest.resendsRegionWhoseTargetHasLostThePrecopy`.
+**Tests.** `LostMoveTest`, `RegionRepairPlanTest`, `LossyOverrideTest`, `OverrideDuringUpgradeTest`, `RegionMoveTest.resendsRegionWhoseTargetHasLostThePrecopy`.

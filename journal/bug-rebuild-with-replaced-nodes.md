@@ -13,11 +13,11 @@ member cannot become a voter before the rebuild drops it.
 
 **Rejected.** Adding the members of every log, which brings back nodes that only an outdated log names. Reading stopped replicas' logs for the inventory, which would repeat the gate's rule.
 
-**Undone.** The first fix also accepted any number of holders. A model that retested it started two force-removed nodes for the rebuild. Their discarded
+**Undone at first.** The first fix also accepted any number of holders. A model that retested it started two force-removed nodes for the rebuild. Their discarded
 log had the higher term and won: 50 of 50 later writes were lost, the real replicas were deleted, and the command exited 0. The refusal had been the only
-guard against that slip, so it is back.
+guard against that slip, and it missed one removed node among four holders. It came back until the rebuild could
+[tell a discarded log from an outdated one](bug-rebuild-prefers-discarded-log.md).
 
-**Open.** More than four holders are refused, without saying which are outdated. By reading, one force-removed node among four holders is not refused, in 0.5.0 either. Left to try:
-every survivor of an override stores its number, and the rebuild excludes holders with a lower one.
+**Open.** More than four holders are still refused if none of them has run the group under protocol version 3.
 
 **Tests.** `MetadataRebuildTest`, `RebuiltLayoutTest`, `RejoinGateTest.formerMembersWaitForEveryNodeOfARebuiltTable`.

@@ -1,0 +1,26 @@
+# `metadata rebuild` preferred a log that an override had discarded
+
+**Found by** a model that retested [the rebuild with replaced nodes](bug-rebuild-with-replaced-nodes.md). A model that read the change added the lost record.
+
+**How it showed.** Two nodes were removed by force, and the group went on without them. After a loss of all metadata they were started for the rebuild.
+Their log at term 5 beat the real one at term 3, and 50 of 50 later writes were lost with exit 0.
+
+**Cause.** Only `/lossy-overrides` said which logs were discarded, and it was lost with the metadata. So was the fact that a group still needed its repair.
+
+**Fix.**
+- Every node keeps a copy of the record in its file `lossy-overrides`. The survivor that records an override writes its copy before the group continues.
+- The rebuild merges the copies, writes the record before the table, and omits the holders that it excludes. Running nodes also write back what old metadata lacks.
+- An override of release 0.5.0 left no record. So a replica that is current under protocol version 3 gets the file `override-group-ID`, and the rebuild
+  omits the holders without one. An omitted node that the newest log names is added again.
+- A node reads the record from ZooKeeper before it starts a replica, unless it only restarts a failed one. With a stale cache it could have joined without
+  writing the override's number, and set its live replica aside at the next restart.
+
+**Rejected.**
+- Only a number on each survivor. Every survivor records the override, so the number can rise before another has stored it. That survivor would be excluded, perhaps with the newest log.
+- Raising the term by a large step. The removed nodes can raise theirs too, and the pending repair would still be lost.
+
+**Cost.** Two kinds of small files. After a cluster's first lossy override, each node reads the record once a second.
+
+**Open.** If all metadata is lost before a cluster has ever run protocol version 3, nothing identifies a log that 0.5.0 discarded.
+
+**Tests.** `RebuiltLayoutTest`, `MetadataRebuildTest.restoresTheOverridesFromTheNodesAndDiscardsAnExcludedReplica`.

@@ -1,0 +1,15 @@
+# A repaired target could install a region that it had moved on
+
+**Found by** a model that read [the repair of regions](bug-lost-moves.md). It was not seen on real processes.
+
+**How it would show.** A group installs a region and moves it on, and an override loses both steps. If the source has not finished its move by then,
+it sends the region again, which is then in two groups.
+
+**Cause.** The target's memory of the installed move was lost, and the repair looked only at the target's own regions.
+
+**Fix.** The repair finds each released move toward the group that another group's later claim overlaps, and records it as installed. The source then
+finishes without an import. Keys of the region that nobody else holds are treated as if the move had ended: they are created empty, or keep the group's older rows, and the log names them.
+
+**Cost.** One field in `RepairRegions`, under protocol version 3.
+
+**Tests.** `RegionRepairPlanTest.supersedesAnIncomingMoveOnlyIfAnotherGroupHasALaterCopy`, `LostMoveTest.repairedTargetIgnoresASupersededMove`.
