@@ -1,7 +1,6 @@
 package io.tidemark.node.group;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.zookeeper.Document;
@@ -54,7 +53,7 @@ public final class OverrideCopier {
   /** Returns once the disk has every override that this process has read or written. */
   synchronized void copyRecord() {
     Document<LossyOverrides> record = StoreMetadata.of(metadata).getLossyOverrides();
-    LossyOverrides copy = readCopyOrEmpty(files);
+    LossyOverrides copy = files.readCopy();
     LossyOverrides merged = copy.withNewerEntries(record.getCachedValue());
     if (!merged.equals(copy)) {
       files.writeCopy(merged);
@@ -73,15 +72,5 @@ public final class OverrideCopier {
     }
     logger.warn("Restoring the overrides that the metadata has lost from {}", copy);
     return record.updateValue(value -> value.withNewerEntries(copy));
-  }
-
-  /** The other nodes have copies too, so a damaged one must not stop a replica. */
-  static LossyOverrides readCopyOrEmpty(OverrideFiles files) {
-    try {
-      return files.readCopy();
-    } catch (InvalidInputException e) {
-      logger.warn("Ignoring the copy of the overrides: {}", e.getMessage());
-      return LossyOverrides.EMPTY;
-    }
   }
 }

@@ -1,13 +1,8 @@
 package io.tidemark.node.group;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.tidemark.api.GroupId;
-import io.tidemark.api.InvalidInputException;
-import io.tidemark.api.TidemarkException;
-import io.tidemark.metadata.zookeeper.DocumentCodec;
+import io.tidemark.metadata.zookeeper.LocalCopy;
 import io.tidemark.placement.metadata.LossyOverrides;
-import io.tidemark.runtime.file.TextFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,23 +10,9 @@ import java.util.OptionalLong;
 
 /** What a node's disk says about {@link LossyOverrides}, which must outlive the metadata. */
 public record OverrideFiles(Path dataDirectory) {
-  /**
-   * Returns the node's copy of the record.
-   *
-   * @throws InvalidInputException if the file is unreadable or damaged
-   */
+  /** Returns an empty record if the file is absent or damaged. Every other node has a copy too. */
   public LossyOverrides readCopy() {
-    Path path = getCopyPath();
-    if (Files.notExists(path)) {
-      return LossyOverrides.EMPTY;
-    }
-    byte[] bytes = TextFiles.readText(path).getBytes(UTF_8);
-    try {
-      return DocumentCodec.decodeDocument(path.toString(), bytes, LossyOverrides.class);
-    } catch (TidemarkException e) {
-      throw new InvalidInputException(
-          "%s; replace it with the file of another node".formatted(e.getMessage()), e);
-    }
+    return getCopy().readValue().orElse(LossyOverrides.EMPTY);
   }
 
   /**
@@ -49,17 +30,15 @@ public record OverrideFiles(Path dataDirectory) {
   }
 
   void writeCopy(LossyOverrides overrides) {
-    Path path = getCopyPath();
-    TextFiles.writeText(
-        path, new String(DocumentCodec.encodeDocument(path.toString(), overrides), UTF_8));
+    getCopy().writeValue(overrides);
   }
 
   void deleteCopy() throws IOException {
-    Files.deleteIfExists(getCopyPath());
+    Files.deleteIfExists(getCopy().file());
   }
 
-  private Path getCopyPath() {
-    return dataDirectory.resolve("lossy-overrides");
+  private LocalCopy<LossyOverrides> getCopy() {
+    return new LocalCopy<>(dataDirectory.resolve("lossy-overrides"), LossyOverrides.class);
   }
 
   private NumberFile getNumberFile(GroupId group) {

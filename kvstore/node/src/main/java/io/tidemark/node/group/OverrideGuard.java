@@ -49,7 +49,7 @@ final class OverrideGuard {
     // Only a failed replica relies on the cache, so that it can restart while ZooKeeper is down.
     if (!checkedGroups.contains(group) || !groups.listStoppedGroups().contains(group)) {
       checkedGroups.remove(group);
-      OverrideCopier.restoreRecord(overrides, OverrideCopier.readCopyOrEmpty(files));
+      OverrideCopier.restoreRecord(overrides, files.readCopy());
       updateFences();
       checkedGroups.add(group);
     }
