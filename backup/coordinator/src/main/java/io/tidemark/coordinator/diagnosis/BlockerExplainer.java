@@ -140,7 +140,8 @@ final class BlockerExplainer {
   private String explainMissingReport(@Nullable String node, @Nullable GroupId group) {
     if (node == null || group == null) {
       return "no node reports this range"
-          + (unreachableNodes.isEmpty() ? "" : "; " + describeUnreachableNodes());
+          + (unreachableNodes.isEmpty() ? "" : "; " + describeUnreachableNodes())
+          + findFeedError().map(error -> "; " + error).orElse("");
     }
     String subscriptionError = getCondition(node).subscriptionError();
     // The loss of the last leader alone leaves a quorum.
@@ -158,9 +159,22 @@ final class BlockerExplainer {
         .map(
             stream ->
                 stream.hasFeedError()
-                    ? "group %s is unavailable: %s".formatted(group, stream.getFeedError())
+                    ? describeFeedError(stream)
                     : "group %s has no newer flush".formatted(group))
         .orElse(quorumPrefix + "no reachable node leads group " + group);
+  }
+
+  /** A group that cannot close a timestamp, as without placement, has no first report. */
+  private Optional<String> findFeedError() {
+    return conditions.values().stream()
+        .flatMap(condition -> condition.status().getStreamsList().stream())
+        .filter(StreamStatusMessage::hasFeedError)
+        .min(Comparator.comparingInt(StreamStatusMessage::getGroup))
+        .map(BlockerExplainer::describeFeedError);
+  }
+
+  private static String describeFeedError(StreamStatusMessage stream) {
+    return "group %d is unavailable: %s".formatted(stream.getGroup(), stream.getFeedError());
   }
 
   private String describeUnreachableNodes() {
