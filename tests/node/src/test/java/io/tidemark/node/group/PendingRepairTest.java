@@ -6,14 +6,19 @@ import static io.tidemark.node.InProcessCluster.TIMEOUT;
 import static io.tidemark.node.InProcessCluster.createValues;
 import static io.tidemark.node.InProcessCluster.waitUpToTimeout;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.proto.MoveRegionRequest;
 import io.tidemark.api.proto.NodeAdminGrpc;
+import io.tidemark.client.Snapshot;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.Transaction;
 import io.tidemark.client.admin.FleetAdmin;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
@@ -169,6 +174,41 @@ class PendingRepairTest {
 
     waitUpToTimeout().ignoreExceptions().untilAsserted(() -> requestMove(Key.ofUtf8("h"), 2, 3));
     assertThat(metadata.getLossyOverrides().readValue().listSkippedGroups()).contains(lostGroup);
+  }
+
+  /** Expected to fail: only the primary key's group knows whether the transaction committed. */
+  @Test
+  @Order(2) // Before a test moves key p out of group 3.
+  void knownIssueScanOfAnIntactGroupStopsAtALockOfAnUnavailableGroup() {
+    Map<Key, ByteString> values = createValues("b/", 3, 10);
+    cluster.putValues(values);
+    var config = cluster.getConfig().withOverrides(Map.of("client.operation_timeout", "3s"));
+    try (var client = TidemarkClient.connect(config);
+        Transaction transaction = cluster.getClient().beginTransaction()) {
+      transaction.put(Key.ofUtf8("p"), ByteString.EMPTY); // The shortest key is the primary.
+      transaction.put(Key.ofUtf8("b/locked"), ByteString.EMPTY);
+      transaction.prepare();
+      // Group 3 stays fenced behind group 99, which no node hosts.
+      updateOverrides(
+          current ->
+              current
+                  .withOverride(new GroupId(99), NODE_NAMES, 1)
+                  .withOverride(new GroupId(3), NODE_NAMES, 1));
+      Snapshot snapshot = client.openSnapshot();
+
+      assertThat(snapshot.getAll(values.keySet())).isEqualTo(values);
+      assertThatThrownBy(
+              () ->
+                  assertThatCode(
+                          () ->
+                              snapshot
+                                  .scan(KeyRanges.of(KeyRange.ofPrefix(Key.ofUtf8("b/"))))
+                                  .toList())
+                      .doesNotThrowAnyException())
+          .isInstanceOf(AssertionError.class)
+          .hasMessageContaining("b/locked");
+      clearOverrides();
+    }
   }
 
   /** Sends one request, without the retries of a client. */

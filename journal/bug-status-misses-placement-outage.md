@@ -1,0 +1,11 @@
+# Status did not name an unreachable placement service
+
+**Found by** a model that [audited release 0.5.0](audit-0.5.0.md), with no placement server at a configured address.
+
+**Cause.** Status shows a group's feed error only for a range that some report has named. A group that gets no timestamp sends no first report.
+
+**Fix.** A range without a report also shows the first feed error of any group.
+
+**Open.** No command lists the standbys, so only their logs show a failing disk or an address that another process has taken.
+
+**Test.** `BlockerExplainerTest`.
