@@ -16,9 +16,9 @@ its pages after a slow round. The node counts 512 bytes for each lookup in the h
 The same mistake was left in writes. A later tester could not commit 6 MB over the same link: each prewrite was sent again behind its own first
 copy, 40 to 77 MB in all. A late answer to a prewrite is now used too.
 
-**Open.** On a path that queues over about 2.4 s of data, such as a tunnel at 3 Mbit/s, `PathSelector` takes the connection for dead and replaces it,
-with the answer in it. Counting received bytes as a response would cure that, but would also keep every server on a connection that only trickles.
-`client.relayed_calls = false` avoids it.
+The same tester found that the first fix failed on a path that queues over about 2.4 s of data, such as a tunnel at 3 Mbit/s. The probe of the
+connection waited behind the answer, so `PathSelector` replaced the connection, with the answer in it. Each received part of a response now restarts
+that wait. Switching relays off was first written down as a way around, wrongly: a direct connection is replaced regardless.
 
 ## Cost
 
@@ -26,4 +26,4 @@ An unused answer stays in memory for 10 s or until the next read after that. Sca
 
 ## Test
 
-`SnapshotTest.usesAResponseThatArrivesAfterTheAttemptTimeout`, `TransactionTest.usesTheAnswerToAPrewriteThatArrivesAfterTheAttemptTimeout` and `ScanTest.historyLookupsCountTowardMaxBytes`.
+`SnapshotTest.usesAResponseThatArrivesAfterTheAttemptTimeout`, `TransactionTest.usesTheAnswerToAPrewriteThatArrivesAfterTheAttemptTimeout`, `PathSelectorTest.keepsAConnectionOnWhichALargeResponseArrivesSlowly` and `ScanTest.historyLookupsCountTowardMaxBytes`.
