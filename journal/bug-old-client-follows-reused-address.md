@@ -6,6 +6,8 @@
 
 **Cause.** That release states no cluster in its requests, and `ServerIdentityInterceptor` accepts such clients so that they keep working.
 
-**Left to try.** Refuse unidentified clients in a later protocol version. Until then, a certificate authority for each cluster prevents it.
+**Why it stays.** Such a request holds nothing that tells one cluster from another: group IDs start at 1 and timestamps follow the clock in both. So a server can
+only refuse every unidentified client. That would break the promise that these clients keep working, and every program that uses `kv.proto` directly. A
+certificate authority for each cluster prevents it, and so does any later client.
 
 **Test.** `ProcessIdentityTest.knownIssueUnidentifiedClientWritesToAnotherCluster`.

@@ -43,4 +43,5 @@ client, takes a read barrier and one or two entries in the primary's group, or 2
 `KvServiceTest.refusesAStatusThatContradictsThePrimary` and `statedRollbackOfASecondaryRollsBackThePrimary`.
 
 **Open.** `KvServiceTest.knownIssueForgedStatusChecksumSplitsATransaction` shows a forged checksum. A key that only the nodes know would
-prevent it, but a client could then not unlock keys while the primary's group is down.
+prevent it, but a client could then not unlock keys while the primary's group is down. It would also stop no client that lies: that role can overwrite
+the same keys, or forget a transaction early. The guarantees assume that no process lies, and the checksum is there for mistakes.

@@ -16,6 +16,9 @@ public final class Limits {
   /** Approximates the heap that a lock and its index entries take, apart from their bytes. */
   public static final int LOCK_OVERHEAD_BYTES = 256;
 
+  /** Approximates the heap that a row of a scan takes, apart from its bytes. */
+  public static final int SCANNED_ROW_OVERHEAD_BYTES = 128;
+
   /** Transactions whose locks take this much heap in one group lock their keys one at a time. */
   public static final long LARGE_LOCK_BYTES = 8 << 20;
 

@@ -5,6 +5,7 @@ import com.google.common.collect.AbstractIterator;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Limits;
 import io.tidemark.api.proto.ChangeMessage;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.ScanResponse;
@@ -50,7 +51,7 @@ final class ScanIterator extends AbstractIterator<KeyValue> {
       fillBuffer();
     }
     Map.Entry<Key, ByteString> entry = buffer.pollFirstEntry();
-    bufferedBytes -= entry.getKey().size() + entry.getValue().size();
+    bufferedBytes -= estimateHeapBytes(entry.getKey(), entry.getValue());
     return new KeyValue(entry.getKey(), entry.getValue());
   }
 
@@ -61,8 +62,9 @@ final class ScanIterator extends AbstractIterator<KeyValue> {
     boolean isSlow = stopwatch.elapsed().compareTo(maxRoundDuration) > 0;
     for (ScanResponse response : responses) {
       for (ChangeMessage pair : response.getPairsList()) {
-        buffer.put(Key.of(pair.getKey()), pair.getValue());
-        bufferedBytes += pair.getKey().size() + pair.getValue().size();
+        Key key = Key.of(pair.getKey());
+        buffer.put(key, pair.getValue());
+        bufferedBytes += estimateHeapBytes(key, pair.getValue());
       }
     }
     firstUnreadKey = reader.findFirstUnreadKey();
@@ -73,5 +75,9 @@ final class ScanIterator extends AbstractIterator<KeyValue> {
             isTruncated && !isSlow ? responseBytes * 2L : responseBytes / 2,
             MIN_RESPONSE_BYTES,
             MAX_RESPONSE_BYTES);
+  }
+
+  private static int estimateHeapBytes(Key key, ByteString value) {
+    return Limits.SCANNED_ROW_OVERHEAD_BYTES + key.size() + value.size();
   }
 }

@@ -52,6 +52,16 @@ class ScanTest extends GroupTestBase {
   }
 
   @Test
+  void scanOfTinyRowsStopsBeforeTheirObjectsExceedMaxBytes() {
+    IntStream.range(0, 1100).forEach(index -> group.commitWrite("a" + index + "=1", 40));
+
+    ScanResponse response = scanRange(group, KeyRange.ALL, 40, 64 << 10).getScan();
+
+    assertThat(response.getPairsCount()).isEqualTo(1024);
+    assertThat(response.hasResumeKey()).isTrue();
+  }
+
+  @Test
   void scanStopsAtMaxBytes() {
     ScanResponse response = scanRange(group, KeyRange.ALL, 10, 4).getScan();
 

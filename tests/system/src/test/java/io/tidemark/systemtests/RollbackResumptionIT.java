@@ -163,6 +163,18 @@ class RollbackResumptionIT {
   }
 
   @Test
+  void killedCommandKeepsTheFenceAndTheRefusalNamesTheWayOut() {
+    crashRollback(oldTime, Event.FENCED);
+
+    assertThatThrownBy(
+            () -> client.runTransaction(transaction -> transaction.delete(key)).checkCommitted())
+        .hasMessageContaining("run it again or with --abort");
+
+    runRollbackCommand("--abort").assertSuccess();
+    writeValue("later");
+  }
+
+  @Test
   void refusesWhileTheTaskIsPaused() {
     runTaskCommand("pause").assertSuccess();
     writeValue("in no backup");

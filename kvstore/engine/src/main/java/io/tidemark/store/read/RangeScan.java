@@ -51,17 +51,18 @@ record RangeScan(List<KeyRange> ranges, @Nullable Key resumeKey) {
   /**
    * Passes the versions that are live at {@code readTs} to {@code consumer}, in key order. Rows
    * that are not live, and lookups in the history, also count toward {@code maxBytes}, which so
-   * bounds the work.
+   * bounds the work. At most {@code maxRows} versions are passed.
    *
    * @return the part of this scan that has been completed
    */
   RangeScan scanVersions(
-      StorageReader reader, long readTs, long maxBytes, Consumer<Change> consumer) {
+      StorageReader reader, long readTs, long maxBytes, long maxRows, Consumer<Change> consumer) {
     long byteCount = 0;
+    long rowCount = 0;
     try (RowIterator rows = reader.openIterator(Table.LATEST, ranges)) {
       while (rows.advanceRow()) {
         Key key = rows.getKey();
-        if (byteCount > 0 && byteCount >= maxBytes) {
+        if ((byteCount > 0 && byteCount >= maxBytes) || rowCount == maxRows) {
           return new RangeScan(new KeyRanges(ranges).clip(new KeyRange(Key.MINIMUM, key)), key);
         }
         Version latest = VersionStore.decodeLatest(rows.getValue());
@@ -71,6 +72,7 @@ record RangeScan(List<KeyRange> ranges, @Nullable Key resumeKey) {
                 + (latest.commitTs() > readTs && latest.hasHistory() ? HISTORY_LOOKUP_BYTES : 0);
         if (version != null && version.value() != null) {
           byteCount += version.value().size();
+          rowCount++;
           consumer.accept(new Change(key, version.commitTs(), version.value()));
         }
       }

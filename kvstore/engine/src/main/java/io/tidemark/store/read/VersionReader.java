@@ -6,6 +6,7 @@ import io.tidemark.api.Change;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Limits;
 import io.tidemark.api.StateChecksum;
 import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.feed.SnapshotPage;
@@ -36,6 +37,7 @@ import java.util.function.BiConsumer;
  * read, and a transaction that locks the key after the read fetches a later commit timestamp.
  */
 public final class VersionReader {
+  private static final int MIN_PAGE_ROWS = 1024;
   private static final int MAX_REPORTED_LOCKS = 256;
 
   /** Caps the pairs of one response, whatever the client asks for. */
@@ -114,7 +116,8 @@ public final class VersionReader {
     }
     return snapshot -> {
       List<Change> changes = new ArrayList<>();
-      RangeScan completed = scan.scanVersions(snapshot, snapshotTs, maxBytes, changes::add);
+      RangeScan completed =
+          scan.scanVersions(snapshot, snapshotTs, maxBytes, Long.MAX_VALUE, changes::add);
       return new SnapshotPage(new KeyRanges(completed.ranges()), changes);
     };
   }
@@ -125,6 +128,7 @@ public final class VersionReader {
     if (maxBytes == 0) {
       throw new InvalidInputException("max_bytes must be positive: max_bytes=0");
     }
+    long maxRows = Math.max(MIN_PAGE_ROWS, maxBytes / Limits.SCANNED_ROW_OVERHEAD_BYTES);
     long readTs = request.getReadTs();
     RangeScan scan =
         RangeScan.planScan(regions, KeyRanges.fromMessages(request.getRangesList()), _ -> true);
@@ -141,7 +145,11 @@ public final class VersionReader {
           request.getLocksOnly()
               ? scan
               : scan.scanVersions(
-                  snapshot, readTs, maxBytes, change -> accumulator.accept(response, change));
+                  snapshot,
+                  readTs,
+                  maxBytes,
+                  maxRows,
+                  change -> accumulator.accept(response, change));
       if (completed.resumeKey() != null) {
         response.setResumeKey(completed.resumeKey().toByteString());
       }

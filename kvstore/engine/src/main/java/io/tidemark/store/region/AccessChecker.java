@@ -62,7 +62,9 @@ public final class AccessChecker {
     }
     if (rollbacks.isFenced(KeyRange.ofKey(key))) {
       throw new OperationFailedException(
-          KvError.Code.RESTORING, key, "is in a range that is being rolled back");
+          KvError.Code.RESTORING,
+          key,
+          "is in a range that is being rolled back; if that command has died, run it again or with --abort");
     }
     if (rollbacks.isRewrittenAfter(key, startTs)) {
       throw new OperationFailedException(

@@ -1,5 +1,7 @@
 package io.tidemark.store.transaction;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
@@ -29,11 +31,14 @@ public record Lock(
     boolean allowsLaterCommit,
     @Nullable ByteString value,
     VersionStore.@Nullable LatestRow cachedRow) {
+  /** {@link #estimateHeapBytes} counts no primary key, so loaded locks must share theirs. */
+  private static final Interner<Key> PRIMARY_KEYS = Interners.newWeakInterner();
+
   public static Lock fromMessage(LockState message) {
     LockInfo info = message.getInfo();
     return new Lock(
         Key.of(info.getKey()),
-        Key.of(info.getPrimaryKey()),
+        PRIMARY_KEYS.intern(Key.of(info.getPrimaryKey())),
         new GroupId(info.getPrimaryGroup()),
         info.getStartTs(),
         info.getMinCommitTs(),
