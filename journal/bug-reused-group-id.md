@@ -17,6 +17,9 @@ A random identity beside the ID stops the deletion, but leaves two groups with o
 
 **Cost.** A new node gets its group only once every group has a leader.
 
-**Still open.** An ID can repeat if every answering node missed the table that had it: it runs 0.5.0, was cut off from the metadata then, or has an old disk too.
+**Second fix.** An ID could still repeat if every answering node had missed the table with it, and an override could then create that group's ranges empty.
+Each group now records the highest target of its moves in its replicated state, under protocol version 3. Placement skips that ID, and a repair creates no range while the table lacks it.
 
-**Test.** `GroupIdReuseTest`.
+**Still open.** A move before protocol version 3 leaves no such record.
+
+**Tests.** `GroupIdReuseTest`, `ForgottenTargetTest`, `RegionRepairPlanTest.detectsAMoveToAGroupThatTheTableLacks`.

@@ -314,6 +314,11 @@ public final class GroupStateMachine implements AutoCloseable {
     return readState(state -> state.incomingMoves.listIncompleteImports());
   }
 
+  /** Returns the highest group ID to which a move has begun under protocol version 3, or 0. */
+  public int getMaxTargetGroup() {
+    return readState(state -> state.outgoingMoves.getMaxTargetGroup());
+  }
+
   /** Returns the moves that are neither finished nor aborted. A new leader must drive them. */
   public List<OutgoingMove> listOutgoingMoves() {
     return readState(state -> state.outgoingMoves.findOverlapping(KeyRange.ALL));

@@ -109,6 +109,12 @@ public final class GroupAdministrator {
     var response = PingNodeResponse.newBuilder().putAllRelays(channels.listRelayedAddresses());
     groups.findReplicaFailure().ifPresent(response::setReplicaFailure);
     response.setMaxStoredGroup(groups.getMaxUsedGroupId());
+    if (request.getIncludesMoveTargets()) {
+      response.setMaxStoredGroup(
+          groups.listGroups().stream()
+              .mapToInt(group -> group.getStore().getMaxTargetGroup())
+              .reduce(response.getMaxStoredGroup(), Math::max));
+    }
     groups.listStoppedGroups().forEach(group -> response.addStoppedGroups(group.value()));
     groups.findDiskFailure().ifPresent(response::setDiskFailure);
     eligibility.findDescription().ifPresent(response::setIneligibilityReason);

@@ -5,6 +5,7 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Names;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.proto.FleetStatus;
+import io.tidemark.api.proto.PingNodeRequest;
 import io.tidemark.api.proto.PingNodeResponse;
 import io.tidemark.client.admin.ClusterAdmin;
 import io.tidemark.metadata.MetadataClient;
@@ -212,15 +213,17 @@ public final class FleetController implements AutoCloseable {
    * confirm the deletion of the first one's replicas. The generation covers an override even while
    * those replicas are down, and the nodes' answers cover a single metadata server's old disk.
    *
-   * <p>A forgotten group got its regions from a known one, a majority of which has seen its ID. So
-   * no group is created unless every group has a leader and every live node answers.
+   * <p>A forgotten group got its regions from a known one, whose log records its ID. So no group is
+   * created unless every group has a leader and every live node answers.
    */
   private GroupTable planStepWithUnusedId(GroupTable table, FleetView view) {
     GroupTable step = planStep(table, view);
     if (step.nextGroupId() == table.nextGroupId()) {
       return step;
     }
-    Collection<Optional<PingNodeResponse>> answers = probe.pingNodes(view.listLiveNodes()).values();
+    var request = PingNodeRequest.newBuilder().setIncludesMoveTargets(true).build();
+    Collection<Optional<PingNodeResponse>> answers =
+        probe.pingNodes(view.listLiveNodes(), request).values();
     if (answers.stream().anyMatch(Optional::isEmpty)
         || !table.groups().stream()
             .allMatch(group -> view.ledGroups().containsKey(group.group()))) {

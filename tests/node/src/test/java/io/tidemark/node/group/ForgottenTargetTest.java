@@ -1,0 +1,47 @@
+package io.tidemark.node.group;
+
+import static io.tidemark.node.InProcessCluster.GROUPS;
+import static io.tidemark.node.InProcessCluster.waitUpToTimeout;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.api.Key;
+import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.node.InProcessCluster;
+import io.tidemark.node.batch.ProposalPriority;
+import io.tidemark.placement.metadata.GroupTable;
+import io.tidemark.placement.metadata.StoreMetadata;
+import io.tidemark.store.proto.BeginMove;
+import io.tidemark.store.proto.Command;
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class ForgottenTargetTest {
+  private static final int FORGOTTEN_GROUP_ID = 4;
+
+  @RegisterExtension static final InProcessCluster cluster = new InProcessCluster(Map.of());
+
+  @Test
+  void newGroupSkipsAnIdThatOnlyTheSourceOfAMoveHasRecorded() throws IOException {
+    var begin =
+        BeginMove.newBuilder()
+            .setKey(Key.ofUtf8("a").toByteString())
+            .setTargetGroup(FORGOTTEN_GROUP_ID)
+            .setMinSequence(cluster.getClient().fetchTimestamp());
+    cluster
+        .awaitLeaderReplica(new GroupId(1))
+        .executeCommand(Command.newBuilder().setBeginMove(begin), ProposalPriority.IMMEDIATE);
+    Document<GroupTable> groupTable = StoreMetadata.of(cluster.getMetadata()).getGroupTable();
+
+    cluster.startNode("node-4");
+    try {
+      waitUpToTimeout().until(() -> groupTable.readValue().groups().size() > GROUPS.size());
+      assertThat(groupTable.readValue().groups().getLast().group().value())
+          .isEqualTo(FORGOTTEN_GROUP_ID + 1);
+    } finally {
+      cluster.stopNode("node-4");
+    }
+  }
+}
