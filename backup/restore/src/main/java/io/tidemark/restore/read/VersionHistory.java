@@ -1,5 +1,6 @@
 package io.tidemark.restore.read;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -48,6 +49,7 @@ public final class VersionHistory {
   private static final class Summary {
     long newestVersion;
     boolean hasGap;
+    @Nullable Change oldestRecord;
 
     /** The earliest and the latest record whose version is not above that of the previous one. */
     @Nullable Change firstRepeat;
@@ -74,7 +76,7 @@ public final class VersionHistory {
                 current,
                 scan -> scan.scanState(timestamp),
                 records -> {
-                  Summary summary = summarizeRecords(records, Long.MIN_VALUE);
+                  Summary summary = addEarlierRecords(new Summary(), records, Long.MIN_VALUE);
                   boolean isWrong =
                       (summary.repeatedVersions != null
                               && !isReplayed(records, summary.repeatedVersions))
@@ -90,19 +92,36 @@ public final class VersionHistory {
 
   /** Throws {@link DamagedBackupException} if a commit in {@code (afterTs, untilTs]} repeats. */
   public void checkInterval(long afterTs, long untilTs) {
-    runCheck(
-        current ->
-            readRecords(
-                current,
-                scan -> {
-                  // Retention may have passed the start of a long verification.
-                  long fromTs = Math.max(afterTs, current.getEarliestTs());
-                  if (fromTs < untilTs) {
-                    scan.scanState(fromTs);
-                    scan.scanLog(fromTs, untilTs, BackupScan.Strictness.NEEDED_OBJECTS);
-                  }
-                },
-                records -> describeRepeats(summarizeRecords(records, afterTs))));
+    runCheck(current -> describeRepeats(summarizeInterval(current, afterTs, untilTs)));
+  }
+
+  /** Sorts one compacted log at a time, because the interval can be the whole window. */
+  private Summary summarizeInterval(Backup current, long afterTs, long untilTs) {
+    var summary = new Summary();
+    // Retention may have passed the start of a long verification.
+    long fromTs = Math.max(afterTs, current.getEarliestTs());
+    if (fromTs >= untilTs) {
+      return summary;
+    }
+    List<Long> bounds = Lists.newArrayList(fromTs);
+    current.window().getCompactedLogsList().stream()
+        .map(CompactedLogEntry::getUntilTs)
+        .filter(logEndTs -> fromTs < logEndTs && logEndTs < untilTs)
+        .forEach(bounds::add);
+    bounds.add(untilTs);
+    for (int index = bounds.size() - 1; index > 0; index--) {
+      long startTs = bounds.get(index - 1);
+      long endTs = bounds.get(index);
+      var _ =
+          readRecords(
+              current,
+              scan -> scan.scanLog(startTs, endTs, BackupScan.Strictness.NEEDED_OBJECTS),
+              records -> addEarlierRecords(summary, records, fromTs));
+    }
+    return readRecords(
+        current,
+        scan -> scan.scanState(fromTs),
+        records -> addEarlierRecords(summary, records, fromTs));
   }
 
   private static Optional<String> describeRepeats(Summary summary) {
@@ -137,12 +156,11 @@ public final class VersionHistory {
   }
 
   /** Ignores the repeats up to {@code afterTs}. A cursor returns the newest record first. */
-  private static Summary summarizeRecords(ExternalSorter records, long afterTs) {
-    var summary = new Summary();
-    Change later = null;
+  private static Summary addEarlierRecords(Summary summary, ExternalSorter records, long afterTs) {
     for (RecordCursor cursor = records.openCursor(KeyRange.ALL); cursor.advanceRecord(); ) {
       Change record = cursor.decodeChange();
       long version = VersionRecords.parseVersion(record);
+      Change later = summary.oldestRecord;
       if (later == null) {
         summary.newestVersion = version;
       } else if (later.commitTs() > afterTs) {
@@ -156,7 +174,7 @@ public final class VersionHistory {
           summary.firstRepeat = later;
         }
       }
-      later = record;
+      summary.oldestRecord = record;
     }
     return summary;
   }
