@@ -95,5 +95,4 @@ A file is verified when its entry is applied, because only then can the command 
 
 ## Not measured
 
-Files of real size, a cold page cache, and the whole restore on a disk. Damage to the 8 bytes of an SST file's global
-sequence number, which no checksum covers, still stops the replicas instead of rejecting the command.
+Files of real size, a cold page cache, and the whole restore on a disk.

@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -230,6 +231,24 @@ class RocksStorageTest {
     }
 
     assertThat(rejectedCount).isPositive();
+  }
+
+  /** No block checksum covers those 8 bytes. */
+  @Test
+  void rejectsFileWithDamagedGlobalSequenceNumber() throws IOException {
+    ByteString contents = createIngestFile("m");
+    String name = "global_seqno";
+    int valueOffset = contents.toString(ISO_8859_1).indexOf(name) + name.length();
+    for (int index = 0; index < Long.BYTES; index++) {
+      byte[] bytes = contents.toByteArray();
+      bytes[valueOffset + index] ^= 1;
+      ByteString damaged = ByteString.copyFrom(bytes);
+
+      assertThatThrownBy(
+              () -> storage.ingestFile(Table.LATEST, KeyRanges.ALL, damaged, Optional.empty()))
+          .isInstanceOf(InvalidInputException.class)
+          .hasMessageContaining("global sequence number");
+    }
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.tidemark.store.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.InvalidInputException;
@@ -24,6 +26,12 @@ import org.rocksdb.Status;
 
 /** An SST file at a temporary path, from which a database takes it over. */
 final class ExternalSstFile {
+  /** The end of the property's name, which its 8-byte value follows. */
+  private static final String SEQUENCE_PROPERTY = "global_seqno";
+
+  /** Holds the table properties, which follow all rows. */
+  private static final int TAIL_BYTES = 4 << 10;
+
   private final Path path;
   private final ByteString contents;
 
@@ -51,6 +59,7 @@ final class ExternalSstFile {
    * @throws InvalidInputException only because of the contents, and so on every replica
    */
   QueuedFile verifyFile(KeyRanges ranges) {
+    checkGlobalSequenceNumber();
     try {
       return new QueuedFile(path.toString(), checkKeys(ranges));
     } catch (RocksDBException exception) {
@@ -58,6 +67,21 @@ final class ExternalSstFile {
         throw new InvalidInputException("contents is not a valid SST file", exception);
       }
       throw RocksCalls.toUnchecked(exception);
+    }
+  }
+
+  /**
+   * No checksum covers this property. RocksDB rejects a value other than 0 only when it ingests the
+   * file, and its Java API cuts the value off at the first zero byte.
+   */
+  private void checkGlobalSequenceNumber() {
+    String tail =
+        contents.substring(Math.max(0, contents.size() - TAIL_BYTES)).toString(ISO_8859_1);
+    int nameOffset = tail.lastIndexOf(SEQUENCE_PROPERTY);
+    if (nameOffset >= 0
+        && !tail.startsWith("\0".repeat(Long.BYTES), nameOffset + SEQUENCE_PROPERTY.length())) {
+      throw new InvalidInputException(
+          "contents is an SST file whose global sequence number is not 0");
     }
   }
 
