@@ -29,6 +29,7 @@ final class IncomingRequests implements RequestHandler {
   private final TrialElection trialElection;
   private final LongSupplier appliedIndex;
   private final Executor executor;
+  private final CatchUpBudget catchUpBudget;
   private final AtomicReference<@Nullable Message> unansweredInstall = new AtomicReference<>();
 
   /** Keeps pipelined appends in order. Other requests can block for long and run beside it. */
@@ -39,7 +40,9 @@ final class IncomingRequests implements RequestHandler {
       RejoinGate gate,
       TrialElection trialElection,
       LongSupplier appliedIndex,
+      CatchUpBudget catchUpBudget,
       Executor executor) {
+    this.catchUpBudget = catchUpBudget;
     this.node = node;
     this.gate = gate;
     this.trialElection = trialElection;
@@ -104,6 +107,8 @@ final class IncomingRequests implements RequestHandler {
   /** Returns the response, or null if the handler sends it through {@code closure}. */
   private @Nullable Message dispatchRequest(Message request, ResponseClosure closure) {
     return switch (request) {
+      case AppendEntriesRequest append when CatchUpBudget.isCatchUp(append) ->
+          appendCommittedEntries(append, closure);
       case AppendEntriesRequest append -> node.handleAppendEntriesRequest(append, closure);
       case RequestVoteRequest vote when vote.getPreVote() -> node.handlePreVoteRequest(vote);
       case RequestVoteRequest vote -> node.handleRequestVoteRequest(vote);
@@ -114,6 +119,19 @@ final class IncomingRequests implements RequestHandler {
       case GetMemberStateRequest _ -> node.getMemberState();
       default -> throw new IllegalArgumentException("unexpected request: " + request.getClass());
     };
+  }
+
+  private @Nullable Message appendCommittedEntries(
+      AppendEntriesRequest request, ResponseClosure closure) {
+    if (catchUpBudget.isExhausted(node.getLastAppliedLogIndex())) {
+      return PeerResponse.ofError(RaftError.EBUSY, "the replica is applying earlier entries")
+          .message();
+    }
+    Message rejection = node.handleAppendEntriesRequest(request, closure);
+    if (rejection == null) {
+      catchUpBudget.recordAppend(request);
+    }
+    return rejection;
   }
 
   private OptionalLong findAppliedIndex() {

@@ -101,7 +101,12 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
     onGroupChanged();
     pollThread.start();
     return new IncomingRequests(
-        node, gate, trialElection, driver::getAppliedIndex, host.executor());
+        node,
+        gate,
+        trialElection,
+        driver::getAppliedIndex,
+        new CatchUpBudget(RaftSettings.computeCatchUpBytes(host.config())),
+        host.executor());
   }
 
   void setRebuildReservation(boolean hasRebuildReservation) {

@@ -40,6 +40,11 @@ final class RaftSettings {
     return options;
   }
 
+  /** Divides a quarter of the heap among three replicas for each led group. */
+  static long computeCatchUpBytes(StoreConfig config) {
+    return Runtime.getRuntime().maxMemory() / 4 / (3L * config.groupsPerNode());
+  }
+
   static void configureNode(NodeOptions options, StoreConfig config) {
     options.setElectionTimeoutMs(toMillis(config.electionTimeout()));
     options.setRpcDefaultTimeout(toMillis(config.electionTimeout().multipliedBy(10)));

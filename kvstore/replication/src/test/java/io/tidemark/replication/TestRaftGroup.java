@@ -61,6 +61,10 @@ final class TestRaftGroup implements AutoCloseable {
   private volatile int maxRequestBytes = Integer.MAX_VALUE;
 
   TestRaftGroup(Path directory) {
+    this(directory, Map.of());
+  }
+
+  TestRaftGroup(Path directory, Map<String, String> configOverrides) {
     this.directory = directory;
     config =
         ClusterConfig.create("test", List.of(), List.of(), List.of())
@@ -69,7 +73,8 @@ final class TestRaftGroup implements AutoCloseable {
                     "store.election_timeout",
                     ELECTION_TIMEOUT.toMillis() + "ms",
                     "store.snapshot_log_bytes",
-                    "65536"));
+                    "65536"))
+            .withOverrides(configOverrides);
     channels = new ChannelPool(config);
   }
 
