@@ -11,6 +11,9 @@ SOFAJRaft finds no term and rejects. Its leader reacts to a rejection only by lo
 **Fix.** The follower drops the part of an append that its snapshot covers, and accepts the rest. A snapshot holds only committed entries, so they match.
 The leader's side could not be fixed, because no response makes SOFAJRaft raise the index.
 
+An append from index 1 was at first left unchanged, and an audit suspected another hang. A test showed none: the empty log stored the entries below its
+snapshot, and caught up. By reading, a repetition of that append could have failed the replica, so it is now shortened too.
+
 **Cost.** One comparison for each append.
 
-**Test.** `CatchUpTest.followerCatchesUpAfterALeaderChangeDuringItsSnapshotLoad`.
+**Tests.** `CatchUpTest.followerCatchesUpAfterALeaderChangeDuringItsSnapshotLoad` and `emptyFollowerCatchesUpAfterALeaderChangeDuringItsSnapshotLoad`.

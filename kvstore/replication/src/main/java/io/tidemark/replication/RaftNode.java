@@ -162,6 +162,9 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
 
   /** See {@link Replica#findShutdownState}. */
   Optional<MemberState> findShutdownState() {
+    if (!gate.hasPolled()) {
+      return gate.findPreviousShutdownState(); // This run has neither voted nor acknowledged.
+    }
     return finalTerm.isPresent() && gate.hasRejoined()
         ? Optional.of(describeLog(finalTerm.getAsLong(), getLastStoredLogId()).build())
         : Optional.empty();
@@ -297,7 +300,7 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
     LogId snapshot = snapshotLogId.get();
     long index = request.getPrevLogIndex();
     boolean startsBeforeLog =
-        index > 0
+        (index > 0 || request.getEntriesCount() > 0)
             && index < snapshot.getIndex()
             && (index < log.getFirstLogIndex() || index > log.getLastLogIndex());
     return super.handleAppendEntriesRequest(

@@ -148,7 +148,8 @@ public interface Replica<R> extends AutoCloseable {
 
   /**
    * After {@link #close}, returns a term and a last entry that cover every vote and acknowledgement
-   * of this replica. Empty if it had not rejoined, or had failed.
+   * of this replica. Empty if it was catching up, had failed, or was polling without such a state
+   * from its previous run.
    */
   Optional<MemberState> findShutdownState();
 

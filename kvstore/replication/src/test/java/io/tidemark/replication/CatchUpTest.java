@@ -4,6 +4,7 @@ import static io.tidemark.replication.TestRaftGroup.ELECTION_TIMEOUT;
 import static io.tidemark.replication.TestRaftGroup.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,34 @@ class CatchUpTest extends RaftGroupTestBase {
     }
 
     assertThat(group.awaitConvergence()).contains("first", "second");
+  }
+
+  /** The new leader learns that c has no entry, and sends its whole log in one append. */
+  @Test
+  void emptyFollowerCatchesUpAfterALeaderChangeDuringItsSnapshotLoad()
+      throws IOException, InterruptedException {
+    group.stopNodes("c");
+    group.eraseDisk("c");
+    group.commitValue("first");
+    group.awaitConvergence();
+    saveSnapshotAndEmptyLog("a");
+    group.isolateNode("c");
+    group.startNodes("c");
+    ListStateMachine followerState = group.getState("c");
+    followerState.pauseLoads();
+    try {
+      group.healNetwork();
+      awaitCondition().until(followerState::hasPausedLoad);
+      group.electLeader("b");
+      Thread.sleep(ELECTION_TIMEOUT);
+    } finally {
+      followerState.resumeLoads();
+    }
+
+    assertThat(group.awaitConvergence()).contains("first");
+    assertThat(ReplicaDirectory.of(group.getDisk("c"), TestRaftGroup.GROUP).getLogPath())
+        .as("the log, which must start after the snapshot")
+        .isDirectoryNotContaining("regex:.*/0*1\\.log");
   }
 
   private void startReplicaThatReceivesNoEntries() {

@@ -25,6 +25,20 @@ class DeadMemberTest extends RaftGroupTestBase {
   }
 
   @Test
+  void secondCleanRestartBeforeAnyAnswerRecovers() {
+    group.stopNodes("c");
+    group.commitValue("acknowledged");
+    group.stopNodesCleanly("a", "b");
+    group.startNodes("b");
+
+    group.stopNodesCleanly("b");
+    assertThat(group.hasShutdownRecord("b")).isTrue();
+    group.startNodes("a", "b");
+
+    assertThat(group.awaitConvergence()).contains("acknowledged");
+  }
+
+  @Test
   void shutdownRecordKeepsAnEmptyDiskFromVotingForALogWithoutItsEntries() throws IOException {
     group.isolateNode("c");
     group.commitValue("acknowledged");
@@ -95,6 +109,26 @@ class DeadMemberTest extends RaftGroupTestBase {
     group.assertNoLeaderIsElected();
 
     group.startNodes("a");
+    promoteLearners();
+    assertThat(group.awaitConvergence()).contains("acknowledged");
+  }
+
+  /** A leader also sends an entry to a learner before any voter has stored it. */
+  @Test
+  void votersElectALeaderAlthoughALearnerHasTheNewestLog() throws IOException {
+    demoteMember("c");
+    group.commitValue("acknowledged");
+    group.awaitConvergence();
+    group.isolateNode("b");
+    group.copyDisk("a", "a-old");
+    var _ = group.proposeValue("a", "uncommitted");
+    awaitCondition().until(() -> group.findLeader().isEmpty());
+    group.stopNodes("a", "b");
+    group.copyDisk("a", "c");
+    group.copyDisk("a-old", "a");
+
+    group.startNodes("c", "a", "b");
+
     promoteLearners();
     assertThat(group.awaitConvergence()).contains("acknowledged");
   }

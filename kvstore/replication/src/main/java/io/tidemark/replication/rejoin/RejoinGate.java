@@ -6,6 +6,7 @@ import static java.util.Comparator.comparing;
 
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.google.common.collect.Collections2;
 import com.google.common.collect.Maps;
 import io.tidemark.replication.proto.MemberState;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  *   <li><b>Catching up.</b> Each forgotten vote went to a member that has now answered, and each
  *       forgotten committed entry is also in the log of such a member. The replica adopts the
  *       highest term and accepts entries. It votes, also for itself, only in a later term and only
- *       for a log as new as the newest one reported.
+ *       for a log as new as the newest one that a voter reported.
  *   <li><b>Rejoined.</b> Its own log is that new, so Raft's own comparison of logs suffices.
  * </ol>
  *
@@ -132,7 +134,7 @@ public final class RejoinGate {
     // name an uncommitted entry that has since been lost, and that no candidate could ever match.
     List<LogId> sufficientLogIds = new ArrayList<>();
     if (isComplete) {
-      sufficientLogIds.add(getLastLogId(newest));
+      sufficientLogIds.add(findRequiredLogId(newest, states));
     }
     // Until a peer answers, the group would seem leaderless, and only a sole voter can use a vote.
     if (shutdownState != null
@@ -154,6 +156,26 @@ public final class RejoinGate {
     } else {
       awaitedMembers = List.of();
     }
+  }
+
+  /**
+   * Returns the end of the newest log of a voter. A node that is no voter cannot campaign, so no
+   * candidate would match an entry that only it has, and no such entry is committed. Its log is
+   * still required if the voters may have lost entries.
+   */
+  private LogId findRequiredLogId(MemberState newest, Map<String, MemberState> states) {
+    Map<String, MemberState> voters = Maps.filterKeys(states, newest.getMembersList()::contains);
+    if (voters.size() < Math.max(2, newest.getMembersCount())
+        || !excludedMembers.isEmpty()
+        || voters.values().stream().anyMatch(voter -> showsLoss(voter, newest))) {
+      return getLastLogId(newest);
+    }
+    LogId voterLogId =
+        Collections.max(Collections2.transform(voters.values(), MemberStates::getLastLogId));
+    return states.values().stream()
+            .anyMatch(state -> state.getRecordedIndex() > voterLogId.getIndex())
+        ? getLastLogId(newest)
+        : voterLogId;
   }
 
   private void lowerRequirement(
@@ -200,6 +222,11 @@ public final class RejoinGate {
   /** Returns whether the replica may accept entries, heartbeats and snapshots. */
   public boolean hasPolled() {
     return phase != Phase.POLLING;
+  }
+
+  /** Returns the shutdown record with which the replica started. */
+  public Optional<MemberState> findPreviousShutdownState() {
+    return Optional.ofNullable(shutdownState);
   }
 
   public long getRecordedIndex() {

@@ -111,6 +111,19 @@ class RejoinGateTest {
   }
 
   @Test
+  void requiresTheLogOfALearnerOnlyForAnEntryThatWasRecorded() {
+    MemberState voter = createState(5, 10, "ab");
+    MemberState learner = createState(5, 11, "ab");
+
+    recordPoll(voter, Map.of("b", voter, "c", learner.toBuilder().setRecordedIndex(11).build()));
+    assertThat(allowsVote(6, 5, 10)).isFalse();
+
+    recordPoll(voter, Map.of("b", voter, "c", learner));
+    assertThat(allowsVote(6, 5, 10)).isTrue();
+    assertThat(gate.hasRejoined()).isTrue();
+  }
+
+  @Test
   void formerMembersWaitForEveryNodeOfARebuiltTable() {
     gate = new RejoinGate("a", List.of("a", "b", "c", "d", "e"), RejoinRecords.NONE, () -> {});
     MemberState outdated = createState(1, 5, "abc");
