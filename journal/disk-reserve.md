@@ -37,5 +37,4 @@ disks just above their reserve, other ranges kept committing, and 149 MiB were f
 
 ## Known limits
 - A replica that is down during a restore receives its files later without a claim.
-- A second stalled task can fail in the seconds before the first one's space has returned.
 - A real restore learns that it does not fit only when it reaches the reserve.

@@ -47,6 +47,9 @@ final class BacklogLimiter {
   private final LongSupplier timestampSource;
   private volatile long projectedLimitBytes = Long.MAX_VALUE;
 
+  /** The largest size of all changelogs since the disk reached its reserve. */
+  private long peakRetainedBytes;
+
   BacklogLimiter(
       String nodeName,
       StoreConfig config,
@@ -88,9 +91,20 @@ final class BacklogLimiter {
                 bytes -> isReserveUsedBy(backlogs.values(), nodeReserve.limitSize(bytes))));
     recordLargestBacklog(backlogs.values(), limitBytes, reserve);
     backlogs.forEach((group, backlog) -> enforceClusterLimit(group, backlog, limitBytes));
+    long releasedBytes = measureReleasedBytes(backlogs.values(), reserve);
     if (isReserveUsedBy(backlogs.values(), reserve)) {
-      protectReserve(backlogs.values(), reserve);
+      protectReserve(backlogs.values(), reserve, releasedBytes);
     }
+  }
+
+  /** Returns by how much the changelogs have shrunk while the disk has stayed at its reserve. */
+  private long measureReleasedBytes(Collection<Backlog> backlogs, DiskReserve reserve) {
+    long retainedBytes = backlogs.stream().mapToLong(Backlog::retainedBytes).sum();
+    peakRetainedBytes =
+        reserve.measureAvailableBytes() < 0
+            ? Math.max(peakRetainedBytes, retainedBytes)
+            : retainedBytes;
+    return peakRetainedBytes - retainedBytes;
   }
 
   private static boolean isReserveUsedBy(Collection<Backlog> backlogs, DiskReserve reserve) {
@@ -123,13 +137,17 @@ final class BacklogLimiter {
     }
   }
 
-  private void protectReserve(Collection<Backlog> backlogs, DiskReserve reserve) {
+  private void protectReserve(
+      Collection<Backlog> backlogs, DiskReserve reserve, long releasedBytes) {
     long currentTs = timestampSource.getAsLong();
     long stalledTs = Timestamps.minus(currentTs, MIN_CHANGELOG_WINDOW);
-    failTasks(
-        task -> Backlog.isDiskFilledBy(task, backlogs, stalledTs, reserve),
-        "its backlog has used up the disk space of %s: %s"
-            .formatted(nodeName, reserve.describeSpace()));
+    // Released space returns only after a compaction. Half of the reserve may bridge that time.
+    if (-reserve.measureAvailableBytes() > Math.min(releasedBytes, reserve.reserveBytes() / 2)) {
+      failTasks(
+          task -> Backlog.isDiskFilledBy(task, backlogs, stalledTs, reserve),
+          "its backlog has used up the disk space of %s: %s"
+              .formatted(nodeName, reserve.describeSpace()));
+    }
     raiseRetention(currentTs, Comparators.min(config.historyWindow(), MIN_CHANGELOG_WINDOW));
   }
 
