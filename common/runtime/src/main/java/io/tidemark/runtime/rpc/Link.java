@@ -1,5 +1,6 @@
 package io.tidemark.runtime.rpc;
 
+import com.google.protobuf.MessageLite;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -11,6 +12,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class Link extends Channel {
   /** A connection to the address itself, or to the server at {@code relayAddress}. */
   private record Path(ManagedChannel connection, Channel channel, @Nullable String relayAddress) {}
+
+  private static final int LARGE_REQUEST_BYTES = 1 << 20;
 
   private final String address;
   private volatile Path path;
@@ -34,6 +38,7 @@ final class Link extends Channel {
   private volatile long lastResponseNanos;
   private volatile boolean hasResponded;
   private volatile boolean hasFailedProbe;
+  private volatile OptionalLong lastLargeRequestNanos = OptionalLong.empty();
 
   Link(String address, ManagedChannel connection) {
     this.address = address;
@@ -73,6 +78,11 @@ final class Link extends Channel {
 
   boolean hasRespondedWithin(Duration period) {
     return hasResponded && System.nanoTime() - lastResponseNanos < period.toNanos();
+  }
+
+  boolean hasSentLargeRequestWithin(Duration period) {
+    return lastLargeRequestNanos.stream()
+        .anyMatch(sendNanos -> System.nanoTime() - sendNanos < period.toNanos());
   }
 
   /** Returns whether the last probe of the path failed, and no response has followed. */
@@ -119,6 +129,10 @@ final class Link extends Channel {
         if (!isWaiting) {
           waitStartNanos = System.nanoTime();
           isWaiting = true;
+        }
+        if (message instanceof MessageLite request
+            && request.getSerializedSize() >= LARGE_REQUEST_BYTES) {
+          lastLargeRequestNanos = OptionalLong.of(System.nanoTime());
         }
         super.sendMessage(message);
       }

@@ -32,6 +32,12 @@ record PathSelector(
    */
   private static final Duration COMPARISON_DELAY = Duration.ofMillis(400);
 
+  /**
+   * How long a connection with large requests may be silent before a new one replaces it. On a slow
+   * network a probe waits behind them, and a new connection answers only because it has no queue.
+   */
+  private static final Duration BULK_RESPONSE_TIMEOUT = Duration.ofSeconds(10);
+
   private static final Duration CANDIDATE_TIMEOUT = Duration.ofMillis(800);
 
   /** Ends last, so that a server that resumes from a pause can still answer the current path. */
@@ -100,7 +106,8 @@ record PathSelector(
           return;
         }
       }
-      if (isDirect && link.hasWaitedFor(RESPONSE_TIMEOUT)) {
+      boolean isBulk = link.hasSentLargeRequestWithin(BULK_RESPONSE_TIMEOUT.multipliedBy(2));
+      if (isDirect && link.hasWaitedFor(isBulk ? BULK_RESPONSE_TIMEOUT : RESPONSE_TIMEOUT)) {
         replacePath(link, direct, null);
       }
     } finally {

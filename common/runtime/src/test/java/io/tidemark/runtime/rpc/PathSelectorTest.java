@@ -124,6 +124,18 @@ class PathSelectorTest {
   }
 
   @Test
+  void keepsAConnectionWhoseProbeWaitsBehindALargeRequest() {
+    long stallEndNanos = System.nanoTime() + Duration.ofSeconds(5).toNanos();
+    dropRule =
+        (connectionIndex, _) -> connectionIndex == 1 && System.nanoTime() - stallEndNanos < 0;
+
+    var options = CallOptions.DEFAULT.withDeadlineAfter(TIMEOUT);
+    var request = StringValue.of(LARGE_TEXT);
+    assertThat(ClientCalls.blockingUnaryCall(getTargetChannel(), ECHO, options, request).getValue())
+        .hasSameSizeAs(LARGE_TEXT);
+  }
+
+  @Test
   void keepsTheCallsOfASessionWhoseConnectionAloneStalls() {
     Channel session =
         channels.getSessionChannel(
