@@ -69,5 +69,5 @@ group is without a quorum while the second node restarts, so the lag includes th
   accept it, also on nodes of the previous release.
 
 ## Limits
-SOFAJRaft allows one change at a time, and catching up a new member is part of it. A group therefore cannot demote a member
-while it copies its data to another.
+SOFAJRaft allows one change at a time, and catching up a new member is part of it. A demotion therefore
+[cancels the copy first](bug-no-demotion-during-copy.md).

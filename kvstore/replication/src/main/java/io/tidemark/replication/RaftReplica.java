@@ -295,6 +295,11 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   }
 
   @Override
+  public void cancelCatchUp() {
+    var _ = node.tryEndVoterChange();
+  }
+
+  @Override
   public void continueAfterLoss(LossDeclaration loss, Consumer<String> lossRiskListener) {
     lossOverride.applyOverride(loss, lossRiskListener);
   }

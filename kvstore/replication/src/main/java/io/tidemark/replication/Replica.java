@@ -136,6 +136,12 @@ public interface Replica<R> extends AutoCloseable {
   CompletableFuture<Void> changeMembers(List<String> members);
 
   /**
+   * Makes a change of members fail within two election timeouts, if an added node is still catching
+   * up.
+   */
+  void cancelCatchUp();
+
+  /**
    * The operator's override for members that will never return. If the group cannot elect a leader
    * without them, the replica stops waiting for their answers, and if the remaining voters are no
    * quorum, the survivors become the voters. Call it on every survivor until the group has a

@@ -44,6 +44,18 @@ class CatchUpTest extends RaftGroupTestBase {
     }
   }
 
+  @Test
+  void demotesADeadVoterAfterCancelingACatchUp() {
+    startReplicaThatReceivesNoEntries();
+    CompletableFuture<Void> change = group.getReplica("a").changeMembers(NEW_MEMBERS);
+    group.stopNodes("c");
+
+    group.getReplica("a").cancelCatchUp();
+
+    awaitCondition().until(change::isCompletedExceptionally);
+    group.getReplica("a").changeMembers(List.of("a", "b")).join();
+  }
+
   /** The new leader learns the old last index of c, and has only an older snapshot than c. */
   @Test
   void followerCatchesUpAfterALeaderChangeDuringItsSnapshotLoad() throws InterruptedException {

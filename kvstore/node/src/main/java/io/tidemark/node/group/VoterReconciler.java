@@ -12,8 +12,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +34,7 @@ final class VoterReconciler {
   private static final int DEMOTION_DELAY_ELECTION_TIMEOUTS = 2;
 
   private final MetadataClient metadata;
+  private final Duration checkInterval;
   private final Duration demotionDelay;
 
   /** How long each voter has been silent without a shutdown record. */
@@ -39,6 +42,7 @@ final class VoterReconciler {
 
   VoterReconciler(MetadataClient metadata, Duration electionTimeout) {
     this.metadata = metadata;
+    checkInterval = electionTimeout;
     demotionDelay = electionTimeout.multipliedBy(DEMOTION_DELAY_ELECTION_TIMEOUTS);
   }
 
@@ -53,6 +57,23 @@ final class VoterReconciler {
           .filter(learner -> replica.probeMember(learner).join())
           .findFirst()
           .ifPresent(learner -> promoteLearner(replica, learner));
+    }
+  }
+
+  /**
+   * Changes the voters, and blocks until that has committed. Raft allows one change at a time, so
+   * it gives up the catch-up of an added node, which can take hours, if a voter must be demoted
+   * first.
+   */
+  void changeVoters(Replica<?> replica, List<String> voters) {
+    CompletableFuture<Void> change = replica.changeMembers(voters);
+    while (!change
+        .thenApply(_ -> true)
+        .completeOnTimeout(false, checkInterval.toNanos(), TimeUnit.NANOSECONDS)
+        .join()) {
+      if (findVoterToDemote(replica).isPresent()) {
+        replica.cancelCatchUp();
+      }
     }
   }
 
