@@ -10,6 +10,7 @@ import io.tidemark.api.feed.Dependency;
 import io.tidemark.api.feed.Lineage;
 import io.tidemark.api.feed.Watermark;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,19 @@ public final class ForkDetector {
           .values()
           .removeIf(dependency -> tryCheckDependency(dependency, lineage));
     }
+  }
+
+  /**
+   * Records lineages of one period in the order of their closed timestamps. It also compares them
+   * with each other, because the longest lineage may no longer list their epochs.
+   */
+  public void recordEarlierLineages(List<Map<GroupId, Lineage>> lineages) {
+    var periodDetector = new ForkDetector();
+    for (Map<GroupId, Lineage> lineagesByGroup : lineages) {
+      lineagesByGroup.forEach(this::recordLineage);
+      lineagesByGroup.forEach(periodDetector::recordLineage);
+    }
+    periodDetector.findFork().ifPresent(fork -> recordFork(fork.group(), fork.lastValidTs()));
   }
 
   private void recordDependency(Dependency dependency) {

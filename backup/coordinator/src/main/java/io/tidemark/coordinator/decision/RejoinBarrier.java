@@ -18,7 +18,7 @@ import java.util.OptionalLong;
  */
 public record RejoinBarrier(Optional<RejoinVersion> markerVersion, OptionalLong barrierTs) {
   /** The largest tolerated difference between the clocks of the rejoin time and the timestamps. */
-  private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(30);
+  public static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(30);
 
   /**
    * Returns whether the rejoin of {@code version} may be later than a checkpoint at {@code

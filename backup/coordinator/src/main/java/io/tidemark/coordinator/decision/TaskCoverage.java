@@ -60,6 +60,11 @@ public final class TaskCoverage {
     lineages.forEach(advancer.getForkDetector()::recordLineage);
   }
 
+  /** See {@link ForkDetector#recordEarlierLineages}. */
+  public synchronized void inheritLateLineages(List<Map<GroupId, Lineage>> lineages) {
+    advancer.getForkDetector().recordEarlierLineages(lineages);
+  }
+
   public synchronized Optional<ForkDetector.Fork> findFork() {
     return advancer.getForkDetector().findFork();
   }

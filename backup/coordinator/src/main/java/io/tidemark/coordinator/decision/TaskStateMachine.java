@@ -190,7 +190,7 @@ public final class TaskStateMachine {
         recovered.lineages().forEach(coverage::inheritLineages);
         barrier = recovered.barrier();
       }
-      case TaskEvent.LateLineagesFound found -> found.lineages().forEach(coverage::inheritLineages);
+      case TaskEvent.LateLineagesFound found -> coverage.inheritLateLineages(found.lineages());
       case TaskEvent.RecoveryFailed(String error) -> recovery.recordFailure(error, nowNanos);
       case TaskEvent.SnapshotCompleted(String name) -> manifestName = name;
       // The delay lets the changed record arrive.

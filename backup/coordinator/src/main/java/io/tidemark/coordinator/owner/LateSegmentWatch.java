@@ -4,10 +4,17 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.Lineage;
+import io.tidemark.api.store.RejoinVersion;
+import io.tidemark.coordinator.context.TaskStorage;
+import io.tidemark.coordinator.decision.RejoinBarrier;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +31,29 @@ record LateSegmentWatch(LineageRecovery recovery, Consumer<List<Map<GroupId, Lin
 
   private static final Duration MIN_INTERVAL = Duration.ofSeconds(1);
   private static final Logger logger = LoggerFactory.getLogger(LateSegmentWatch.class);
+
+  /**
+   * Returns the watch that an earlier owner may have left unfinished, if that owner can have
+   * published {@code floorTs} after {@code rejoin}. The late segments are then before the floor.
+   */
+  static Optional<LateSegmentWatch> findUnfinishedWatch(
+      TaskStorage storage,
+      RejoinVersion rejoin,
+      long floorTs,
+      Consumer<List<Map<GroupId, Lineage>>> listener) {
+    Instant earliestTime = rejoin.time().minus(RejoinBarrier.MAX_CLOCK_SKEW);
+    Instant latestTime = rejoin.time().plus(RejoinBarrier.MAX_CLOCK_SKEW);
+    Instant floorTime = Timestamps.toInstant(floorTs);
+    if (floorTime.isBefore(earliestTime) || floorTime.isAfter(latestTime.plus(WATCH_DURATION))) {
+      return Optional.empty();
+    }
+    var barrier =
+        new RejoinBarrier(Optional.of(rejoin), OptionalLong.of(Timestamps.fromInstant(latestTime)));
+    long firstTs = Timestamps.fromInstant(earliestTime.minus(WATCH_DURATION));
+    return Optional.of(
+        new LateSegmentWatch(
+            new LineageRecovery(storage, firstTs, barrier, earliestTime), listener));
+  }
 
   /** Ends on an interrupt, or after a search that began later than {@link #WATCH_DURATION}. */
   @Override

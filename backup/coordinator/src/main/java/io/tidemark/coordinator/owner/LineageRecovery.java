@@ -43,6 +43,7 @@ final class LineageRecovery {
   private final TaskStorage storage;
   private final Instant floorTime;
   private final RejoinBarrier barrier;
+  private final Instant minModifiedTime;
 
   /** The longest lineage of an epoch conflicts with every lineage that a shorter one does. */
   private final Map<GroupEpoch, Lineage> longestLineages = new HashMap<>();
@@ -51,6 +52,16 @@ final class LineageRecovery {
 
   /** Read {@code barrier} first. */
   LineageRecovery(TaskStorage storage, long floorTs, RejoinBarrier barrier) {
+    this(storage, floorTs, barrier, Instant.MIN);
+  }
+
+  /**
+   * As the other constructor, but skips the segments that were stored before {@code
+   * minModifiedTime}.
+   */
+  LineageRecovery(
+      TaskStorage storage, long floorTs, RejoinBarrier barrier, Instant minModifiedTime) {
+    this.minModifiedTime = minModifiedTime;
     this.storage = storage;
     this.floorTime = Timestamps.toInstant(floorTs);
     this.barrier = barrier;
@@ -64,6 +75,7 @@ final class LineageRecovery {
     Encryption encryption = storage.loadEncryption();
     try (Stream<ObjectSummary> segments = listSegments()) {
       segments
+          .filter(segment -> !segment.lastModified().isBefore(minModifiedTime))
           .filter(segment -> !readNameHashes.contains(hashName(segment)))
           .gather(
               Gatherers.mapConcurrent(

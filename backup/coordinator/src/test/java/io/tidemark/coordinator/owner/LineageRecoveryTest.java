@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.Lineage;
+import io.tidemark.api.store.RejoinVersion;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.proto.SegmentFooter;
@@ -73,6 +74,48 @@ class LineageRecoveryTest {
     } finally {
       watch.interrupt();
     }
+  }
+
+  /**
+   * The checkpoint is past the late segment, and the group no longer lists that period's epochs.
+   */
+  @Test
+  void nextOwnerContinuesTheWatch() {
+    var storage = new TaskStorage(SPEC, ObjectStores.open("file://" + directory));
+    var rejoin = new RejoinVersion(1, Instant.now());
+    long rejoinTs = Timestamps.fromInstant(rejoin.time());
+    long floorTs = Timestamps.plus(rejoinTs, Duration.ofMinutes(5));
+    var afterLoss =
+        new Lineage(30, rejoinTs + 30, List.of(FIRST_EPOCH, new Lineage.LeaderEpoch(2, 15)));
+    storeFooter(
+        storage,
+        afterLoss.closedTs(),
+        /* runId= */ 2,
+        1,
+        SegmentFooter.newBuilder().putLineages(GROUP.value(), afterLoss.toMessage()).build());
+    storeSegment(
+        storage,
+        Timestamps.minus(rejoinTs, Duration.ofMinutes(1)),
+        /* runId= */ 1,
+        /* index= */ 20);
+    var coverage = new TaskCoverage(SPEC);
+    coverage.inheritLineages(
+        Map.of(GROUP, new Lineage(90, floorTs, List.of(new Lineage.LeaderEpoch(3, 60)))));
+
+    Thread watch =
+        Thread.startVirtualThread(
+            LateSegmentWatch.findUnfinishedWatch(
+                    storage, rejoin, floorTs, coverage::inheritLateLineages)
+                .orElseThrow());
+    try {
+      await().atMost(Duration.ofMinutes(1)).until(() -> coverage.findFork().isPresent());
+    } finally {
+      watch.interrupt();
+    }
+    assertThat(
+            LateSegmentWatch.findUnfinishedWatch(
+                storage, rejoin, Timestamps.plus(rejoinTs, Duration.ofMinutes(21)), _ -> {}))
+        .isEmpty();
   }
 
   @Test
