@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
+import io.grpc.ClientStreamTracer;
 import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
 import io.grpc.ManagedChannel;
@@ -39,6 +40,23 @@ final class Link extends Channel {
   private volatile boolean hasResponded;
   private volatile boolean hasFailedProbe;
   private volatile OptionalLong lastLargeRequestNanos = OptionalLong.empty();
+
+  /** A probe can wait behind a large response, so each part of one restarts the wait. */
+  private final ClientStreamTracer.Factory tracerFactory =
+      new ClientStreamTracer.Factory() {
+        @Override
+        public ClientStreamTracer newClientStreamTracer(
+            ClientStreamTracer.StreamInfo info, Metadata headers) {
+          return new ClientStreamTracer() {
+            @Override
+            public void inboundWireSize(long byteCount) {
+              if (byteCount > 0) {
+                waitStartNanos = System.nanoTime();
+              }
+            }
+          };
+        }
+      };
 
   Link(String address, ManagedChannel connection) {
     this.address = address;
@@ -116,7 +134,8 @@ final class Link extends Channel {
   @Override
   public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
     boolean hasOneRequest = method.getType().clientSendsOneMessage();
-    return new SimpleForwardingClientCall<>(path.channel().newCall(method, options)) {
+    return new SimpleForwardingClientCall<>(
+        path.channel().newCall(method, options.withStreamTracerFactory(tracerFactory))) {
       @Override
       public void start(Listener<R> listener, Metadata headers) {
         openCallCount.incrementAndGet();

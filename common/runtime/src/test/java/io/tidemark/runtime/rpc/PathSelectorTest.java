@@ -54,6 +54,7 @@ class PathSelectorTest {
    */
   private volatile BiPredicate<Integer, Integer> dropRule = (_, _) -> false;
 
+  private volatile int responseBytesPerMilli = Integer.MAX_VALUE;
   private String targetAddress;
   private String relayAddress;
   private ChannelPool channels;
@@ -111,6 +112,15 @@ class PathSelectorTest {
     dropRule = (connectionIndex, _) -> connectionIndex == 1;
     // The keepalive would close the connection after 20 s.
     await().atMost(Duration.ofSeconds(15)).until(() -> isEchoed(getTargetChannel(), "healed"));
+  }
+
+  @Test
+  void keepsAConnectionOnWhichALargeResponseArrivesSlowly() {
+    responseBytesPerMilli = 400;
+    var options = CallOptions.DEFAULT.withDeadlineAfter(TIMEOUT);
+    var request = StringValue.of(LARGE_TEXT);
+    assertThat(ClientCalls.blockingUnaryCall(getTargetChannel(), ECHO, options, request))
+        .isEqualTo(request);
   }
 
   @Test
@@ -221,14 +231,19 @@ class PathSelectorTest {
                 int index = connectionCount;
                 Socket incoming = listener.accept();
                 var outgoing = new Socket(InetAddress.getLoopbackAddress(), targetPort);
-                var _ = executor.submit(() -> copyBytes(index, incoming, outgoing));
-                var _ = executor.submit(() -> copyBytes(index, outgoing, incoming));
+                var _ =
+                    executor.submit(
+                        () -> copyBytes(index, incoming, outgoing, /* isResponse= */ false));
+                var _ =
+                    executor.submit(
+                        () -> copyBytes(index, outgoing, incoming, /* isResponse= */ true));
               }
             });
     return listener.getLocalPort();
   }
 
-  private int copyBytes(int connectionIndex, Socket input, Socket output) throws Exception {
+  private int copyBytes(int connectionIndex, Socket input, Socket output, boolean isResponse)
+      throws Exception {
     try (input;
         output) {
       byte[] buffer = new byte[64 << 10];
@@ -239,6 +254,9 @@ class PathSelectorTest {
         }
         while (dropRule.test(connectionIndex, byteCount)) {
           Thread.sleep(10);
+        }
+        if (isResponse) {
+          Thread.sleep(byteCount / responseBytesPerMilli);
         }
         output.getOutputStream().write(buffer, 0, byteCount);
       }
