@@ -1,8 +1,21 @@
-# Object Lock does not protect an old snapshot (open)
+# Object Lock did not protect an old snapshot
 
 A model that tested the guards turned on a 30-day lock under a running task, deleted the versions of the base snapshot, and could not restore `--as-of` a time after the lock.
-The same happens to any snapshot that is older than the lock period. The manual had said that the lock protects whatever `--as-of` reads.
+The same happened to any snapshot that was older than the lock period. A default lock runs from an object's write, and nothing extended it.
 
-A default lock runs from an object's write, and nothing extends it. The fix is for the compactor to extend the lock of each object that the window or a pin needs. It has not been
-attempted: it needs new permissions, a request for each object, and in compliance mode makes an irreversible commitment to storage costs. The manual now says how long a lock must be.
-`BucketRecoveryIT.knownIssueSnapshotIsLockedForLessLongThanTheTimesThatNeedIt` shows the bug.
+## Fix
+
+`LockExtender` reads the bucket's default lock, and every 6 hours makes each current object of the task stay locked for that period from now on. The compactor, `backup copy` and
+`backup compact` run it.
+
+- **It lists the task's directory.** Following the window and the pins was the first idea. That stops at the first damaged manifest, which is when the lock matters, and
+  a listing also covers ancestors, keys and the checkpoint of a paused task.
+- **The end of a lock comes from the storage's `Date` header.** A compliance lock cannot be shortened, so a compactor whose clock is years ahead would commit the operator to those years.
+- **Segments of the last 6 hours are skipped.** They are most of the objects, and are deleted within about an hour. An `--as-of` time therefore loses its protection early by the age of its
+  oldest uncompacted segment.
+- **A refused read of the bucket's configuration only logs a warning,** because the policies of earlier releases lack that right, and most buckets have no lock.
+
+## Cost and test
+
+The compactor sends one request for each S3 task every 30 s. In a locked bucket, each object costs four HEAD requests a day and at most one PUT, and a deleted object
+takes space for up to 36 hours longer. Nothing was tested on Amazon S3. `BucketRecoveryIT.snapshotIsLockedForAsLongAsTheTimesThatNeedIt` runs the compactor with its sample policy.

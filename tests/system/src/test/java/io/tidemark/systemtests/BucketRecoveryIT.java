@@ -1,7 +1,6 @@
 package io.tidemark.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ObjectArrays;
@@ -31,6 +30,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.S3Object;
 import tools.jackson.databind.JsonNode;
 
 /** Runs the runbook's drill and bucket recovery under load, in a bucket with a 30-day lock. */
@@ -41,7 +41,11 @@ class BucketRecoveryIT {
   @RegisterExtension
   static final ClusterExtension fixture =
       new ClusterExtension(
-          options -> options.setNodeCount(1).setProcessCount(ProcessRole.COORDINATOR, 1));
+          options ->
+              options
+                  .setNodeCount(1)
+                  .setProcessCount(ProcessRole.COORDINATOR, 1)
+                  .setProcessCount(ProcessRole.COMPACTOR, 1));
 
   private static S3Settings settings;
   private static S3Client client;
@@ -68,6 +72,7 @@ class BucketRecoveryIT {
     cluster.stopProcess("coordinator-1");
     cluster.updateProcess("coordinator-1", process -> process.withEnvironment(credentials));
     cluster.startCluster();
+    cluster.stopProcess("compactor-1");
     workload = fixture.getCli().start("workload", "ledger", "--rate=100", "--duration=10m");
     target = fixture.startTargetCluster(options -> options.setNodeCount(1));
   }
@@ -138,26 +143,43 @@ class BucketRecoveryIT {
     assertThat(runOnBackup(task, "backup", "audit").stdout()).contains("\"restore\"", expected);
   }
 
-  /** Expected to fail: nothing extends the lock of a snapshot while later times still need it. */
   @Test
-  void knownIssueSnapshotIsLockedForLessLongThanTheTimesThatNeedIt() {
+  void snapshotIsLockedForAsLongAsTheTimesThatNeedIt() throws IOException {
     String prefix = "aging/" + startTask("aging") + "/snapshot/";
-    Instant asOfLockEnd = Instant.now().plus(Duration.ofDays(30));
-    String key =
-        client
-            .listObjectsV2(list -> list.bucket(BUCKET).prefix(prefix))
-            .contents()
-            .getFirst()
-            .key();
-    Instant lockEnd =
-        client.headObject(head -> head.bucket(BUCKET).key(key)).objectLockRetainUntilDate();
-    fixture.getCli().run("task", "remove", "aging").assertSuccess();
+    Instant asOfTime = Instant.now();
+    List<String> keys =
+        client.listObjectsV2(list -> list.bucket(BUCKET).prefix(prefix)).contents().stream()
+            .map(S3Object::key)
+            .filter(key -> !key.contains("/parts/"))
+            .toList();
+    assertThat(keys).isNotEmpty();
+    Instant asOfLockEnd = asOfTime.plus(Duration.ofDays(30));
+    Map<String, String> credentials = assumeRole("compactor");
+    LocalCluster cluster = fixture.getCluster();
+    cluster.updateProcess("compactor-1", process -> process.withEnvironment(credentials));
 
-    assertThatThrownBy(
-            () ->
-                assertThat(lockEnd).as("end of the snapshot's lock").isAfterOrEqualTo(asOfLockEnd))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("end of the snapshot's lock");
+    cluster.startProcess("compactor-1");
+    try {
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .untilAsserted(
+              () ->
+                  assertThat(keys)
+                      .map(BucketRecoveryIT::readLockEnd)
+                      .allMatch(asOfLockEnd::isBefore));
+    } finally {
+      cluster.stopProcess("compactor-1");
+    }
+
+    fixture.getCli().run("task", "remove", "aging").assertSuccess();
+    assertThat(keys)
+        .map(BucketRecoveryIT::readLockEnd)
+        .allMatch(asOfLockEnd.plus(Duration.ofDays(2))::isAfter);
+    runOnBackup("aging", "backup", "verify", "--as-of=" + asOfTime).assertSuccess();
+  }
+
+  private static Instant readLockEnd(String key) {
+    return client.headObject(head -> head.bucket(BUCKET).key(key)).objectLockRetainUntilDate();
   }
 
   @Test

@@ -3,7 +3,9 @@ package io.tidemark.cli.backup;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.compactor.BackupMaintainer;
+import io.tidemark.compactor.LockExtender;
 import io.tidemark.restore.catalog.Backup;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -29,6 +31,8 @@ final class BackupCompactCommand extends MaintenanceCommand {
       Backup backup = backupOptions.openBackup(store);
       BackupMaintainer maintainer = maintenanceOptions.createMaintainer();
       runMaintenance(maintainer, backup, current -> compactBackup(maintainer, current));
+      new LockExtender(Optional.empty())
+          .extendLocks(store, backupOptions.getStorageUrl(), backupOptions.getTask());
     }
   }
 

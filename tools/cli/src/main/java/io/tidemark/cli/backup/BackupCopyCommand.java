@@ -1,5 +1,6 @@
 package io.tidemark.cli.backup;
 
+import com.google.common.base.Suppliers;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
@@ -12,6 +13,7 @@ import io.tidemark.archive.storage.StorageAccessException;
 import io.tidemark.archive.storage.StorageUrl;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.compactor.BackupCopier;
+import io.tidemark.compactor.LockExtender;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.runtime.concurrent.Futures;
 import io.tidemark.runtime.concurrent.RetryPolicy;
@@ -22,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -88,6 +91,8 @@ final class BackupCopyCommand extends BaseCommand {
 
   @Mixin private MaintenanceOptions maintenanceOptions;
 
+  private final Supplier<LockExtender> lockExtender =
+      Suppliers.memoize(() -> new LockExtender(destinationProfile));
   private volatile boolean hasDeleteAccess;
 
   @Override
@@ -169,6 +174,11 @@ final class BackupCopyCommand extends BaseCommand {
 
   /** Credentials that may not delete still keep a complete copy. */
   private void maintainCopy(BackupLayout layout, Encryption encryption) {
+    try (ObjectStore destination = openDestination()) {
+      lockExtender.get().extendLocks(destination, destinationUrl, layout.task());
+    } catch (StorageAccessException | UnavailableException e) {
+      printProgress("The locks of the copy's objects were not extended: " + e.getMessage());
+    }
     try (ObjectStore destination = openDestination()) {
       BackupCopier copier = maintenanceOptions.createCopier(destination, retention);
       if (hasDeleteAccess) {

@@ -1,0 +1,122 @@
+package io.tidemark.compactor;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.tidemark.api.TaskName;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.storage.ObjectLocks;
+import io.tidemark.archive.storage.ObjectLocks.DefaultLock;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectSummary;
+import io.tidemark.archive.storage.StorageAccessException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the objects of a task locked for the bucket's default period from now on. A default lock
+ * runs from an object's write, but a snapshot or log is needed for as long as it exists.
+ *
+ * <p>It covers every incarnation, and reads no window or manifest, so damage cannot stop it.
+ * Thread-safe.
+ */
+public final class LockExtender {
+  private static final Logger logger = LoggerFactory.getLogger(LockExtender.class);
+
+  private static final Duration PASS_INTERVAL = Duration.ofHours(6);
+
+  /** A lock gets this much more than it needs, so that most passes only read it. */
+  private static final Duration EXTRA_PERIOD = Duration.ofDays(1);
+
+  private static final int PARALLEL_REQUESTS = 16;
+
+  /** A change of {@code period} starts a pass at once. */
+  private record Pass(String storageUrl, TaskName task, Duration period) {}
+
+  private final Optional<String> profileName;
+  private final Cache<Pass, Boolean> recentPasses =
+      CacheBuilder.newBuilder().expireAfterWrite(PASS_INTERVAL).build();
+  private final Cache<String, Boolean> recentlyWarnedUrls =
+      CacheBuilder.newBuilder().expireAfterWrite(PASS_INTERVAL).build();
+
+  /** {@code profileName} is the AWS profile, or empty for the standard configuration. */
+  public LockExtender(Optional<String> profileName) {
+    this.profileName = profileName;
+  }
+
+  /** Runs a pass if {@code store}, which is at {@code storageUrl}, has a lock and one is due. */
+  public void extendLocks(ObjectStore store, String storageUrl, TaskName task) {
+    Optional<ObjectLocks> opened = ObjectLocks.openLocks(storageUrl, profileName);
+    if (opened.isEmpty()) {
+      return;
+    }
+    try (ObjectLocks locks = opened.get()) {
+      Optional<DefaultLock> defaultLock = readDefaultLock(locks, storageUrl);
+      if (defaultLock.isEmpty()) {
+        return;
+      }
+      var pass = new Pass(storageUrl, task, defaultLock.get().period());
+      if (recentPasses.getIfPresent(pass) == null) {
+        runPass(store, locks, task, defaultLock.get());
+        recentPasses.put(pass, true);
+      }
+    }
+  }
+
+  /** The credentials of a bucket without a lock need no right to ask for one. */
+  private Optional<DefaultLock> readDefaultLock(ObjectLocks locks, String storageUrl) {
+    try {
+      return locks.readDefaultLock();
+    } catch (StorageAccessException e) {
+      if (recentlyWarnedUrls.asMap().putIfAbsent(storageUrl, true) == null) {
+        logger.warn(
+            "If the bucket has Object Lock, its locks are not extended; allow s3:GetBucketObjectLockConfiguration: {}",
+            e.getMessage());
+      }
+      return Optional.empty();
+    }
+  }
+
+  /** An object that cannot be locked fails the pass only after all others have been tried. */
+  private static void runPass(
+      ObjectStore store, ObjectLocks locks, TaskName task, DefaultLock defaultLock) {
+    Instant now = defaultLock.storageTime();
+    // It suffices until the next pass, even if that is one interval late.
+    Instant minEndTime = now.plus(defaultLock.period()).plus(PASS_INTERVAL.multipliedBy(2));
+    var firstFailure = new AtomicReference<TidemarkException>();
+    long extendedCount =
+        store
+            .listObjects(task + "/")
+            .filter(object -> !isRecentSegment(object, now))
+            .gather(
+                Gatherers.mapConcurrent(
+                    PARALLEL_REQUESTS,
+                    object -> {
+                      try {
+                        return locks.extendLock(
+                            object.name(), defaultLock, minEndTime, minEndTime.plus(EXTRA_PERIOD));
+                      } catch (StorageAccessException e) {
+                        firstFailure.compareAndSet(null, e);
+                        return false;
+                      }
+                    }))
+            .filter(Boolean::booleanValue)
+            .count();
+    logger.info("Extended the locks of {} objects of task {}", extendedCount, task);
+    TidemarkException failure = firstFailure.get();
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  /** Segments are most of the objects, and compaction normally replaces them within minutes. */
+  private static boolean isRecentSegment(ObjectSummary object, Instant now) {
+    return BackupLayout.isSegmentName(object.name())
+        && object.lastModified().isAfter(now.minus(PASS_INTERVAL));
+  }
+}
