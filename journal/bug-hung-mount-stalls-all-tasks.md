@@ -10,6 +10,10 @@ calls, until all carriers were blocked.
 without a carrier and can be interrupted; beyond 4,096 they fail. There is no timeout, because a large write to a slow mount can take
 any time. Each such call costs two thread switches.
 
-Two things still block on a hung mount: reading a keyset from it, and a compactor, which visits its tasks in turn.
+The compactor visits its tasks in turn, so one hung task still stopped the maintenance of all. A thread for each task would have multiplied its heap, and a timeout
+on a step would have ended snapshots, which take hours. `StepRunner` reads the task's checkpoint, and its keyset, every 15 s while a step runs. If that read hangs for 15 s, it
+interrupts the step, counts a failure and skips the task until the read returns. `StepRunnerTest` shows it.
+
+A node or coordinator that reads a keyset from a hung mount still blocks.
 
 `FileObjectStoreTest.hungCallsOccupyNoCarrierOfVirtualThreads` uses a FIFO, whose `open` blocks in the same way.

@@ -5,6 +5,8 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.election.Candidate;
 import io.tidemark.metadata.election.ElectionListener;
@@ -28,6 +30,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +51,10 @@ public final class CompactorServer implements ElectionListener {
 
   private static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(30);
 
+  private static final Duration MOUNT_PROBE_TIMEOUT = Duration.ofSeconds(15);
+
+  private final StepRunner runner = new StepRunner(MOUNT_PROBE_TIMEOUT);
+  private final LockExtender lockExtender = new LockExtender(Optional.empty());
   private final TaskRegistry registry;
   private final DocumentDirectory<TaskSpec> maintainedTasks;
   private final MaintenanceSchedule schedule;
@@ -113,6 +121,9 @@ public final class CompactorServer implements ElectionListener {
     termTasks.add(
         PeriodicTask.start(
             "verify-backups", pollInterval, () -> maintainBackups(MaintenanceStep.VERIFICATION)));
+    termTasks.add(
+        PeriodicTask.start(
+            "extend-locks", MAX_POLL_INTERVAL, () -> maintainTasks(this::extendLocks)));
     var cleaner = new RemovedTaskCleaner(schedule);
     termTasks.add(
         PeriodicTask.start(
@@ -147,7 +158,7 @@ public final class CompactorServer implements ElectionListener {
       maintainedTasks.putValue(added.incarnation().value(), added);
     }
     for (TaskSpec removed : Sets.difference(maintained, registered)) {
-      if (cleaner.cleanUpTask(removed)) {
+      if (maintainTask(removed, spec -> Optional.of(cleaner.cleanUpTask(spec))).orElse(false)) {
         maintainedTasks.deleteValue(removed.incarnation().value());
       }
     }
@@ -158,15 +169,39 @@ public final class CompactorServer implements ElectionListener {
    */
   @CanIgnoreReturnValue
   private List<Backup> maintainBackups(MaintenanceStep step) {
-    return registry.readState().tasks().stream()
-        .filter(task -> task.intent() != TaskIntent.REMOVE)
-        .flatMap(task -> maintainBackup(task.spec(), step).stream())
+    return maintainTasks(spec -> TaskBackups.runStep(spec, schedule, step));
+  }
+
+  private Optional<TaskSpec> extendLocks(TaskSpec spec) {
+    try (ObjectStore store = ObjectStores.open(spec.storageUrl())) {
+      lockExtender.extendLocks(store, spec.storageUrl(), spec.name());
+    }
+    return Optional.of(spec);
+  }
+
+  @CanIgnoreReturnValue
+  private <T> List<T> maintainTasks(Function<TaskSpec, Optional<T>> step) {
+    return readTasks(registry::readState).stream()
+        .flatMap(spec -> maintainTask(spec, step).stream())
         .toList();
   }
 
-  private Optional<Backup> maintainBackup(TaskSpec spec, MaintenanceStep step) {
+  /** Without the registry nothing is maintained, so a failed read counts as a failed step. */
+  static List<TaskSpec> readTasks(Supplier<RegistryState> registryReader) {
     try {
-      return TaskBackups.runStep(spec, schedule, step);
+      return registryReader.get().tasks().stream()
+          .filter(task -> task.intent() != TaskIntent.REMOVE)
+          .map(TaskRecord::spec)
+          .toList();
+    } catch (RuntimeException e) {
+      CompactorMetrics.FAILURES.inc();
+      throw e;
+    }
+  }
+
+  private <T> Optional<T> maintainTask(TaskSpec spec, Function<TaskSpec, Optional<T>> step) {
+    try {
+      return runner.runStep(spec, () -> step.apply(spec));
     } catch (RuntimeException e) {
       if (Thread.currentThread().isInterrupted()) {
         throw e;

@@ -2,6 +2,7 @@ package io.tidemark.compactor;
 
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
+import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.Pin;
@@ -17,9 +18,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -28,31 +31,53 @@ import java.util.function.Predicate;
  * step returns the resulting backup, and may run concurrently with the others.
  *
  * @param flushInterval the task's, or zero if it is unknown
+ * @param catchUpTimes when each incarnation was last compacted up to its checkpoint, by {@code
+ *     clock}
  */
 public record MaintenanceSchedule(
     BackupMaintainer maintainer,
     MaintenanceConfig config,
     InstantSource clock,
-    Duration flushInterval) {
+    Duration flushInterval,
+    Map<IncarnationId, Instant> catchUpTimes) {
   public MaintenanceSchedule(
       BackupMaintainer maintainer, MaintenanceConfig config, InstantSource clock) {
-    this(maintainer, config, clock, Duration.ZERO);
+    this(maintainer, config, clock, Duration.ZERO, new ConcurrentHashMap<>());
   }
 
   MaintenanceSchedule withFlushInterval(Duration newFlushInterval) {
-    return new MaintenanceSchedule(maintainer, config, clock, newFlushInterval);
+    return new MaintenanceSchedule(maintainer, config, clock, newFlushInterval, catchUpTimes);
   }
 
   /** Returns whether a compaction interval with a publish has passed since the compacted time. */
   public boolean isCompactionDue(Backup backup) {
     long dueTs = Timestamps.plus(backup.getCompactedTs(), config.compactionInterval());
     return backup.getCompactedTs() < backup.getCheckpointTs()
-        && !clock.instant().isBefore(Timestamps.toInstant(dueTs));
+        && !clock.instant().isBefore(Timestamps.toInstant(dueTs))
+        && (dueTs <= backup.getCheckpointTs() || !hasJustCaughtUp(backup));
+  }
+
+  /** By a clock that is ahead of the cluster's, each publish would be due for a log of its own. */
+  private boolean hasJustCaughtUp(Backup backup) {
+    Instant time = catchUpTimes.get(backup.layout().incarnation());
+    return time != null
+        && Duration.between(time, clock.instant())
+                .abs()
+                .compareTo(config.compactionInterval().dividedBy(2))
+            < 0;
   }
 
   /** Adds one compacted log if it is due, and then applies the task's retention. */
   public Backup runLogStep(Backup backup) {
-    return applyRetention(isCompactionDue(backup) ? maintainer.compactNextSpan(backup) : backup);
+    if (!isCompactionDue(backup)) {
+      return applyRetention(backup);
+    }
+    Instant startTime = clock.instant();
+    Backup compacted = maintainer.compactNextSpan(backup);
+    if (compacted.getCompactedTs() >= backup.getCheckpointTs()) {
+      catchUpTimes.put(backup.layout().incarnation(), startTime);
+    }
+    return applyRetention(compacted);
   }
 
   /** Deletes the segments whose grace period has ended, and retires abandoned uploads. */

@@ -6,14 +6,14 @@ import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.restore.catalog.Backup;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Deletes what maintenance had retired when a task was removed. It retires nothing more, so the
- * restorable window stays as it is. Not thread-safe.
+ * restorable window stays as it is. Thread-safe.
  */
 final class RemovedTaskCleaner {
   private static final Logger logger = LoggerFactory.getLogger(RemovedTaskCleaner.class);
@@ -24,7 +24,7 @@ final class RemovedTaskCleaner {
   private final MaintenanceSchedule schedule;
 
   /** When each removal was first seen. Losing these times only postpones the last step. */
-  private final Map<IncarnationId, Instant> removalTimes = new HashMap<>();
+  private final Map<IncarnationId, Instant> removalTimes = new ConcurrentHashMap<>();
 
   RemovedTaskCleaner(MaintenanceSchedule schedule) {
     this.schedule = schedule;

@@ -44,6 +44,24 @@ class CatchUpTest extends MaintenanceFixture {
   }
 
   @Test
+  void clockThatIsAheadWritesAtMostTwoLogsInAnInterval() {
+    MaintenanceSchedule exact = createSchedule(Duration.ZERO);
+    var ahead =
+        new MaintenanceSchedule(
+            exact.maintainer(), exact.config(), () -> source.getNow().plus(Duration.ofHours(1)));
+    int intervalCount = 4;
+
+    for (int second = 0; second < intervalCount * INTERVAL.toSeconds(); second++) {
+      source.runWorkload(1, 1);
+      var _ = ahead.runLogStep(source.openBackup());
+    }
+
+    assertThat(source.openBackup().window().getCompactedLogsCount())
+        .isBetween(intervalCount, 2 * intervalCount);
+    source.assertWindowIsExact();
+  }
+
+  @Test
   void longLogIsWrittenAsSeveralSortedRuns() {
     writeLogWithOutage(10_000);
     BackupMaintainer maintainer = createMaintainerWithRunsOfOneMebibyte();
