@@ -1,13 +1,19 @@
-# `backup close` ends a paused or stalled task of a live cluster
+# `backup close` ended a paused or stalled task of a live cluster
 
-**Open.** Release 0.5.0 documented it as a limit. A model that reviewed the journal and the manual listed it as a bug.
+Release 0.5.0 documented it as a limit, and a model that reviewed the journal and the manual listed it as a bug. The command exited 0, and the incarnation could never publish again.
+Its only evidence of a live cluster was a change of `checkpoint.json`, which a paused or stalled task does not write.
 
-**How it shows.** The command exits 0, and the incarnation can never publish again.
+## Fix
 
-**Cause.** The only evidence of a live cluster is a change of `checkpoint.json` within `--wait`. A paused or stalled task does not write
-that object.
+With `--yes`, the command creates the object `probe-liveness`. The owner looks for it every 3 s for each live task that has not published meanwhile, and deletes it. The command
+refuses if the object disappears within `--wait`. The sample policies already allow both steps.
 
-**Left to try.** Refuse a paused incarnation without a further option. A stalled one needs other evidence, such as an object that the owner
-rewrites even when it publishes nothing.
+Two other ideas were rejected. Refusing every paused task misses stalled ones, and needs a new option for a lost cluster. A heartbeat object gains a version every few seconds for
+as long as a task is paused, and Object Lock keeps all of them.
 
-**Test.** `CheckpointStoreTest.knownIssueCloseEndsAPausedTaskOfALiveCluster`.
+## Cost and limits
+
+A paused or stalled task costs one GET every 3 s. A cluster that has no coordinator, or cannot reach the storage, leaves no trace there, so no command that has only the storage can tell it
+from a lost one. A coordinator of release 0.5.0, or one that may not delete probes, does not answer either.
+
+`BackupCloseIT` closes a paused task, a stalled one, and then one without a coordinator.

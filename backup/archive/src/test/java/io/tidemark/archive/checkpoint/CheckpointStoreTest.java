@@ -12,7 +12,6 @@ import static io.tidemark.archive.checkpoint.CheckpointState.PAUSED;
 import static io.tidemark.archive.checkpoint.CheckpointState.REMOVED;
 import static io.tidemark.archive.checkpoint.CheckpointState.RUNNING;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.tidemark.archive.BackupLayout;
@@ -142,23 +141,6 @@ class CheckpointStoreTest {
 
     assertApplied(ownerStore.applyTransition(createPublish(OWNER, 200)));
     assertThat(directStore.readCheckpoint().findCheckpointTs()).hasValue(300);
-  }
-
-  /** Expected to fail: a paused task writes no checkpoint, so it looks like a lost cluster's. */
-  @Test
-  void knownIssueCloseEndsAPausedTaskOfALiveCluster() {
-    Checkpoint observed =
-        ownerStore.updateCheckpoint(
-            current -> current.withLifecycle(new Lifecycle(CheckpointState.PAUSED, 1)));
-
-    var _ =
-        directStore.updateCheckpoint(
-            current -> CheckpointTransitions.closeCheckpoint(current, observed));
-
-    CheckpointState state = ownerStore.readCheckpoint().getState();
-    assertThatThrownBy(() -> assertThat(state).isEqualTo(CheckpointState.PAUSED))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("but was: removed");
   }
 
   /**

@@ -1,7 +1,9 @@
 package io.tidemark.cli.backup;
 
+import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.LivenessProbe;
 import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
@@ -41,7 +43,7 @@ final class BackupCloseCommand extends BaseCommand {
       paramLabel = "DURATION",
       defaultValue = "10s",
       description =
-          "Refuse if the checkpoint changes within this time. It must exceed the task's flush interval. Default: ${DEFAULT-VALUE}.")
+          "Refuse if the checkpoint changes or, with --yes, a coordinator answers within this time. An answer takes up to 6s. Default: ${DEFAULT-VALUE}.")
   private Duration waitTime;
 
   @Option(names = "--yes", description = "Close the incarnation. It can never publish again.")
@@ -56,7 +58,15 @@ final class BackupCloseCommand extends BaseCommand {
       Checkpoint observed = catalog.readCheckpoint(layout);
       if (observed.getState() != CheckpointState.REMOVED) {
         printProgress("Watching the checkpoint for " + Durations.formatDuration(waitTime));
-        Thread.sleep(waitTime);
+        if (!isConfirmed) {
+          Thread.sleep(waitTime);
+        } else if (new LivenessProbe(store, layout).awaitAnswer(waitTime)) {
+          var _ = CheckpointTransitions.closeCheckpoint(catalog.readCheckpoint(layout), observed);
+          throw new InvalidInputException(
+              "cluster '%s' still has incarnation %s as a live task, which is %s; use 'tidemark task remove' on that cluster, or stop its coordinators or revoke their access to the storage"
+                  .formatted(
+                      observed.task().clusterId(), layout.incarnation(), observed.getState()));
+        }
       }
       Checkpoint result = observed;
       if (isConfirmed) {
