@@ -90,14 +90,16 @@ public final class CheckpointRepairer {
     Backup base = openBase();
     var log = LogSurvey.surveyLog(base);
     long provenTs =
-        RecoveryPoint.resolveTarget(
-                new CheckpointOverlay(
-                    store, layout, createCheckpoint(base, log.maxTs(), log), log.endPosition()),
-                location,
-                new RecoveryTarget.LatestProvable(),
-                KeyRanges.ALL)
-            .timestamp();
+        findProvenTs(base, log, log.forkBoundary().map(ForkBoundary::getSafeEndPosition));
     List<String> omissions = new ArrayList<>(log.problems());
+    log.forkBoundary()
+        .map(boundary -> findProvenTs(base, log, Optional.of(boundary.getConflictPosition())))
+        .filter(possibleTs -> possibleTs > provenTs)
+        .ifPresent(
+            possibleTs ->
+                omissions.add(
+                    "a changelog has forked, and only the lost checkpoint can tell whether the times from %s to %s were published"
+                        .formatted(Timestamps.format(provenTs), Timestamps.format(possibleTs))));
     long maintainedTs = LogSurvey.getMaintainedTs(base);
     if (provenTs < maintainedTs) {
       omissions.add(
@@ -108,6 +110,16 @@ public final class CheckpointRepairer {
     Checkpoint checkpoint = createCheckpoint(base, provenTs, log);
     return Optional.of(
         new Plan(new Backup(store, layout, encryption, checkpoint, base.window()), omissions));
+  }
+
+  private long findProvenTs(Backup base, LogSurvey log, Optional<String> logEndPosition) {
+    return RecoveryPoint.resolveTarget(
+            new CheckpointOverlay(
+                store, layout, createCheckpoint(base, log.maxTs(), log), logEndPosition),
+            location,
+            new RecoveryTarget.LatestProvable(),
+            KeyRanges.ALL)
+        .timestamp();
   }
 
   /** A checkpoint without its parent would let that parent be deleted. */

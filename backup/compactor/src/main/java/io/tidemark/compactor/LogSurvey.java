@@ -34,14 +34,13 @@ import java.util.stream.Stream;
  * @param maxTs no later time can be proven
  * @param streams the first offset of each stream. A node can open the stream of an ended task again
  *     at a later offset, and its reports then prove nothing.
- * @param endPosition present after a fork. A later segment of any group can lack part of a
- *     transaction that an earlier one holds.
+ * @param forkBoundary present after a fork
  */
 record LogSurvey(
     List<String> problems,
     long maxTs,
     Map<GroupId, OffsetRange> streams,
-    Optional<String> endPosition) {
+    Optional<ForkBoundary> forkBoundary) {
   private static final int MAX_CONCURRENT_READS = 64;
 
   private record Segment(String name, SegmentFooter footer) {}
@@ -103,11 +102,26 @@ record LogSurvey(
         List.copyOf(problems),
         maxTs,
         Maps.transformValues(firstOffsets, offset -> new OffsetRange(offset, offset)),
-        forkDetector
-            .findFork()
-            .map(
-                fork ->
-                    layout.getLogPosition(Timestamps.toInstant(fork.lastValidTs()).plusMillis(1))));
+        forkDetector.findFork().map(fork -> findForkBoundary(backup, state, fork.lastValidTs())));
+  }
+
+  /** It reads the footers again, because only their end shows which times precede the fork. */
+  private static ForkBoundary findForkBoundary(Backup backup, ReplayState state, long lastValidTs) {
+    var boundary =
+        new ForkBoundary(
+            lastValidTs,
+            backup.layout().getLogPosition(Timestamps.toInstant(lastValidTs).plusMillis(1)));
+    state
+        .getLineagesMap()
+        .forEach(
+            (group, lineage) ->
+                boundary.addSegment("", Map.of(new GroupId(group), Lineage.fromMessage(lineage))));
+    try (Stream<Segment> segments = streamSegments(backup, _ -> {})) {
+      segments.forEachOrdered(
+          segment ->
+              boundary.addSegment(segment.name(), SegmentFooters.getLineages(segment.footer())));
+    }
+    return boundary;
   }
 
   /** If the state is damaged, a proof needs the original segments, which the survey reads too. */

@@ -20,6 +20,7 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.ChangeBatch;
 import io.tidemark.api.feed.Decision;
 import io.tidemark.api.feed.FinalWatermark;
+import io.tidemark.api.feed.Lineage;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.feed.OpenLock;
 import io.tidemark.api.feed.Watermark;
@@ -82,6 +83,9 @@ final class AgentWrittenBackup {
     private final List<OpenLock> openLocks = new ArrayList<>();
     RegionSet regions;
     List<FinalWatermark> releasedRegions = List.of();
+
+    /** The only epoch of the group's lineage, whose index is the time since the start, or null. */
+    Lineage.LeaderEpoch epoch;
 
     private Group(int number, RegionSet regions) {
       this.regions = regions;
@@ -161,7 +165,10 @@ final class AgentWrittenBackup {
                       regions,
                       List.of(),
                       List.of(),
-                      releasedRegions),
+                      releasedRegions,
+                      epoch == null
+                          ? Lineage.UNTRACKED
+                          : new Lineage(nowTs - START_TS, nowTs, List.of(epoch))),
                   openLocks)));
       Segment segment = run.sealSegment((_, offsets, _) -> readChanges(offsets));
       return new Upload(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.Lineage.LeaderEpoch;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.Owner;
@@ -102,6 +103,56 @@ class CheckpointRepairTest extends MaintenanceFixture {
     repairCheckpoint();
 
     assertThat(source.openBackup().getCheckpointTs()).isEqualTo(expectedTs);
+  }
+
+  @Test
+  void rebuiltCheckpointKeepsTheLastFlushBeforeAFork() {
+    long publishedTs = writeLogUpToALastFlush();
+    source.advanceTime(Duration.ofMillis(8));
+    source.finishUpload(source.highGroup.sealSegment());
+    flushWithNewEpoch(source.lowGroup, /* firstIndex= */ 0);
+    overwriteObject(source.layout.getCheckpointName(), null);
+
+    repairCheckpoint();
+
+    assertThat(source.openBackup().getCheckpointTs()).isEqualTo(publishedTs);
+    source.assertWindowIsExact();
+  }
+
+  /** The high group may have lost its part of a transaction that the low group has uploaded. */
+  @Test
+  void timesThatOnlyANewLeaderProvesBeforeAForkAreRefusedUnlessDiscarded() {
+    long lastFlushTs = writeLogUpToALastFlush();
+    long publishedTs = source.openBackup().getCheckpointTs();
+    flushWithNewEpoch(
+        source.highGroup, /* firstIndex= */ lastFlushTs - AgentWrittenBackup.START_TS);
+    flushWithNewEpoch(source.lowGroup, /* firstIndex= */ 0);
+    overwriteObject(source.layout.getCheckpointName(), null);
+
+    assertThatThrownBy(this::repairCheckpoint)
+        .hasMessageContainingAll("has forked", Timestamps.format(lastFlushTs));
+
+    createRepairer().applyRepair(createRepairer().planRepair().orElseThrow().discardOmissions());
+    assertThat(source.openBackup().getCheckpointTs()).isEqualTo(publishedTs);
+  }
+
+  /** Returns the time of the low group's last flush, which the high group has not reached. */
+  private long writeLogUpToALastFlush() {
+    source.lowGroup.epoch = new LeaderEpoch(1, 0);
+    source.highGroup.epoch = new LeaderEpoch(1, 0);
+    source.runWorkload(2, 2);
+    source.lowGroup.commitWrite("a-last-payment");
+    source.advanceTime(Duration.ofSeconds(1));
+    AgentWrittenBackup.Upload upload = source.lowGroup.sealSegment();
+    source.finishUpload(upload);
+    return upload.closedTs();
+  }
+
+  /** The log forks if the group has flushed an entry from {@code firstIndex} on. */
+  private void flushWithNewEpoch(AgentWrittenBackup.Group group, long firstIndex) {
+    source.advanceTime(Duration.ofSeconds(1));
+    group.epoch = new LeaderEpoch(2, firstIndex);
+    source.finishUpload(group.sealSegment());
   }
 
   @Test
