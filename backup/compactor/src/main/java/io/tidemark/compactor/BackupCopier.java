@@ -9,11 +9,14 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointCodec;
+import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.Keyset;
 import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.Window;
 import io.tidemark.archive.storage.ObjectStore;
@@ -184,6 +187,9 @@ public record BackupCopier(
     Checkpoint previous =
         CheckpointCodec.decodeCheckpoint(layout.getCheckpointName(), stored.content());
     Checkpoint next = CopyTransitions.advanceCheckpoint(previous, source.checkpoint(), retention);
+    if (previous.getState() != CheckpointState.REMOVED) {
+      source.encryption().findKeyset().ifPresent(keyset -> copyKeys(source, keyset));
+    }
     Optional<Window> current = readAlignedWindow(source, previous);
     Window window =
         current
@@ -206,6 +212,17 @@ public record BackupCopier(
       publishCheckpoint(layout, next, stored.etag());
     }
     return BackupWrites.reopenBackup(staged);
+  }
+
+  /** The copy encrypts the logs that it compacts itself, so it has to follow a key rotation. */
+  private void copyKeys(Backup source, Keyset keyset) {
+    try {
+      new KeyRecordStore(destination, source.layout())
+          .copyKeys(new KeyRecordStore(source.store(), source.layout()), keyset);
+    } catch (DamagedObjectException e) {
+      // No restore reads the record, and most rounds encrypt nothing.
+      logger.warn("The copy keeps its permitted keys: {}", e.getMessage());
+    }
   }
 
   /**

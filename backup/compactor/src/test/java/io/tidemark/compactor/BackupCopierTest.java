@@ -387,6 +387,28 @@ class BackupCopierTest extends MaintenanceFixture {
   }
 
   @Test
+  void copyCompactsWithAKeyThatNoneOfItsObjectsUses() throws IOException {
+    Path keysetFile = directory.resolve("keyset.json");
+    Keysets.createKeyset(keysetFile);
+    encryption = Encryption.load(keysetFile);
+    source = new AgentWrittenBackup(store, encryption, Optional.empty());
+    var keys = new KeyRecordStore(store, source.layout);
+    keys.createRecord(encryption.findKeyset().orElseThrow());
+    source.runWorkload(13, 2);
+    assertCopyCatchesUp();
+    BackupMaintainer maintainer = createMaintainer();
+    maintainer.collectGarbage(maintainer.truncateWindow(source.openBackup(), getTimestamp(11)));
+    Path rotatedFile = Files.copy(keysetFile, directory.resolve("rotated.json"));
+    Keysets.rotateKeyset(rotatedFile);
+    encryption = Encryption.load(rotatedFile);
+    keys.addKey(encryption.findKeyset().orElseThrow());
+    source.encryption = encryption;
+    source.runWorkload(2, 2);
+
+    assertCopyCatchesUp();
+  }
+
+  @Test
   void copyWhoseWindowIsPastItsCheckpointCanBeCopied() {
     source.runWorkload(2, 2);
     assertCopyCatchesUp();

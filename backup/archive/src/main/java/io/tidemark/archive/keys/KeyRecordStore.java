@@ -138,6 +138,29 @@ public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
         });
   }
 
+  /**
+   * Takes over from {@code source} whether each key of {@code keyset} is permitted. It does nothing
+   * if {@code source} records no such key.
+   */
+  public void copyKeys(KeyRecordStore source, Keyset keyset) {
+    List<RecordedKey> sourceKeys =
+        source.readRecord().stream()
+            .flatMap(record -> record.getKeysList().stream())
+            .filter(key -> containsKey(keyset, key))
+            .toList();
+    List<KeyId> sourceIds = sourceKeys.stream().map(KeyRecordStore::getKeyId).toList();
+    updateRecord(
+        record ->
+            record.toBuilder()
+                .clearKeys()
+                .addAllKeys(
+                    record.getKeysList().stream()
+                        .filter(key -> !sourceIds.contains(getKeyId(key)))
+                        .toList())
+                .addAllKeys(sourceKeys)
+                .build());
+  }
+
   /** Stops permitting a key. The objects that it has encrypted still need it. */
   public void retireKey(KeyId keyId) {
     updateRecord(
