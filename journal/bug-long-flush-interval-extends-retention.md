@@ -6,6 +6,7 @@ Compaction cuts such a flush interval into one regular log and one long log. Ret
 The logs alone cannot tell this from repeated jumps, which `RetentionTest` requires not to count. The compactor now takes the flush interval from the registry, and counts spans of that length.
 It leaves one of them uncounted, so that a jump that hides in one expires no more than before.
 
-`backup truncate` and a second copy have only the storage, which does not record the flush interval. They still count too little, and so keep too much.
+`backup truncate` and a second copy have only the storage, so they still kept too much. The compactor now records a long flush interval in `window`, and a copy takes it over.
+`RetentionTest.truncationAndACopyCountLongFlushIntervals` shows it. A backup that no compactor has ever maintained lacks the record.
 
 A model also saw `--retention 999999d` fail every step with "long overflow". The count now stops at the epoch. `RetentionTest` has both cases.

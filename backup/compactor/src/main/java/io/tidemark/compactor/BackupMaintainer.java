@@ -270,10 +270,7 @@ public final class BackupMaintainer {
     long limitTs =
         Math.max(
             backup.getEarliestTs(),
-            new RetentionLimit(
-                    retention.get(),
-                    config.compactionInterval(),
-                    /* flushInterval= */ Duration.ZERO)
+            new RetentionLimit(retention.get(), config.compactionInterval())
                 .countFromCheckpoint(backup));
     if (beforeTs > limitTs) {
       throw new InvalidInputException(

@@ -1,5 +1,6 @@
 package io.tidemark.compactor;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
@@ -69,7 +70,8 @@ public final class CompactorServer implements ElectionListener {
     maintainedTasks = TaskRegistry.of(metadata).getMaintainedTasks();
     schedule =
         new MaintenanceSchedule(
-            new BackupMaintainer(config, resources), config, InstantSource.system());
+                new BackupMaintainer(config, resources), config, InstantSource.system())
+            .withMonotonicClock(Ticker.systemTicker());
     pollInterval =
         Comparators.min(
             config.compactionInterval().dividedBy(POLLS_PER_COMPACTION_INTERVAL),

@@ -27,6 +27,8 @@ final class CopyTransitions {
         .setEarliestTs(source.getEarliestTs())
         .addAllSnapshots(source.getSnapshotsList())
         .addAllCompactedLogs(source.getCompactedLogsList())
+        .setFlushIntervalMillis(source.getFlushIntervalMillis())
+        .addAllClockSteps(source.getClockStepsList())
         .build();
   }
 
@@ -43,7 +45,8 @@ final class CopyTransitions {
         next = WindowTransitions.addSnapshot(next, snapshot);
       }
     }
-    return next;
+    return WindowTransitions.recordTiming(
+        next, source.getFlushIntervalMillis(), source.getClockStepsList());
   }
 
   /**

@@ -1,13 +1,16 @@
 package io.tidemark.compactor;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Timestamps;
+import io.tidemark.archive.proto.ClockStep;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.Pin;
 import io.tidemark.archive.proto.Retirement;
 import io.tidemark.archive.proto.SnapshotEntry;
+import io.tidemark.archive.proto.Window;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.verify.ContinuousVerification;
 import io.tidemark.restore.window.BackupWrites;
@@ -25,12 +28,15 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * Decides which operations of a {@link BackupMaintainer} are due, from the state in storage. Each
  * step returns the resulting backup, and may run concurrently with the others.
  *
  * @param flushInterval the task's, or zero if it is unknown
+ * @param clockSteps returns the forward steps of {@code clock} that this process has seen
  * @param catchUpTimes when each incarnation was last compacted up to its checkpoint, by {@code
  *     clock}
  */
@@ -39,14 +45,23 @@ public record MaintenanceSchedule(
     MaintenanceConfig config,
     InstantSource clock,
     Duration flushInterval,
+    Supplier<List<ClockStep>> clockSteps,
     Map<IncarnationId, Instant> catchUpTimes) {
   public MaintenanceSchedule(
       BackupMaintainer maintainer, MaintenanceConfig config, InstantSource clock) {
-    this(maintainer, config, clock, Duration.ZERO, new ConcurrentHashMap<>());
+    this(maintainer, config, clock, Duration.ZERO, List::of, new ConcurrentHashMap<>());
   }
 
   MaintenanceSchedule withFlushInterval(Duration newFlushInterval) {
-    return new MaintenanceSchedule(maintainer, config, clock, newFlushInterval, catchUpTimes);
+    return new MaintenanceSchedule(
+        maintainer, config, clock, newFlushInterval, clockSteps, catchUpTimes);
+  }
+
+  /** Returns a schedule that compares {@code clock} with {@code ticker} from now on. */
+  MaintenanceSchedule withMonotonicClock(Ticker ticker) {
+    var detector = new ClockStepDetector(clock, ticker);
+    return new MaintenanceSchedule(
+        maintainer, config, clock, flushInterval, detector::detectSteps, catchUpTimes);
   }
 
   /** Returns whether a compaction interval with a publish has passed since the compacted time. */
@@ -70,14 +85,27 @@ public record MaintenanceSchedule(
   /** Adds one compacted log if it is due, and then applies the task's retention. */
   public Backup runLogStep(Backup backup) {
     if (!isCompactionDue(backup)) {
-      return applyRetention(backup);
+      return applyRetention(recordTiming(backup));
     }
     Instant startTime = clock.instant();
     Backup compacted = maintainer.compactNextSpan(backup);
     if (compacted.getCompactedTs() >= backup.getCheckpointTs()) {
       catchUpTimes.put(backup.layout().incarnation(), startTime);
     }
-    return applyRetention(compacted);
+    return applyRetention(recordTiming(compacted));
+  }
+
+  /** Stores what only a compactor knows, for its successors, truncations and copies. */
+  private Backup recordTiming(Backup backup) {
+    List<ClockStep> steps = clockSteps.get();
+    long flushMillis =
+        flushInterval.compareTo(config.compactionInterval()) > 0 ? flushInterval.toMillis() : 0;
+    UnaryOperator<Window> transition =
+        window -> WindowTransitions.recordTiming(window, flushMillis, steps);
+    return backup.window().getCompactedLogsCount() == 0
+            || transition.apply(backup.window()).equals(backup.window())
+        ? backup
+        : BackupWrites.updateWindow(backup, transition);
   }
 
   /** Deletes the segments whose grace period has ended, and retires abandoned uploads. */
@@ -182,14 +210,16 @@ public record MaintenanceSchedule(
         retention
             .map(
                 length ->
-                    new RetentionLimit(length, config.compactionInterval(), flushInterval)
+                    new RetentionLimit(length, config.compactionInterval())
                         .countFromCompactedTs(backup))
             .orElse(Long.MIN_VALUE);
     if (retention.isEmpty() || limitTs < backup.getEarliestTs()) {
       return backup;
     }
     long agedTs = backup.readWithCurrentWindow(current -> findAgedTs(current, retention.get()));
-    long expiredTs = Math.min(limitTs, agedTs);
+    // If this process's clock has not jumped with the others, it has recorded no step.
+    long localLimitTs = Timestamps.minus(Timestamps.fromInstant(clock.instant()), retention.get());
+    long expiredTs = Math.min(Math.min(limitTs, agedTs), localLimitTs);
     if (expiredTs > backup.getEarliestTs()) {
       // A window that was lost or put back lacks the pins of later children.
       for (Pin pin : Pins.listNeededPins(backup.store(), backup.layout())) {

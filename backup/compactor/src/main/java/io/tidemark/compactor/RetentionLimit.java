@@ -4,6 +4,7 @@ import static io.tidemark.compactor.SpanPolicy.measureSpan;
 
 import com.google.common.collect.Comparators;
 import io.tidemark.api.Timestamps;
+import io.tidemark.archive.proto.ClockStep;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.restore.catalog.Backup;
 import java.time.Duration;
@@ -11,11 +12,10 @@ import java.util.List;
 
 /**
  * Counts a retention back through a backup's log, without reading a clock. An unusually long span
- * does not count: it holds an outage or a jump of the clocks, and nothing tells them apart.
- *
- * @param flushInterval the task's, which also makes long spans, or zero if it is unknown
+ * does not count: it holds an outage or a jump of the clocks, and nothing tells them apart. Neither
+ * does a clock step that a compactor has recorded in the window.
  */
-record RetentionLimit(Duration retention, Duration compactionInterval, Duration flushInterval) {
+record RetentionLimit(Duration retention, Duration compactionInterval) {
   /** Returns the time that precedes the compacted time by the retention. */
   long countFromCompactedTs(Backup backup) {
     return countFrom(backup, backup.getCompactedTs());
@@ -35,7 +35,16 @@ record RetentionLimit(Duration retention, Duration compactionInterval, Duration 
     long limitTs =
         Timestamps.minus(
             endTs, Comparators.min(retention, Duration.ofMillis(Timestamps.toMillis(endTs))));
-    long maxFlushSpan = Timestamps.fromMillis(flushInterval.plus(compactionInterval).toMillis());
+    // The rest of a larger step is in an unusually long log.
+    long maxStepMillis = compactionInterval.multipliedBy(2).toMillis();
+    for (ClockStep step : backup.window().getClockStepsList()) {
+      if (step.getObservedTs() > backup.getEarliestTs()) {
+        limitTs -= Timestamps.fromMillis(Math.clamp(step.getStepMillis(), 0, maxStepMillis));
+      }
+    }
+    long maxFlushSpan =
+        Timestamps.fromMillis(
+            compactionInterval.plusMillis(backup.window().getFlushIntervalMillis()).toMillis());
     boolean hasSkippedFlushSpan = false;
     for (int index = logs.size() - 1;
         index > 0 && logs.get(index).getUntilTs() > limitTs;

@@ -95,8 +95,7 @@ final class StepRunner {
     if (StorageUrl.parse(spec.storageUrl()) instanceof StorageUrl.Directory) {
       try (ObjectStore store = ObjectStores.open(spec.storageUrl())) {
         var _ =
-            store.getObject(
-                new BackupLayout(spec.name(), spec.incarnation()).getCheckpointName());
+            store.getObject(new BackupLayout(spec.name(), spec.incarnation()).getCheckpointName());
       }
     }
   }

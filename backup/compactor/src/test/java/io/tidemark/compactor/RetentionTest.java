@@ -4,11 +4,13 @@ import static io.tidemark.compactor.AgentWrittenBackup.START_TS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.sort.SortResources;
 import io.tidemark.restore.window.IncarnationEnd;
 import java.time.Duration;
 import java.time.Instant;
@@ -80,9 +82,53 @@ class RetentionTest extends MaintenanceFixture {
     assertThat(runIntervals(1, Duration.ZERO).getEarliestTs()).isEqualTo(START_TS);
   }
 
-  /** Expected to fail: a jump that leaves each log at a usual span counts as elapsed time. */
+  /** The jump leaves each log at a usual span. A second compactor follows the one that saw it. */
   @Test
-  void knownIssueShortJumpOfEveryClockExpiresATimeEarly() {
+  void shortJumpOfEveryClockGivesUpNoTimeEarly() {
+    runIntervals(4, Duration.ZERO);
+    MaintenanceSchedule witness =
+        createSchedule(Duration.ZERO)
+            .withMonotonicClock(
+                new Ticker() {
+                  @Override
+                  public long read() {
+                    return 0;
+                  }
+                });
+    source.advanceTime(INTERVAL);
+    var _ = witness.runLogStep(source.openBackup());
+
+    // 25 s have elapsed after this interval, so the retention of 20 s includes second 5.
+    assertThat(Timestamps.toInstant(runIntervals(1, Duration.ZERO).getEarliestTs()))
+        .isEqualTo(Timestamps.toInstant(getTimestamp(5)));
+    assertThatThrownBy(
+            () -> createMaintainer().planTruncation(source.openBackup(), getTimestamp(6)))
+        .hasMessageContaining("has a retention of 20s");
+
+    Backup later = runIntervals(6, Duration.ZERO);
+    assertThat(Timestamps.toInstant(later.getEarliestTs()))
+        .isEqualTo(Timestamps.toInstant(later.getCompactedTs()).minus(RETENTION));
+    assertThat(later.window().getClockStepsList()).isEmpty();
+  }
+
+  @Test
+  void shortJumpOfTheClusterAndTheStorageIsNotCountedByACompactorWithTheRightTime() {
+    runIntervals(4, Duration.ZERO);
+    source.advanceTime(INTERVAL);
+    source.runWorkload((int) INTERVAL.toSeconds(), 1);
+    MaintenanceSchedule jumped = createSchedule(Duration.ZERO);
+    var exact =
+        new MaintenanceSchedule(
+            jumped.maintainer(), jumped.config(), () -> source.getNow().minus(INTERVAL));
+
+    Backup backup = exact.applyRetention(createMaintainer().compactLog(source.openBackup()));
+
+    assertThat(backup.getEarliestTs()).isEqualTo(getTimestamp(5));
+  }
+
+  /** Expected to fail: without a compactor's record, a short jump looks like elapsed time. */
+  @Test
+  void knownIssueShortJumpOfEveryClockWhileNoCompactorRunsExpiresATimeEarly() {
     runIntervals(4, Duration.ZERO);
     source.advanceTime(INTERVAL);
 
@@ -273,6 +319,41 @@ class RetentionTest extends MaintenanceFixture {
             Duration.between(
                 Timestamps.toInstant(source.openBackup().getEarliestTs()), source.getNow()))
         .isBetween(retention, retention.plus(flushInterval.multipliedBy(2)));
+  }
+
+  @Test
+  void truncationAndACopyCountLongFlushIntervals() {
+    Duration flushInterval = INTERVAL.multipliedBy(6);
+    Duration retention = flushInterval.multipliedBy(3);
+    source = new AgentWrittenBackup(store, Encryption.NONE, Optional.empty());
+    MaintenanceSchedule schedule = createSchedule(Duration.ZERO).withFlushInterval(flushInterval);
+    var destination = new InMemoryObjectStore();
+    destination.clock = source::getNow;
+    var copier =
+        new BackupCopier(
+            destination,
+            Optional.of(retention),
+            createSchedule(Duration.ZERO),
+            new SortResources(directory, 1 << 20, 1));
+    for (int flush = 0; flush < 12; flush++) {
+      source.advanceTime(flushInterval.minusSeconds(1));
+      source.runWorkload(1, 1);
+      for (Backup backup = source.openBackup(); schedule.isCompactionDue(backup); ) {
+        backup = schedule.runLogStep(backup);
+      }
+      var _ = copier.copyBackup(store, source.layout, Encryption.NONE);
+    }
+    long expiredTs =
+        Timestamps.fromInstant(
+            source.getNow().minus(retention.plus(flushInterval.multipliedBy(2))));
+
+    copier.maintainCopy(source.layout, Encryption.NONE);
+    source.updateRetention(retention);
+
+    assertThat(Backup.open(destination, source.layout, Encryption.NONE).getEarliestTs())
+        .isBetween(expiredTs, Timestamps.fromInstant(source.getNow().minus(retention)));
+    assertThat(createMaintainer().planTruncation(source.openBackup(), expiredTs).earliestTs())
+        .isEqualTo(expiredTs);
   }
 
   @Test

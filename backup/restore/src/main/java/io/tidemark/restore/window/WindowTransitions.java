@@ -2,6 +2,7 @@ package io.tidemark.restore.window;
 
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Timestamps;
+import io.tidemark.archive.proto.ClockStep;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.Pin;
 import io.tidemark.archive.proto.Retirement;
@@ -10,6 +11,7 @@ import io.tidemark.archive.proto.Window;
 import io.tidemark.restore.catalog.StoredDirectory;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,8 @@ import java.util.stream.Stream;
  * named again.
  */
 public final class WindowTransitions {
+  public static final int MAX_CLOCK_STEPS = 64;
+
   private WindowTransitions() {}
 
   /**
@@ -103,6 +107,26 @@ public final class WindowTransitions {
       Optional.ofNullable(sizesByManifest.get(log.getManifestName())).ifPresent(log::setSizeBytes);
     }
     return next.build();
+  }
+
+  /** Sets the flush interval and adds {@code steps}, for whoever counts the retention. */
+  public static Window recordTiming(
+      Window window, long flushIntervalMillis, List<ClockStep> steps) {
+    List<ClockStep> newestFirst =
+        Stream.concat(window.getClockStepsList().stream(), steps.stream())
+            .filter(step -> step.getObservedTs() > window.getEarliestTs())
+            .distinct()
+            .sorted(
+                Comparator.comparingLong(ClockStep::getObservedTs)
+                    .thenComparingLong(ClockStep::getStepMillis)
+                    .reversed())
+            .limit(MAX_CLOCK_STEPS)
+            .toList();
+    return window.toBuilder()
+        .setFlushIntervalMillis(flushIntervalMillis)
+        .clearClockSteps()
+        .addAllClockSteps(newestFirst.reversed())
+        .build();
   }
 
   /** Retires each of {@code directories} that the window has replaced without ever naming it. */
