@@ -3,6 +3,7 @@ package io.tidemark.compactor;
 import static io.tidemark.compactor.AgentWrittenBackup.START_TS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.DamagedBackupException;
@@ -15,9 +16,11 @@ import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.restore.catalog.BackupLocation;
 import io.tidemark.restore.catalog.StoredDirectory;
+import io.tidemark.restore.catalog.WindowRepair;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -71,6 +74,47 @@ class WindowRepairTest extends MaintenanceFixture {
     assertThatThrownBy(() -> assertThat(damage).contains("backup repair"))
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("Expecting actual not to be null");
+  }
+
+  @Test
+  void checkOfALostWindowUsesTheKeysetOrSaysThatItNeedsOne() {
+    Path keysetFile = directory.resolve("keyset.json");
+    Keysets.createKeyset(keysetFile);
+    Encryption keyset = Encryption.load(keysetFile);
+    source = new AgentWrittenBackup(store, keyset, Optional.empty());
+    source.runWorkload(3, 2);
+    assertThat(WindowRepair.checkWindow(store, source.layout, Encryption.NONE)).isTrue();
+    compactLog();
+    source.runWorkload(1, 2);
+    assertThat(WindowRepair.checkWindow(store, source.layout, Encryption.NONE)).isTrue();
+
+    overwriteObject(source.layout.getWindowName(), null);
+
+    assertThat(WindowRepair.checkWindow(store, source.layout, Encryption.NONE)).isFalse();
+    assertThatThrownBy(() -> WindowRepair.checkWindow(store, source.layout, keyset))
+        .hasMessageContaining("backup repair");
+  }
+
+  /** Expected to fail: no transition replaces a log that the window names. */
+  @Test
+  void knownIssueDamagedLogIsNotRebuiltFromItsSegments() {
+    source.runWorkload(13, 2);
+    Backup compacted = createMaintainer().compactLog(source.openBackup());
+    String fileName =
+        compacted
+            .readCompactedManifest(compacted.window().getCompactedLogs(0))
+            .getFiles(0)
+            .getName();
+    overwriteObject(fileName, null);
+    MaintenanceSchedule schedule = createSchedule(Duration.ZERO);
+
+    Throwable failure =
+        catchThrowable(() -> schedule.runDeletionStep(schedule.runLogStep(source.openBackup())));
+
+    assertThat(findLatestProvableTs()).isEqualTo(compacted.getCheckpointTs());
+    assertThatThrownBy(() -> assertThat(failure).isNull())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining(fileName);
   }
 
   @Test

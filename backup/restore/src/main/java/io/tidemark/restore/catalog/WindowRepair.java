@@ -137,6 +137,22 @@ public record WindowRepair(Backup backup, List<String> problems) {
             .anyMatch(log -> hasLostItsSegments(backup, log));
   }
 
+  /**
+   * Checks that a published incarnation has not lost its window. With one compacted log, only that
+   * log's manifest tells a lost window from a first compaction that has not finished.
+   *
+   * @return false if that takes a keyset, and {@code encryption} has none
+   * @throws DamagedObjectException if the window is lost
+   */
+  public static boolean checkWindow(ObjectStore store, BackupLayout layout, Encryption encryption) {
+    Backup backup = Backup.open(store, layout, encryption);
+    return encryption.isEnabled()
+        || !backup.checkpoint().task().encrypted()
+        || store.containsObject(layout.getWindowName())
+        || StoredDirectory.listDirectories(backup).stream()
+            .noneMatch(directory -> directory.kind() == Kind.COMPACTED_LOG);
+  }
+
   private static boolean hasLostItsSegments(Backup backup, StoredDirectory log) {
     ObjectStore store = backup.store();
     try {

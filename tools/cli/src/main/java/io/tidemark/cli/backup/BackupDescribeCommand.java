@@ -4,13 +4,16 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
+import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.command.TextTable;
 import io.tidemark.restore.catalog.BackupCatalog;
+import io.tidemark.restore.catalog.BackupLocation;
 import io.tidemark.restore.catalog.BackupSummary;
 import io.tidemark.restore.catalog.BackupUsage;
 import io.tidemark.restore.catalog.Usage;
+import io.tidemark.restore.catalog.WindowRepair;
 import java.util.Map;
 import java.util.OptionalLong;
 import picocli.CommandLine.Command;
@@ -31,10 +34,17 @@ final class BackupDescribeCommand extends BaseCommand {
   protected void execute() {
     try (ObjectStore store = backupOptions.openStore()) {
       var catalog = new BackupCatalog(store);
-      BackupLayout layout = backupOptions.selectLocation(store, OptionalLong.empty()).layout();
+      BackupLocation location = backupOptions.selectLocation(store, OptionalLong.empty());
+      BackupLayout layout = location.layout();
       BackupSummary summary = catalog.summarizeBackup(layout);
       if (summary.damage() != null) {
         throw new DamagedBackupException(summary.damage());
+      }
+      if (summary.checkpointTs() != null
+          && !WindowRepair.checkWindow(store, layout, Encryption.load(location.keysetFile()))) {
+        printProgress(
+            "Warning: %s is lost, or the first compaction has not finished. Pass --encryption-keyset to check it."
+                .formatted(layout.getWindowName()));
       }
       TaskDescriptor task = catalog.readCheckpoint(layout).task();
       Map<String, Usage> directories = BackupUsage.measureUsage(store, layout).directories();
