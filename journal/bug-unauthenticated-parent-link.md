@@ -22,5 +22,8 @@ If it has no base manifest yet, the owner [checks the link against the registry]
 
 `ContinuedBackupTest`, `KeyRecordTest` and `RollingSnapshotTest` have a case for each way.
 
-**Open.** `ContinuedBackupTest.knownIssueEditedRestoredTimeOfAChildOfRelease050ChangesItsState` shows the edit of a child of 0.5.0. An
-operator who has checked the link could seal it with the keyset; no command does that yet.
+**Open.** `ContinuedBackupTest.knownIssueEditedRestoredTimeOfAChildOfRelease050ChangesItsState` shows the edit of a published child of 0.5.0. No encrypted object of such a child depends on the link,
+so the edited backup equals an honest one that was restored to the other time, and a reader must accept both or neither. Sealing the link later does not help: the same writer can delete the seal, and
+the result is again an honest backup of 0.5.0. Only refusing every such child would close it, and their backups must stay restorable. A truncation past the child's own snapshot ends the dependence.
+
+A child also takes its retention from the parent's cleartext checkpoint. An edit there makes history expire, but changes no restored state, and whoever can make it can also overwrite the data.

@@ -8,8 +8,11 @@ once the other snapshot objects are deleted, so a read omits the other ranges.
 **Cause.** An agent of 0.4.0 [names no objects](found-objects.md), and its cursors let the store truncate what it has uploaded. Its parts
 have [the form of a manifest](untrusted-inputs.md), and only a manifest states the ranges of the task.
 
-**Left to try.** Prove the log from storage once, before the first publish after the upgrade. Compare the ranges of a manifest with those
-that the later logs cover.
+**Why a part passes.** Once the other objects are deleted, the part equals the manifest of a 0.4.0 task that has only its ranges, so a reader must accept both or neither. The keys of later logs could expose it,
+but a restore to the snapshot's time needs no log, and those can be deleted too. A restore of other ranges is refused, and the restored ranges are exact.
+
+**Left to try for uploads.** Prove the log from storage once, before the first publish after the upgrade. That only reports a loss: the cursors of 0.4.0 have already let the store discard the writes,
+and the compactor's next log finds the same gap.
 
 **Test.** `TaskStateMachineTest.knownIssuePublishesUncheckedUploadsOfRelease040` and
 `RollingSnapshotTest.knownIssuePartOfRelease040PassesAsTheManifestWithoutOtherSnapshotObjects`.

@@ -4,5 +4,5 @@ A model that tested upgrades rotated a keyset under release 0.4.0 while a task w
 `backup compact` of a removed task failed in the same way.
 
 Such a task has no key record, so only the keys of its newest objects are permitted. Permitting the owner's primary key too was rejected: storage looks the same if one server's keyset was
-rotated by mistake and not saved, and objects with that key would make the backup unrestorable. The changelog has the upgrade step.
+rotated by mistake and not saved, and objects with that key would make the backup unrestorable. Asking the nodes for their keys would not help, because one shared file can have been rotated by mistake, and the manual promises that only keys in use are accepted. The changelog has the upgrade step.
 `KeyRecordTest.knownIssueKeyThatWasRotatedDuringAPauseOfRelease040IsRefused` shows the bug.

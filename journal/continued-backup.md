@@ -13,8 +13,8 @@ The restore creates the child's checkpoint, pins the time in the parent's window
 then lets the ranges serve. Pins, retention and deletion are conditional writes of one object, so one side of any race fails.
 
 The first version checked the task limit only at registration, when `--abort` is already refused, and never checked the heap.
-Both checks now precede the load. They reserve nothing, so a task started during the restore can still block the registration
-until it is removed.
+Both checks now precede the load. The child's name is not reserved, so a task that takes it during the restore
+[blocks the registration](bug-continued-restore-blocked-by-name.md) until it is removed.
 
 ## Time to the first checkpoint
 
