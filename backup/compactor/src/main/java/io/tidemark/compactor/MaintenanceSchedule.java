@@ -216,10 +216,10 @@ public record MaintenanceSchedule(
     if (retention.isEmpty() || limitTs < backup.getEarliestTs()) {
       return backup;
     }
-    long agedTs = backup.readWithCurrentWindow(current -> findAgedTs(current, retention.get()));
     // If this process's clock has not jumped with the others, it has recorded no step.
-    long localLimitTs = Timestamps.minus(Timestamps.fromInstant(clock.instant()), retention.get());
-    long expiredTs = Math.min(Math.min(limitTs, agedTs), localLimitTs);
+    limitTs = Math.min(limitTs, Timestamps.fromInstant(clock.instant().minus(retention.get())));
+    long agedTs = backup.readWithCurrentWindow(current -> findAgedTs(current, retention.get()));
+    long expiredTs = Math.min(limitTs, agedTs);
     if (expiredTs > backup.getEarliestTs()) {
       // A window that was lost or put back lacks the pins of later children.
       for (Pin pin : Pins.listNeededPins(backup.store(), backup.layout())) {
