@@ -1,7 +1,7 @@
 # A coordinator deadlocked as it started, and then kept the election
 
 Found by a model that checked recorded runs against the promises. A coordinator with two CPUs and seven tasks restarted, logged `Serving`, and
-answered nothing. When the owner's term ended it was elected, and every task stalled for good beside a healthy standby.
+answered nothing; 222 more starts did not repeat that. When the owner's term ended it was elected, and every task stalled for good beside a healthy standby.
 
 ## Causes
 

@@ -14,7 +14,9 @@ write after the last loss.
 
 - A restore that is still loading forgets its progress, and loads everything again.
 - One that had decided to commit is finished, starts no task, and exits 1 with the checksum to compare.
-- A rollback is aborted if that is still possible, and otherwise ends in the same way.
+- A rollback is aborted if that is still possible, and otherwise ends with status 1, to be run again.
+
+The first version missed `--abort`, which finishes a commit that has begun. A model that tested it got status 0 and half of a rollback.
 
 ## Rejected
 
@@ -30,4 +32,4 @@ command began after an override counts as affected. An override by a node of 0.5
 ## Test
 
 `RestoreCommitIT.failsAfterACommitIfAGroupMayHaveLostLoadedData` and `loadsAgainWhatAGroupMayHaveLost`,
-`RollbackResumptionIT.failsIfAGroupMayHaveLostItsWrites`, and `LostReplicasIT` for the record.
+`RollbackResumptionIT.failsIfAGroupMayHaveLostItsWrites` and `abortThatFinishesTheRollbackFailsIfAGroupMayHaveLostItsWrites`, and `LostReplicasIT` for the record.

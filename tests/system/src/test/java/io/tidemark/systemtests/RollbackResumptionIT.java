@@ -28,6 +28,7 @@ import io.tidemark.restore.rollback.RollbackDriver.Event;
 import io.tidemark.restore.rollback.RollbackRequest;
 import io.tidemark.restore.rollback.RollbackScope;
 import io.tidemark.restore.sort.SortResources;
+import io.tidemark.runtime.text.Json;
 import io.tidemark.systemtests.fixture.CliResult;
 import io.tidemark.systemtests.fixture.ClusterExtension;
 import java.nio.file.Path;
@@ -41,6 +42,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Which commands resume an interrupted rollback. Each test has its own task and tenant. */
 class RollbackResumptionIT {
@@ -171,6 +173,21 @@ class RollbackResumptionIT {
         .hasMessageContaining("run it again or with --abort");
 
     runRollbackCommand("--abort").assertSuccess();
+    writeValue("later");
+  }
+
+  @Test
+  void abortThatFinishesTheRollbackFailsIfAGroupMayHaveLostItsWrites() {
+    crashRollback(oldTime, Event.COMMITTING);
+    try (var metadata = MetadataClient.connect(fixture.getCluster().loadConfig())) {
+      JsonNode noRollbacks = Json.MAPPER.readTree("{\"rollbacks\": []}");
+      metadata.openDocument("rollbacks", JsonNode.class, noRollbacks).updateValue(_ -> noRollbacks);
+      WriteLosses.of(metadata).recordLoss();
+    }
+
+    runRollbackCommand("--abort")
+        .assertFailure(ExitCode.FAILURE, "may have lost a part of its writes");
+
     writeValue("later");
   }
 

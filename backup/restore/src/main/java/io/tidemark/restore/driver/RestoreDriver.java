@@ -276,7 +276,12 @@ public final class RestoreDriver implements AutoCloseable {
   }
 
   /** Returns whether the abort has erased the restore, and throws if it lost to a commit. */
-  private static boolean reportAbortOutcome(String restoreId, Outcome outcome) {
+  private boolean reportAbortOutcome(String restoreId, Outcome outcome) {
+    if (outcome != Outcome.ABORTED && WriteLosses.of(cluster.metadata()).mayAffect(restoreId)) {
+      throw new TidemarkException(
+          "restore %s was finished instead, but a forced node removal may have lost a part of its data; restore into empty ranges or another cluster"
+              .formatted(restoreId));
+    }
     return switch (outcome) {
       case ABORTED -> true;
       case ALREADY_COMMITTED -> {

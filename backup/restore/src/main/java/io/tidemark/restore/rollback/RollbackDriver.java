@@ -177,11 +177,7 @@ public final class RollbackDriver implements AutoCloseable {
       RETRY_POLICY.runWithRetries(() -> prepareCommit(decided.id()));
       listener.onEvent(Event.COMMITTING, decided);
       PendingRollback finished = RETRY_POLICY.callWithRetries(() -> commitRollback(decided.id()));
-      if (RETRY_POLICY.callWithRetries(() -> writeLosses.mayAffect(decided.id()))) {
-        throw new TidemarkException(
-            "rollback %s has ended, but a forced node removal may have lost a part of its writes. Use its ranges only if 'tidemark kv checksum' prints %s for them; otherwise run it again"
-                .formatted(decided.id(), finished.requireStaged().summary().checksum()));
-      }
+      checkNoWriteLoss(decided.id());
       return finished;
     } catch (UnavailableException e) {
       throw new UnavailableException(
@@ -208,8 +204,27 @@ public final class RollbackDriver implements AutoCloseable {
         ? endUnregisteredRollbacks(scope)
         : (int)
             rollbacks.stream()
-                .filter(rollback -> abortUnprepared(rollback) || abortRollback(rollback.id()))
+                .filter(
+                    rollback ->
+                        abortUnprepared(rollback)
+                            || reportAbort(rollback.id(), abortRollback(rollback.id())))
                 .count();
+  }
+
+  /** Returns {@code isAborted}. Otherwise the rollback was finished, and must be whole. */
+  private boolean reportAbort(String id, boolean isAborted) {
+    if (!isAborted) {
+      checkNoWriteLoss(id);
+    }
+    return isAborted;
+  }
+
+  private void checkNoWriteLoss(String id) {
+    if (RETRY_POLICY.callWithRetries(() -> writeLosses.mayAffect(id))) {
+      throw new TidemarkException(
+          "rollback %s has ended, but a forced node removal may have lost a part of its writes; run it again"
+              .formatted(id));
+    }
   }
 
   /**
@@ -222,7 +237,7 @@ public final class RollbackDriver implements AutoCloseable {
     return (int)
         target.listRollbacks(ranges).stream()
             .filter(stored -> !registry.containsRollback(stored.id()))
-            .filter(stored -> abortOrFinishRollback(stored.id()))
+            .filter(stored -> reportAbort(stored.id(), abortOrFinishRollback(stored.id())))
             .count();
   }
 
