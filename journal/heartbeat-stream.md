@@ -36,7 +36,8 @@ A new leader may have to connect before its first entry.
 
 ## Not covered
 - At 50 Mbit/s, under 1 MiB/s for each stream, one run had no step-down but had not finished after 120 s. Appends exceeded
-  their 10 s timeout and were sent again, and the [stall rule](slow-nodes.md) began 14 handoffs, which did not help.
+  their 10 s timeout and were sent again, and the [stall rule](slow-nodes.md) began 14 handoffs, which did not help. That is
+  [fixed](bug-restore-over-slow-link.md).
 - If both data connections of a leader fail silently and a control connection does not, it keeps leading without committing
   until gRPC's keepalive closes them after about 20 s. This follows from the code and was not tested.
 - Nothing was run on separate machines or with 300 nodes.

@@ -1,5 +1,6 @@
 package io.tidemark.node.ingest;
 
+import com.google.common.base.Stopwatch;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Channel;
 import io.tidemark.api.TidemarkException;
@@ -14,7 +15,6 @@ import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.CommandResult;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +36,7 @@ public final class FileReplicator {
           DiskSpaceLeases.LEASE_DURATION.multipliedBy(5), Duration.ofMillis(100));
 
   private final Function<String, Optional<Channel>> findChannel;
-  private final Semaphore replicatingBytes = new Semaphore(MAX_REPLICATING_BYTES, /* fair= */ true);
+  private final FileWindow window = new FileWindow(MAX_REPLICATING_BYTES);
 
   public FileReplicator(Function<String, Optional<Channel>> findChannel) {
     this.findChannel = findChannel;
@@ -52,15 +52,16 @@ public final class FileReplicator {
   /** Also runs {@code beforeProposal} once the waits for followers and disk space have ended. */
   public CommandResult replicateCommand(
       HostedGroup ledGroup, Command.Builder command, int fileBytes, Runnable beforeProposal) {
-    int permits = Math.min(fileBytes, MAX_REPLICATING_BYTES);
-    replicatingBytes.acquireUninterruptibly(permits); // Every holder has a timeout.
+    var entryTime = Stopwatch.createUnstarted();
+    window.acquireBytes(fileBytes); // Every holder has a timeout.
     try {
       waitForFollowers(ledGroup, fileBytes);
       ledGroup.getReplica().listCaughtUpMembers().forEach(node -> leaseDiskSpace(node, fileBytes));
       beforeProposal.run();
+      entryTime.start();
       return ledGroup.executeCommand(command, ProposalPriority.IMMEDIATE);
     } finally {
-      replicatingBytes.release(permits);
+      window.releaseBytes(fileBytes, entryTime.elapsed());
     }
   }
 
