@@ -111,7 +111,7 @@ public final class AssignmentReconciler implements AutoCloseable {
       replica.transferLeadership(successor.get()).join();
       return;
     }
-    replica.changeMembers(voters.listTargetVoters(replica, assignment)).join();
+    voters.changeVoters(replica, voters.listTargetVoters(replica, assignment));
     // A deposed leader also reports success if its stale configuration equals the target.
     replica.awaitReadBarrier().join();
     groupTable.updateValue(
