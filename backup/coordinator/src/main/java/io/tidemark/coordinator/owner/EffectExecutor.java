@@ -5,7 +5,9 @@ import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
 import io.prometheus.metrics.core.metrics.Histogram;
+import io.tidemark.api.GroupId;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.feed.Lineage;
 import io.tidemark.api.proto.AgentGrpc;
 import io.tidemark.api.proto.UploadFeedback;
 import io.tidemark.api.store.RejoinVersion;
@@ -29,6 +31,8 @@ import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.metadata.zookeeper.DocumentCodec;
 import io.tidemark.runtime.LatencyHistograms;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutorService;
@@ -187,11 +191,18 @@ final class EffectExecutor implements AutoCloseable {
                 : OptionalLong.empty());
     var search = new LineageRecovery(storage.get(), recovery.floorTs(), barrier);
     var event = new TaskEvent.LineagesRecovered(barrier, search.recoverLineages());
+    Consumer<List<Map<GroupId, Lineage>>> listener =
+        lineages -> eventConsumer.accept(new TaskEvent.LateLineagesFound(lineages));
     if (barrier.barrierTs().isPresent()) {
-      executor.execute(
-          new LateSegmentWatch(
-              search, lineages -> eventConsumer.accept(new TaskEvent.LateLineagesFound(lineages))));
+      executor.execute(new LateSegmentWatch(search, listener));
     }
+    version
+        .filter(_ -> !recovery.followsRejoin())
+        .flatMap(
+            rejoin ->
+                LateSegmentWatch.findUnfinishedWatch(
+                    storage.get(), rejoin, recovery.floorTs(), listener))
+        .ifPresent(executor::execute);
     return event;
   }
 
