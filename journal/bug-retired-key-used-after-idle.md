@@ -6,5 +6,8 @@ A model that tested the guards retired a key while the task was paused, and resu
 if no read has started for 45 s. A busy writer still never waits; an idle one pays one GET. If that read fails, the writer keeps the keys that it knows, as before,
 because a node without access to storage can still upload through a relay. `KeyRecordTest.idleWriterRefusesAKeyThatWasRetiredMeanwhile` shows it.
 
-**Open.** `KeyRecordTest.knownIssueWriterWithoutStorageAccessUsesARetiredKey` shows the failed read. The owner could send the record to such
-a node with its feedback.
+Such a node then used a retired key for as long as it was cut off. Its uploader now reads `keys` every 30 s, and returns the retired IDs with each relayed segment. The node stops sealing with such a key,
+and its leaderships move. `SegmentRouterTest.nodeThatCannotReachStorageLearnsOfARetiredKeyFromItsUploader` shows it.
+
+Refusing to write with an old record would have stopped every encrypted task on a node that relays. Letting the uploader refuse the segment was worse: it would stay in the sender's buffer,
+where `keyset list` cannot count it, and land after the operator has deleted the key. A segment that was sealed just before a storage outage can still land after the retirement.

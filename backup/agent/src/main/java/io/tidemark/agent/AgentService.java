@@ -82,12 +82,7 @@ final class AgentService extends AgentGrpc.AgentImplBase {
   public void relaySegment(
       RelaySegmentRequest request, StreamObserver<RelaySegmentResponse> observer) {
     RpcErrors.respond(
-        observer,
-        () ->
-            RelaySegmentResponse.newBuilder()
-                .setObjectName(
-                    getAgent(request.getIncarnation()).getCombiner().storeSegment(request))
-                .build());
+        observer, () -> getAgent(request.getIncarnation()).getCombiner().answerRelay(request));
   }
 
   @Override

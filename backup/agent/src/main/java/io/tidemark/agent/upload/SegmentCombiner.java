@@ -10,6 +10,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.RelaySegmentRequest;
+import io.tidemark.api.proto.RelaySegmentResponse;
 import io.tidemark.archive.format.LogObjects;
 import io.tidemark.runtime.concurrent.Futures;
 import io.tidemark.runtime.concurrent.RetryPolicy;
@@ -85,6 +86,14 @@ public final class SegmentCombiner implements AutoCloseable {
     var checksum = new CRC32C();
     content.asReadOnlyByteBufferList().forEach(checksum::update);
     return (int) checksum.getValue();
+  }
+
+  /** As {@link #storeSegment}, for a sender that may have no access to storage. */
+  public RelaySegmentResponse answerRelay(RelaySegmentRequest segment) {
+    return RelaySegmentResponse.newBuilder()
+        .addAllRetiredKeyIds(uploader.listRetiredKeyIds())
+        .setObjectName(storeSegment(segment))
+        .build();
   }
 
   /** Blocks until an object in storage holds the segment, and returns its relative name. */

@@ -6,6 +6,7 @@ import io.tidemark.agent.metrics.AgentCounters;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.proto.AgentGrpc;
 import io.tidemark.api.proto.RelaySegmentRequest;
+import io.tidemark.api.proto.RelaySegmentResponse;
 import io.tidemark.archive.storage.RequestHedger;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.runtime.concurrent.Futures;
@@ -152,14 +153,19 @@ public final class SegmentRouter {
             .setChecksum(SegmentCombiner.computeChecksum(upload.content()))
             .build();
     AgentCounters.RELAYED_BYTES.inc(upload.content().size());
-    return relay.name().equals(node)
-        ? localCombiner.storeSegment(request)
-        : RpcErrors.call(
-                () ->
-                    AgentGrpc.newBlockingStub(peers.channels().apply(relay))
-                        .withDeadlineAfter(RELAY_TIMEOUT)
-                        .relaySegment(request))
-            .getObjectName();
+    if (relay.name().equals(node)) {
+      return localCombiner.storeSegment(request);
+    }
+    RelaySegmentResponse response =
+        RpcErrors.call(
+            () ->
+                AgentGrpc.newBlockingStub(peers.channels().apply(relay))
+                    .withDeadlineAfter(RELAY_TIMEOUT)
+                    .relaySegment(request));
+    if (response.getRetiredKeyIdsCount() > 0) {
+      uploader.recordRetiredKeys(response.getRetiredKeyIdsList());
+    }
+    return response.getObjectName();
   }
 
   /**

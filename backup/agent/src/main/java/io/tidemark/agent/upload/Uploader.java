@@ -10,7 +10,9 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.UploadProbe;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileWriter;
+import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.keys.WriteKeySelector;
+import io.tidemark.archive.proto.RecordedKey;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.RequestHedger;
 import io.tidemark.metadata.task.TaskSpec;
@@ -18,6 +20,7 @@ import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.BackupConfig;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,6 +38,7 @@ import org.slf4j.LoggerFactory;
 public final class Uploader implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(Uploader.class);
   private static final double FAILURE_LOGS_PER_SECOND = 0.1;
+  private static final double KEY_READS_PER_SECOND = 1.0 / 30;
   private static final RetryPolicy RETRY_POLICY = createRetryPolicy(Duration.ofSeconds(1));
 
   /** Storage that throttles gets fewer snapshot files, and so has room for logs and checkpoints. */
@@ -62,6 +66,8 @@ public final class Uploader implements AutoCloseable {
   private final RequestHedger hedger = new RequestHedger();
   private final Set<PendingOperation> pendingOperations = ConcurrentHashMap.newKeySet();
   private final RateLimiter failureLogLimiter = RateLimiter.create(FAILURE_LOGS_PER_SECOND);
+  private final RateLimiter keyReadLimiter = RateLimiter.create(KEY_READS_PER_SECOND);
+  private volatile List<Integer> retiredKeyIds = List.of();
   private @Nullable ObjectStore store;
   private boolean closed;
 
@@ -111,6 +117,33 @@ public final class Uploader implements AutoCloseable {
   /** Returns a writer for one object, with the task's encryption. */
   public BlockFileWriter createWriter() {
     return keySelector.get().createWriter();
+  }
+
+  /** Returns the last known IDs, and reads them again in the background. It needs no keyset. */
+  List<Integer> listRetiredKeyIds() {
+    if (spec.findKeysetFile().isPresent() && keyReadLimiter.tryAcquire()) {
+      Thread.startVirtualThread(this::readRetiredKeyIds);
+    }
+    return retiredKeyIds;
+  }
+
+  private void readRetiredKeyIds() {
+    try {
+      retiredKeyIds =
+          new KeyRecordStore(openStore(), getLayout())
+              .readRecord().stream()
+                  .flatMap(record -> record.getKeysList().stream())
+                  .filter(RecordedKey::getRetired)
+                  .map(RecordedKey::getKeyId)
+                  .toList();
+    } catch (TidemarkException e) {
+      logger.warn("Cannot read the retired keys of task {}: {}", spec.name(), e.getMessage());
+    }
+  }
+
+  /** Takes over what another node has read from the key record. */
+  void recordRetiredKeys(List<Integer> keyIds) {
+    keySelector.get().recordRetiredKeys(keyIds);
   }
 
   /** Blocks until storage holds exactly {@code content} under {@code name}. */

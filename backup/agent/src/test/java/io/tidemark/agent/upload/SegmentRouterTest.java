@@ -2,6 +2,7 @@ package io.tidemark.agent.upload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
@@ -23,9 +24,12 @@ import io.tidemark.api.proto.RelaySegmentRequest;
 import io.tidemark.api.proto.RelaySegmentResponse;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.Keyset;
+import io.tidemark.archive.encryption.Keysets;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.format.LogObjects;
+import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
@@ -37,6 +41,7 @@ import io.tidemark.runtime.rpc.RpcErrors;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -63,16 +68,18 @@ class SegmentRouterTest {
   /** The router and the combiner of one node. */
   private final class Node extends AgentGrpc.AgentImplBase {
     final String name;
+    final Uploader uploader;
     final SegmentCombiner combiner;
     final SegmentRouter router;
     final Server server;
     final ManagedChannel channel;
     volatile Runnable beforePut = () -> {};
+    volatile boolean isCutOff;
 
     Node(String name) throws IOException {
       this.name = name;
       var config = new BackupConfig(true, true, false, true, true, 1);
-      var uploader = new Uploader(spec, config, _ -> createInterceptedStore());
+      uploader = new Uploader(spec, config, _ -> createInterceptedStore());
       combiner = new SegmentCombiner(name, spec.flushInterval(), uploader, () -> 64 << 20);
       var peers =
           new RelayPeers(
@@ -92,18 +99,16 @@ class SegmentRouterTest {
     @Override
     public void relaySegment(
         RelaySegmentRequest request, StreamObserver<RelaySegmentResponse> observer) {
-      RpcErrors.respond(
-          observer,
-          () ->
-              RelaySegmentResponse.newBuilder()
-                  .setObjectName(combiner.storeSegment(request))
-                  .build());
+      RpcErrors.respond(observer, () -> combiner.answerRelay(request));
     }
 
     private ObjectStore createInterceptedStore() {
       return Reflection.newProxy(
           ObjectStore.class,
           (_, method, arguments) -> {
+            if (isCutOff && method.getName().matches("putImmutable|getObject")) {
+              throw new UnavailableException("storage is unreachable");
+            }
             if (method.getName().equals("putImmutable")) {
               beforePut.run();
             }
@@ -172,6 +177,47 @@ class SegmentRouterTest {
   void nodesThatCannotReachStorageRelay() {
     Stream.of("node-1", "node-3", "node-4").map(nodes::get).forEach(SegmentRouterTest::refusePuts);
     waitForOneObjectOf("node-2");
+  }
+
+  @Test
+  void nodeThatCannotReachStorageLearnsOfARetiredKeyFromItsUploader(@TempDir Path keyDirectory)
+      throws IOException {
+    Path keysetFile = keyDirectory.resolve("keyset.json");
+    Keysets.createKeyset(keysetFile);
+    Path rotatedFile = Files.copy(keysetFile, keyDirectory.resolve("rotated.json"));
+    Keysets.rotateKeyset(rotatedFile);
+    Keyset original = Encryption.load(keysetFile).findKeyset().orElseThrow();
+    stopNodes();
+    spec =
+        new TaskSpec(
+            spec.name(),
+            spec.incarnation(),
+            spec.storageUrl(),
+            spec.startTs(),
+            spec.ranges(),
+            spec.flushInterval(),
+            /* retention= */ null,
+            keysetFile.toString());
+    store = ObjectStores.open(spec.storageUrl());
+    for (String name : List.copyOf(nodes.keySet())) {
+      nodes.put(name, new Node(name));
+    }
+    var records = new KeyRecordStore(store, layout);
+    records.createRecord(original);
+    Node sender = nodes.get("node-4");
+    var _ = sender.uploader.createWriter();
+    sender.isCutOff = true;
+    records.addKey(Encryption.load(rotatedFile).findKeyset().orElseThrow());
+    records.retireKey(original.getPrimaryKeyId());
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () -> {
+              var _ = flushNodes();
+              assertThatThrownBy(sender.uploader::createWriter)
+                  .hasMessageContaining("storage is unreachable");
+            });
   }
 
   @Test

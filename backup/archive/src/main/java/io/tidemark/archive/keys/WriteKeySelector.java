@@ -11,6 +11,7 @@ import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.proto.KeyRecord;
 import io.tidemark.archive.storage.ObjectStore;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -71,6 +72,24 @@ public final class WriteKeySelector {
   /** Throws what {@link #createWriter} would. */
   public void checkKey() {
     encryption.findKeyset().ifPresent(this::checkPrimaryKey);
+  }
+
+  /**
+   * Stops using {@code keyIds} unless a new read of the record permits them. A writer that cannot
+   * reach storage learns of them from the node that relays its objects.
+   */
+  public void recordRetiredKeys(List<Integer> keyIds) {
+    KeyRecord known = lastRecord;
+    if (known == null) {
+      return;
+    }
+    KeyRecord.Builder next = known.toBuilder();
+    next.getKeysBuilderList().stream()
+        .filter(key -> keyIds.contains(key.getKeyId()))
+        .forEach(key -> key.setRetired(true));
+    if (!next.build().equals(known)) {
+      lastRecord = next.build();
+    }
   }
 
   private void checkPrimaryKey(Keyset keyset) {

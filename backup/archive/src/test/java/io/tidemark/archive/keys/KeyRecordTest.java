@@ -325,9 +325,8 @@ class KeyRecordTest {
     assertThatThrownBy(selector::createWriter).isInstanceOf(KeysetException.class);
   }
 
-  /** Expected to fail: a writer that cannot read {@code keys} keeps the keys that it knows. */
   @Test
-  void knownIssueWriterWithoutStorageAccessUsesARetiredKey() {
+  void writerWithoutStorageAccessRefusesAKeyThatItsRelayReportsAsRetired() {
     records.createRecord(original);
     var nowNanos = new AtomicLong();
     var ticker =
@@ -351,9 +350,12 @@ class KeyRecordTest {
             }));
     nowNanos.set(Duration.ofDays(1).toNanos());
 
-    assertThatThrownBy(() -> assertThatThrownBy(selector::createWriter))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("Expecting code to raise a throwable");
+    selector.recordRetiredKeys(List.of((int) rotated.getPrimaryKeyId().value()));
+    selector.checkKey();
+
+    selector.recordRetiredKeys(List.of((int) original.getPrimaryKeyId().value()));
+
+    assertThatThrownBy(selector::createWriter).isInstanceOf(UnavailableException.class);
   }
 
   /** Of 600 ciphertexts of a RAW key, about five start like the prefix of another key. */
