@@ -21,6 +21,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -52,6 +53,13 @@ final class S3ObjectStore implements ObjectStore {
   /** The error codes with which one key of a multi-object delete can fail temporarily. */
   private static final Set<String> TRANSIENT_DELETE_ERROR_CODES =
       Set.of("InternalError", "ServiceUnavailable", "SlowDown");
+
+  /**
+   * A wait for a pooled connection times out, and on a slow link a large read keeps its connection
+   * for minutes. Further large reads therefore wait here, and leave connections to other requests.
+   */
+  private final Semaphore largeReadPermits =
+      new Semaphore(S3Clients.MAX_CONNECTIONS * 3 / 4, /* fair= */ true);
 
   private final S3Client client;
   private final String bucket;
@@ -92,7 +100,20 @@ final class S3ObjectStore implements ObjectStore {
             .versionId(versionId)
             .range("bytes=" + offset + "-" + (offset + length - 1))
             .overrideConfiguration(S3Timeouts.limitRead(length));
-    return download(name, request, BULK_RETRIES).map(StoredObject::content);
+    if (length <= S3Timeouts.MAX_SMALL_READ_BYTES) {
+      return download(name, request, BULK_RETRIES).map(StoredObject::content);
+    }
+    try {
+      largeReadPermits.acquire();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new UnavailableException("interrupted while waiting to read " + name, e);
+    }
+    try {
+      return download(name, request, BULK_RETRIES).map(StoredObject::content);
+    } finally {
+      largeReadPermits.release();
+    }
   }
 
   private Optional<StoredObject> download(

@@ -20,7 +20,7 @@ final class S3Timeouts {
   private static final int MAX_SMALL_WRITE_BYTES = 1 << 20;
 
   /** Lower, because a scan of the log has a read in flight on every connection. */
-  private static final int MAX_SMALL_READ_BYTES = 128 << 10;
+  static final int MAX_SMALL_READ_BYTES = 128 << 10;
 
   /** Timeouts grow with the size of the transfer at this rate. */
   private static final int BYTES_PER_MILLISECOND = 500;
