@@ -29,6 +29,7 @@ public final class CheckpointStore {
 
   private final ObjectStore store;
   private final String objectName;
+  private final FinalCheckpoint finalCheckpoint;
   private final Function<Supplier<WriteResult>, WriteResult> writeSender;
   private @Nullable Version lastVersion;
 
@@ -48,6 +49,7 @@ public final class CheckpointStore {
     this.writeSender = writeSender;
     this.store = store;
     this.objectName = layout.getCheckpointName();
+    this.finalCheckpoint = new FinalCheckpoint(store, layout);
   }
 
   /** Reads the checkpoint from storage, or throws {@link DamagedBackupException}. */
@@ -161,7 +163,8 @@ public final class CheckpointStore {
             .map(
                 object ->
                     new Version(
-                        CheckpointCodec.decodeCheckpoint(objectName, object.content()),
+                        finalCheckpoint.resolveCheckpoint(
+                            CheckpointCodec.decodeCheckpoint(objectName, object.content())),
                         object.etag()));
     lastVersion = version.orElse(null);
     return version;

@@ -19,21 +19,34 @@ public final class ConditionalWriteProbe {
   private static final RetryPolicy RETRY_POLICY =
       RetryPolicy.ofFixedDelay(Duration.ofMillis(100)).withMaxAttempts(4);
 
+  private static final String UNUSED_ETAG = "0".repeat(32);
+  private static final String MISSING_OBJECT_WARNING =
+      "this storage ignores If-Match for a missing object, so deny the deletion of checkpoint.json, window and keys in its bucket policy (docs/storage.md)";
+
   private ConditionalWriteProbe() {}
 
   /**
    * Writes, reads and lists a one-byte object in {@code directory}, and deletes it if permitted.
    *
+   * @return a warning if storage ignores {@code If-Match} for a missing object. That is harmless
+   *     while nobody deletes a replaceable object, so it is no reason to refuse the storage.
    * @throws UnavailableException if storage is unreachable
    * @throws StorageAccessException if storage refuses a request or ignores its condition
    */
-  public static void checkStorage(ObjectStore store, String directory) {
-    RETRY_POLICY.runWithRetries(() -> probeDirectory(store, directory));
+  @CanIgnoreReturnValue
+  public static Optional<String> checkStorage(ObjectStore store, String directory) {
+    return RETRY_POLICY.callWithRetries(() -> probeDirectory(store, directory));
   }
 
-  private static void probeDirectory(ObjectStore store, String directory) {
+  private static Optional<String> probeDirectory(ObjectStore store, String directory) {
     String name = directory + "probe-" + UUID.randomUUID();
-    String firstEtag = requireAccepted(store.createObject(name, new byte[] {1}), "If-None-Match");
+    Optional<String> unexpectedEtag =
+        store.mayReplaceMissingObjects()
+            ? findEtag(store.replaceObject(name, new byte[] {1}, UNUSED_ETAG))
+            : Optional.empty();
+    String firstEtag =
+        unexpectedEtag.orElseGet(
+            () -> requireAccepted(store.createObject(name, new byte[] {1}), "If-None-Match"));
     try {
       requireRejected(store.createObject(name, new byte[] {2}), "If-None-Match");
       requireAccepted(store.replaceObject(name, new byte[] {3}, firstEtag), "If-Match");
@@ -46,6 +59,7 @@ public final class ConditionalWriteProbe {
     } finally {
       deleteIfPermitted(store, name);
     }
+    return unexpectedEtag.map(_ -> MISSING_OBJECT_WARNING);
   }
 
   /** Coordinators run the probe, and need no permission to delete anything from a backup. */

@@ -43,6 +43,11 @@ public interface ObjectStore extends AutoCloseable {
     return false;
   }
 
+  /** Returns whether {@link #replaceObject} might accept any ETag for a missing object. */
+  default boolean mayReplaceMissingObjects() {
+    return false;
+  }
+
   /** Writes an object durably if it does not exist. */
   WriteResult createObject(String name, byte[] content);
 

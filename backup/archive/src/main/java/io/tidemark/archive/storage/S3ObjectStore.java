@@ -154,6 +154,11 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
+  public boolean mayReplaceMissingObjects() {
+    return true;
+  }
+
+  @Override
   public WriteResult createObject(String name, byte[] content) {
     return upload(
         name,

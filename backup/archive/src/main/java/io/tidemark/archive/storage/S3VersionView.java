@@ -140,6 +140,11 @@ final class S3VersionView implements ReadOnlyObjectStore {
   }
 
   @Override
+  public boolean mayReplaceMissingObjects() {
+    return true;
+  }
+
+  @Override
   public void close() {
     bucket.close();
   }

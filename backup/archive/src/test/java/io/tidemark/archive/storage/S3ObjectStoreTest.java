@@ -4,7 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.TaskName;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.checkpoint.CheckpointTransitions;
+import io.tidemark.archive.checkpoint.FinalCheckpoint;
+import io.tidemark.archive.checkpoint.Owner;
+import io.tidemark.archive.checkpoint.RejectionReason;
+import io.tidemark.archive.checkpoint.TaskDescriptor;
+import io.tidemark.archive.checkpoint.Transition;
+import io.tidemark.archive.checkpoint.TransitionResult;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -14,6 +26,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Assumptions;
@@ -137,6 +150,49 @@ class S3ObjectStoreTest extends ObjectStoreContract {
       assertThatThrownBy(() -> assertThat(result).isInstanceOf(WriteResult.Rejected.class))
           .isInstanceOf(AssertionError.class)
           .hasMessageContaining("Accepted");
+    }
+  }
+
+  @Test
+  void removalSurvivesADelayedWriteToTheDeletedCheckpoint() {
+    var task =
+        new TaskDescriptor(
+            new TaskName("payments"),
+            new IncarnationId("first"),
+            "test",
+            1,
+            Optional.empty(),
+            false);
+    var layout = new BackupLayout(task.name(), task.incarnation());
+    try (ObjectStore store = openStore()) {
+      var checkpoints = new CheckpointStore(store, layout);
+      Checkpoint initial = checkpoints.createCheckpoint(task);
+      StoredObject delayed = store.getObject(layout.getCheckpointName()).orElseThrow();
+      Checkpoint removed =
+          checkpoints.updateCheckpoint(
+              current -> CheckpointTransitions.closeCheckpoint(current, initial));
+      new FinalCheckpoint(store, layout).createCopy(removed);
+
+      store.deleteObjects(List.of(layout.getCheckpointName()));
+      store.putImmutable(layout.getCheckpointName(), delayed.content());
+
+      assertThat(checkpoints.readCheckpoint()).isEqualTo(removed);
+      assertThat(
+              new CheckpointStore(store, layout)
+                  .applyTransition(
+                      new Transition.Claim(task.incarnation(), new Owner("owner", 9), "test")))
+          .isEqualTo(new TransitionResult.Rejected(RejectionReason.ILLEGAL_STATE, removed));
+    }
+  }
+
+  @Test
+  void probeWarnsExactlyIfAReplacementCreatesAMissingObject() {
+    try (ObjectStore store = openStore()) {
+      boolean isCreated =
+          store.replaceObject("a", new byte[1], "1".repeat(32)) instanceof WriteResult.Accepted;
+
+      assertThat(ConditionalWriteProbe.checkStorage(store, "task/").isPresent())
+          .isEqualTo(isCreated);
     }
   }
 

@@ -19,7 +19,9 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.checkpoint.FinalCheckpoint;
 import io.tidemark.archive.checkpoint.Lifecycle;
+import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.LifecycleCheck;
 import io.tidemark.coordinator.decision.TaskLifecycles;
@@ -50,11 +52,13 @@ public final class TaskAdminService extends TaskAdminGrpc.TaskAdminImplBase {
         observer,
         () -> {
           var audit = new CommandAudit("task start", request.getName(), request.getIncarnation());
-          TaskRecord task = audit.runRequest(() -> starter.startTask(request));
+          var reference = TaskReference.newBuilder();
+          TaskRecord task =
+              audit.runRequest(() -> starter.startTask(request, reference::setStorageWarning));
           audit.recordAcknowledgement(
               context.storages().getStorage(task.spec()),
               "started at " + Timestamps.format(task.spec().startTs()));
-          return TaskLookup.createReference(task);
+          return reference.mergeFrom(TaskLookup.createReference(task)).build();
         });
   }
 
@@ -124,12 +128,12 @@ public final class TaskAdminService extends TaskAdminGrpc.TaskAdminImplBase {
         new BackupLayout(new TaskName(task.getName()), new IncarnationId(task.getIncarnation()));
     Checkpoint checkpoint;
     try {
-      checkpoint =
-          new CheckpointStore(context.storages().getStore(task.getStorageUrl()), layout)
-              .readCheckpoint();
+      ObjectStore store = context.storages().getStore(task.getStorageUrl());
+      checkpoint = new CheckpointStore(store, layout).readCheckpoint();
       if (checkpoint.getState() == CheckpointState.REMOVED) {
         new LifecycleCheck(context)
             .confirmLifecycle(task.getStorageUrl(), layout, checkpoint.lifecycle());
+        new FinalCheckpoint(store, layout).createCopy(checkpoint);
       }
     } catch (UnavailableException e) {
       throw new UnavailableException(describeUnconfirmedRemoval(task, e.getMessage()), e);
@@ -178,6 +182,9 @@ public final class TaskAdminService extends TaskAdminGrpc.TaskAdminImplBase {
               context.storages().getStorage(task.spec()), reflectsIntent);
       if (reflectsIntent.test(checkpoint)) {
         new LifecycleCheck(context).confirmLifecycle(task.spec(), checkpoint.lifecycle());
+        if (checkpoint.getState() == CheckpointState.REMOVED) {
+          context.storages().getStorage(task.spec()).createFinalCheckpoint(checkpoint);
+        }
         return checkpoint;
       }
       problem = "no owner has written it yet";

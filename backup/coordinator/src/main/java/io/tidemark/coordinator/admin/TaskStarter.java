@@ -27,6 +27,7 @@ import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskSpec;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Validates a new task, creates its checkpoint object, and only then registers it. */
 record TaskStarter(CoordinatorContext context, HeapMonitor heapMonitor) {
@@ -34,7 +35,7 @@ record TaskStarter(CoordinatorContext context, HeapMonitor heapMonitor) {
   private static final long UNELECTED_EPOCH = 0;
 
   /** Starts the task. Repeating a request returns the registration that it made. */
-  TaskRecord startTask(StartTaskRequest request) {
+  TaskRecord startTask(StartTaskRequest request, Consumer<String> warningListener) {
     RegistryState registry = context.getRegistry().readState();
     Optional<TaskRecord> registered =
         registry.findTask(new IncarnationId(request.getIncarnation()));
@@ -52,7 +53,7 @@ record TaskStarter(CoordinatorContext context, HeapMonitor heapMonitor) {
     context.getRegistry().checkNoLaterRemoval(registry, spec, observedVersion);
     TaskStorage storage = context.storages().getStorage(spec);
     Optional<Keyset> keyset = storage.loadEncryption().findKeyset();
-    probeStorage(storage);
+    probeStorage(storage).ifPresent(warningListener);
     if (keyset.isEmpty()) {
       new PlaintextGuard(storage.store())
           .checkNoEncryptedIncarnation(
@@ -135,9 +136,10 @@ record TaskStarter(CoordinatorContext context, HeapMonitor heapMonitor) {
   }
 
   /** Reports unreachable storage as bad input, so that the client fails instead of retrying. */
-  private static void probeStorage(TaskStorage storage) {
+  private static Optional<String> probeStorage(TaskStorage storage) {
     try {
-      ConditionalWriteProbe.checkStorage(storage.store(), storage.getLayout().getRootDirectory());
+      return ConditionalWriteProbe.checkStorage(
+          storage.store(), storage.getLayout().getRootDirectory());
     } catch (TidemarkException e) {
       throw new InvalidInputException(
           "cannot use storage %s: %s".formatted(storage.spec().storageUrl(), e.getMessage()), e);

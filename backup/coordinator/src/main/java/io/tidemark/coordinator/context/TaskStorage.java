@@ -5,6 +5,7 @@ import io.tidemark.archive.UploadProbe;
 import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.checkpoint.FinalCheckpoint;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.keys.WriteKeySelector;
@@ -24,6 +25,11 @@ public record TaskStorage(TaskSpec spec, ObjectStore store) {
 
   public Checkpoint readCheckpoint() {
     return openCheckpointStore().readCheckpoint();
+  }
+
+  /** Makes the stored removal survive a deletion of the checkpoint object. */
+  public void createFinalCheckpoint(Checkpoint removed) {
+    new FinalCheckpoint(store, getLayout()).createCopy(removed);
   }
 
   /**

@@ -216,6 +216,7 @@ final class EffectExecutor implements AutoCloseable {
         // Without the record, no owner would write the removal to the nodes' location.
         new LifecycleCheck(context)
             .confirmLifecycle(spec, new Lifecycle(CheckpointState.REMOVED, 0));
+        storage.get().createFinalCheckpoint(storage.get().readCheckpoint());
         registry.finishRemoval(spec.incarnation());
       }
     }

@@ -7,6 +7,7 @@ import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.CheckpointTransitions;
+import io.tidemark.archive.checkpoint.FinalCheckpoint;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectSummary;
@@ -29,6 +30,7 @@ public record IncarnationEnd(ObjectStore store, BackupLayout layout) {
     Checkpoint closed =
         new CheckpointStore(store, layout)
             .updateCheckpoint(current -> CheckpointTransitions.closeCheckpoint(current, observed));
+    new FinalCheckpoint(store, layout).createCopy(closed);
     Pins.releasePin(store, closed.task());
     return closed;
   }

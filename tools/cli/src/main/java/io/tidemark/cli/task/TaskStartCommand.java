@@ -80,6 +80,9 @@ final class TaskStartCommand extends NamedTaskCommand {
         new Result(task.getName(), task.getIncarnation(), task.getStartTs()),
         "Started task %s, incarnation %s, at %s."
             .formatted(name, task.getIncarnation(), Timestamps.format(task.getStartTs())));
+    if (task.hasStorageWarning()) {
+      printProgress("Note: " + task.getStorageWarning() + ".");
+    }
     printProgress(
         "Nothing is restorable until the base snapshot completes. To wait for it: tidemark task wait %s --until now"
             .formatted(name));

@@ -1,0 +1,54 @@
+package io.tidemark.archive.checkpoint;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.tidemark.api.UnavailableException;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.StoredObject;
+import io.tidemark.archive.storage.WriteResult;
+import java.util.Optional;
+
+/**
+ * A create-only copy of a removed incarnation's checkpoint. If the checkpoint object is deleted on
+ * storage that {@linkplain ObjectStore#mayReplaceMissingObjects may replace missing objects}, a
+ * delayed write can create an earlier version of it. This copy then prevails. Thread-safe.
+ */
+public record FinalCheckpoint(ObjectStore store, BackupLayout layout) {
+  /**
+   * Stores {@code removed} unless the copy exists. Call it before acknowledging the removal.
+   *
+   * @throws UnavailableException if the outcome is unknown
+   */
+  public void createCopy(Checkpoint removed) {
+    checkArgument(removed.getState() == CheckpointState.REMOVED, "state=%s", removed.getState());
+    String name = layout.getFinalCheckpointName();
+    if (store.mayReplaceMissingObjects()
+        && store.createObject(name, CheckpointCodec.encodeCheckpoint(removed))
+            instanceof WriteResult.Unknown(Exception cause)) {
+      throw new UnavailableException(
+          "cannot create %s: %s".formatted(name, cause.getMessage()), cause);
+    }
+  }
+
+  /** Returns {@code stored}, or the copy if {@code stored} precedes the removal. */
+  public Checkpoint resolveCheckpoint(Checkpoint stored) {
+    if (stored.getState() == CheckpointState.REMOVED || !store.mayReplaceMissingObjects()) {
+      return stored;
+    }
+    Optional<StoredObject> copy = store.getObject(layout.getFinalCheckpointName());
+    return copy.map(this::decodeCopy).orElse(stored);
+  }
+
+  private Checkpoint decodeCopy(StoredObject object) {
+    String name = layout.getFinalCheckpointName();
+    Checkpoint copy = CheckpointCodec.decodeCheckpoint(name, object.content());
+    if (copy.getState() != CheckpointState.REMOVED
+        || !copy.getIncarnation().equals(layout.incarnation())) {
+      throw new DamagedObjectException(
+          name, "is not the removal of incarnation " + layout.incarnation());
+    }
+    return copy;
+  }
+}
