@@ -5,6 +5,7 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.storage.S3Clients;
 import io.tidemark.archive.storage.S3Settings;
 import io.tidemark.launcher.plan.ClusterPlan;
+import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
 import io.tidemark.runtime.file.LocalFiles;
 import io.tidemark.runtime.text.Addresses;
@@ -42,13 +43,22 @@ public final class Minio {
   /** Creates the bucket if it is absent, or throws {@link UnavailableException}. */
   public static void createBucket(ClusterPlan plan) {
     try (S3Client client = S3Clients.createClient(S3Settings.fromEnvironment(plan.environment()))) {
-      client.createBucket(request -> request.bucket(BUCKET));
-    } catch (BucketAlreadyOwnedByYouException _) {
-      // An earlier start or another machine created it.
+      try {
+        client.createBucket(request -> request.bucket(BUCKET));
+      } catch (BucketAlreadyOwnedByYouException _) {
+        // An earlier start or another machine created it.
+      }
+      if (plan.listProcesses(ProcessRole.OBJECT_STORE).stream().anyMatch(Minio::isDistributed)) {
+        MinioVersioning.enableVersioning(client, BUCKET);
+      }
     } catch (SdkException e) {
       throw new UnavailableException(
           "cannot create bucket %s: %s".formatted(BUCKET, e.getMessage()), e);
     }
+  }
+
+  private static boolean isDistributed(ProcessSpec process) {
+    return process.arguments().size() > 1;
   }
 
   /** Appends the command of {@code process}, whose arguments are the addresses of all servers. */
@@ -71,7 +81,7 @@ public final class Minio {
     command.addAll(List.of(PROGRAM, "server", "--quiet"));
     command.add("--certs-dir=" + directory.getRunDirectory(process).resolve("certs"));
     command.add("--address=" + Addresses.formatAddress(process.getListenHost(), process.port()));
-    if (process.arguments().size() == 1) {
+    if (!isDistributed(process)) {
       command.add(dataDirectory.toString());
     } else {
       // Otherwise distributed MinIO refuses a directory on the root file system.
