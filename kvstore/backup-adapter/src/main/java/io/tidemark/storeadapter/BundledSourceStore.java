@@ -9,7 +9,6 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.placement.metadata.RejoinMarker;
 import io.tidemark.placement.metadata.StoreMetadata;
-import io.tidemark.placement.metadata.TimestampBound;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.config.StoreConfig;
 import java.time.Duration;
@@ -17,16 +16,22 @@ import java.util.Optional;
 
 /** The bundled store, as a coordinator sees it. */
 final class BundledSourceStore implements SourceStore {
+  private static final Duration TIMESTAMP_TIMEOUT = Duration.ofMillis(100);
+
   private final StoreConfig config;
   private final TidemarkClient client;
-  private final TimestampBound timestampBound;
+  private final IssuedTimestampBound timestampBound;
   private final RejoinMarker rejoinMarker;
 
   /** {@code metadata} must be the coordinator's, whose session orders the reads of the marker. */
   BundledSourceStore(ServerContext context, MetadataClient metadata) {
     config = context.getConfig().store();
     client = TidemarkClient.connect(context.getConfig(), context.getChannelPool());
-    timestampBound = StoreMetadata.of(metadata).getTimestampBound();
+    timestampBound =
+        new IssuedTimestampBound(
+            client.getTimestampClient()::fetchTimestampAsync,
+            StoreMetadata.of(metadata).getTimestampBound()::readBound,
+            TIMESTAMP_TIMEOUT);
     rejoinMarker = StoreMetadata.of(metadata).getRejoinMarker();
   }
 
@@ -37,7 +42,7 @@ final class BundledSourceStore implements SourceStore {
 
   @Override
   public long fetchTimestampBound() {
-    return timestampBound.readBound();
+    return timestampBound.fetchBound();
   }
 
   @Override

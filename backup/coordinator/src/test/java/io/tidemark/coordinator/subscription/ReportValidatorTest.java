@@ -6,11 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRange;
-import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.FinalWatermark;
 import io.tidemark.api.feed.FlushReport;
 import io.tidemark.coordinator.Fixtures;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -44,17 +42,5 @@ class ReportValidatorTest {
 
     assertThatThrownBy(() -> otherValidator.checkReport(createReport(1, 90)))
         .hasMessage("report is for incarnation first; expected second");
-  }
-
-  /** Expected to fail: the validator knows only the bound, which leads the issued timestamps. */
-  @Test
-  void knownIssueAcceptsAFutureTimestampBelowTheBound() {
-    long lastIssuedTs = Fixtures.START_TS;
-    boundTs.set(Timestamps.plus(lastIssuedTs, Duration.ofSeconds(2)));
-    FlushReport report = createReport(1, Timestamps.plus(lastIssuedTs, Duration.ofSeconds(1)));
-
-    assertThatThrownBy(() -> assertThatThrownBy(() -> validator.checkReport(report)))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("Expecting code to raise a throwable");
   }
 }
