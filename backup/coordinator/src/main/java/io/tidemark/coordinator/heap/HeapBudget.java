@@ -44,6 +44,12 @@ public final class HeapBudget {
   /** Lower, so that the error of a sample does not suspend and resume a task repeatedly. */
   private static final double RESUMPTION_RATIO = 0.5;
 
+  /** The only running task may use this much more, less {@link #SINGLE_TASK_RESERVE_BYTES}. */
+  private static final double SINGLE_TASK_EXTRA_RATIO = 0.25;
+
+  /** For what a coordinator needs without any task, which matters only in a small heap. */
+  private static final long SINGLE_TASK_RESERVE_BYTES = 64 << 20;
+
   private final long maxHeapBytes;
   private final int nodeCount;
   private final List<KeyRange> sampledRegions;
@@ -86,8 +92,8 @@ public final class HeapBudget {
   /**
    * Returns the tasks whose coverage the owner must not keep. It prefers to keep running tasks to
    * paused ones and those to failed ones, then those outside {@code suspendedTasks}, then small
-   * ones, then old ones. It keeps one live task of any size, because no running task would gain
-   * from that suspension.
+   * ones, then old ones. The first live task has a higher limit, because no running task would gain
+   * from its suspension, which only keeps the owner from exhausting its heap.
    *
    * @param countedBytes the last count of each task that has had complete coverage in this term
    */
@@ -114,7 +120,11 @@ public final class HeapBudget {
       double maxRatio =
           suspendedTasks.contains(task.getIncarnation()) ? RESUMPTION_RATIO : SUSPENSION_RATIO;
       boolean isFirstLiveTask = usedBytes == 0 && task.isLive();
-      if (isFirstLiveTask || requiredBytes <= maxRatio * maxHeapBytes) {
+      double extraBytes =
+          isFirstLiveTask
+              ? Math.max(0, SINGLE_TASK_EXTRA_RATIO * maxHeapBytes - SINGLE_TASK_RESERVE_BYTES)
+              : 0;
+      if (requiredBytes <= maxRatio * maxHeapBytes + extraBytes) {
         usedBytes = requiredBytes;
       } else {
         selectedTasks.add(task.getIncarnation());

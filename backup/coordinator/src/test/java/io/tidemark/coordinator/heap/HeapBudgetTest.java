@@ -117,7 +117,7 @@ class HeapBudgetTest {
   }
 
   @Test
-  void neverSuspendsTheLastRunningTask() {
+  void keepsTheLastRunningTaskBeyondTheCommonLimit() {
     // Each task needs 71% of the heap.
     HeapBudget budget = createBudget(3, 43_200_000, 10);
     RegistryState singleTask = createRegistry(List.of(KeyRanges.ALL));
@@ -131,18 +131,15 @@ class HeapBudgetTest {
         .containsExactly(new IncarnationId("task-1"));
   }
 
-  /** Expected to fail: the owner keeps the coverage of its last task, whatever its size. */
   @Test
-  void knownIssueKeepsALastTaskThatExceedsTheHeap() {
+  void suspendsALastTaskThatExceedsTheHeap() {
     HeapBudget budget = createBudget(3, 90_000_000, 10);
     RegistryState registry = createRegistry(List.of(KeyRanges.ALL));
     assertThat(budget.countBytes(registry, Map.of(), Set.of())).isGreaterThan(4L << 30);
 
     Set<IncarnationId> suspendedTasks = budget.selectSuspendedTasks(registry, Map.of(), Set.of());
 
-    assertThatThrownBy(() -> assertThat(suspendedTasks).isNotEmpty())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("Expecting actual not to be empty");
+    assertThat(suspendedTasks).isEqualTo(registry.listLiveIncarnations());
   }
 
   /** The heap is 4 GiB. The keys of the 1,000 sampled regions start with the numbers from 1000. */
