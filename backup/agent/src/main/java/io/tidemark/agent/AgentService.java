@@ -12,6 +12,8 @@ import io.tidemark.api.proto.AcknowledgeUploadsResponse;
 import io.tidemark.api.proto.AgentGrpc;
 import io.tidemark.api.proto.AgentStatusMessage;
 import io.tidemark.api.proto.AgentUpdate;
+import io.tidemark.api.proto.CreateKeyCheckValueRequest;
+import io.tidemark.api.proto.CreateKeyCheckValueResponse;
 import io.tidemark.api.proto.FlushNowRequest;
 import io.tidemark.api.proto.FlushNowResponse;
 import io.tidemark.api.proto.ProbeStorageRequest;
@@ -28,10 +30,14 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointCodec;
 import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.Keyset;
+import io.tidemark.archive.keys.KeyCheckValues;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.zookeeper.DocumentCodec;
 import io.tidemark.runtime.rpc.RpcErrors;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
@@ -135,6 +141,22 @@ final class AgentService extends AgentGrpc.AgentImplBase {
                 .setContent(ByteString.copyFrom(CheckpointCodec.encodeCheckpoint(checkpoint)))
                 .build();
           }
+        });
+  }
+
+  @Override
+  public void createKeyCheckValue(
+      CreateKeyCheckValueRequest request, StreamObserver<CreateKeyCheckValueResponse> observer) {
+    RpcErrors.respond(
+        observer,
+        () -> {
+          Keyset keyset =
+              Encryption.load(Path.of(request.getKeysetPath())).findKeyset().orElseThrow();
+          byte[] checkValue =
+              KeyCheckValues.createCheckValue(keyset, new IncarnationId(request.getIncarnation()));
+          return CreateKeyCheckValueResponse.newBuilder()
+              .setCheckValue(ByteString.copyFrom(checkValue))
+              .build();
         });
   }
 

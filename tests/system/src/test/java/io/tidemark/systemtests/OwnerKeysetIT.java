@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
 import io.tidemark.archive.encryption.Keysets;
+import io.tidemark.cli.command.ExitCode;
 import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.systemtests.fixture.Cli;
@@ -54,7 +55,15 @@ class OwnerKeysetIT {
           .untilAsserted(
               () ->
                   assertThat(cli.run("task", "status", "main").stdout())
-                      .contains("on coordinator-2, the primary key", "install the task's keyset"));
+                      .contains("on coordinator-2, the primary key", "install the task's keyset")
+                      .containsPattern("Cannot upload: +coordinator-2: the primary key"));
+      cli.run(
+              "task",
+              "start",
+              "refused",
+              "--storage=" + cluster.getStorageUrl(),
+              "--encryption-keyset=/proc/self/cwd/" + KEYSET_FILE)
+          .assertFailure(ExitCode.FAILURE, "on coordinator-2, but another on [node-");
 
       cluster.startProcess("coordinator-1");
 

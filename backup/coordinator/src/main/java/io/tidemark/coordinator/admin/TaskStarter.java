@@ -53,6 +53,7 @@ record TaskStarter(CoordinatorContext context, HeapMonitor heapMonitor) {
     context.getRegistry().checkNoLaterRemoval(registry, spec, observedVersion);
     TaskStorage storage = context.storages().getStorage(spec);
     Optional<Keyset> keyset = storage.loadEncryption().findKeyset();
+    keyset.ifPresent(found -> new KeysetCheck(context).checkPrimaryKey(found, spec.incarnation()));
     probeStorage(storage).ifPresent(warningListener);
     if (keyset.isEmpty()) {
       new PlaintextGuard(storage.store())

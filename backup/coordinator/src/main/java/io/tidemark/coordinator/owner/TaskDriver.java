@@ -15,8 +15,10 @@ import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.Lifecycle;
 import io.tidemark.archive.checkpoint.Owner;
+import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.LifecycleCheck;
+import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coordinator.decision.RejoinBarrier;
 import io.tidemark.coordinator.decision.TaskEvent;
 import io.tidemark.coordinator.decision.TaskStateMachine;
@@ -83,6 +85,7 @@ final class TaskDriver implements AutoCloseable {
   private volatile Optional<Checkpoint> storedCheckpoint = Optional.empty();
   private volatile boolean hasStaleHandle;
   private volatile boolean hasUnconfirmedLifecycle;
+  private volatile Optional<TaskProgress.UploadFailure> keysetFailure = Optional.empty();
   private @Nullable Lifecycle confirmedLifecycle;
 
   /** A suspended driver follows task commands, but receives no reports and publishes nothing. */
@@ -124,10 +127,7 @@ final class TaskDriver implements AutoCloseable {
     // It has its own thread, because a hung mount blocks it.
     handleChecker = PeriodicTask.start("check-handle", HANDLE_CHECK_INTERVAL, this::checkHandle);
     keyRecorder =
-        PeriodicTask.start(
-            "restore-key-record",
-            KEY_RECORD_INTERVAL,
-            () -> context.storages().getStorage(spec).restoreKeyRecord());
+        PeriodicTask.start("restore-key-record", KEY_RECORD_INTERVAL, () -> checkKeys(context));
   }
 
   /** Applies the latest registry record and node list. Never blocks. */
@@ -234,7 +234,9 @@ final class TaskDriver implements AutoCloseable {
               executor.findSnapshotProgress(),
               conditions);
     }
-    return progressReporter.reportProgress(observation);
+    TaskProgress.Builder progress = progressReporter.reportProgress(observation).toBuilder();
+    keysetFailure.ifPresent(progress::addUploadFailures);
+    return progress.build();
   }
 
   KeySpaceSummary summarizeKeySpace() {
@@ -253,6 +255,23 @@ final class TaskDriver implements AutoCloseable {
   private Map<String, String> listMissingObjects() {
     synchronized (machine) {
       return machine.listMissingObjects();
+    }
+  }
+
+  private void checkKeys(CoordinatorContext context) {
+    TaskStorage storage = context.storages().getStorage(spec);
+    try {
+      storage.restoreKeyRecord();
+      storage.createKeySelector().checkKey();
+      keysetFailure = Optional.empty();
+    } catch (KeysetException e) {
+      keysetFailure =
+          Optional.of(
+              TaskProgress.UploadFailure.newBuilder()
+                  .setNode(context.name())
+                  .setDetail(String.valueOf(e.getMessage()))
+                  .build());
+      throw e;
     }
   }
 
