@@ -161,6 +161,43 @@ class TaskCommandsIT {
   }
 
   @Test
+  void removedTaskStaysRemovedIfAnEarlierCheckpointIsCreatedAgain() {
+    JsonNode started = cli.run("task", "start", "late", storage, "--json").readJson();
+    cli.run("task", "wait", "late", "--until=now").assertSuccess();
+    String name = "late/%s/checkpoint.json".formatted(started.get("incarnation").asString());
+    String[] describeBackup = {"backup", "describe", storage, "--task=late", "--json"};
+    try (ObjectStore store = fixture.getCluster().openStorage()) {
+      byte[] earlierContent = store.getObject(name).orElseThrow().content();
+      cli.run("task", "wait", "late", "--until=now").assertSuccess();
+      cli.run("task", "remove", "late").assertSuccess();
+      JsonNode expected = cli.run(describeBackup).readJson();
+
+      store.deleteObjects(List.of(name));
+      store.putImmutable(name, earlierContent);
+
+      JsonNode actual = cli.run(describeBackup).readJson();
+      assertThat(actual.get("state").asString()).isEqualTo("removed");
+      assertThat(actual.get("checkpoint_ts")).isNotNull().isEqualTo(expected.get("checkpoint_ts"));
+    }
+  }
+
+  @Test
+  void waitRetriesWhileTheCheckpointIsMissing(@TempDir Path directory) throws IOException {
+    JsonNode started =
+        cli.run("task", "start", "hidden", "--storage=file://" + directory, "--json").readJson();
+    cli.run("task", "pause", "hidden").assertSuccess();
+    Path checkpoint =
+        directory.resolve("hidden", started.get("incarnation").asString(), "checkpoint.json");
+    Path hiddenCheckpoint = Files.move(checkpoint, directory.resolve("moved.json"));
+
+    cli.run("task", "wait", "hidden", "--until=now", "--timeout=3s")
+        .assertFailure(ExitCode.FAILURE, "timed out");
+
+    Files.move(hiddenCheckpoint, checkpoint);
+    cli.run("task", "remove", "hidden").assertSuccess();
+  }
+
+  @Test
   void forcedRemovalSucceedsOnlyOnceStorageRecordsIt(@TempDir Path directory) throws IOException {
     JsonNode started =
         cli.run("task", "start", "forced", "--storage=file://" + directory, "--json").readJson();

@@ -163,6 +163,9 @@ public final class TaskAdminService extends TaskAdminGrpc.TaskAdminImplBase {
               throw new InvalidInputException("unknown action: " + request.getActionValue());
         };
     var incarnation = new IncarnationId(request.getTask().getIncarnation());
+    if (intent == TaskIntent.REMOVE) {
+      context.getRegistry().removeWaitingTask(incarnation);
+    }
     RegistryState registry =
         context.getRegistry().setIntent(incarnation, intent, request.getTask().getIntentVersion());
     if (request.getAction() == ChangeTaskRequest.Action.FORCE_REMOVE) {

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.Empty;
 import io.grpc.stub.StreamObserver;
+import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.AgentGrpc;
 import io.tidemark.api.proto.CheckCoordinatorResponse;
 import io.tidemark.api.proto.FlushNowRequest;
@@ -23,10 +25,12 @@ import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coordinator.status.StatusReader;
 import io.tidemark.coordinator.status.TaskLookup;
+import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.runtime.rpc.RpcErrors;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Answers status queries, and waits for checkpoints. */
@@ -55,9 +59,21 @@ public final class TaskQueryService extends TaskQueryGrpc.TaskQueryImplBase {
   public void resolveTask(TaskNameRequest request, StreamObserver<TaskReference> observer) {
     RpcErrors.respond(
         observer,
-        () ->
-            TaskLookup.createReference(
-                TaskLookup.resolveRequest(context.getRegistry().readState(), request)));
+        () -> {
+          RegistryState registry = context.getRegistry().readState();
+          return TaskLookup.createReference(
+              findWaitingTask(registry, request)
+                  .orElseGet(() -> TaskLookup.resolveRequest(registry, request)));
+        });
+  }
+
+  private Optional<TaskRecord> findWaitingTask(RegistryState registry, TaskNameRequest request) {
+    return request.hasIncarnation()
+        ? context
+            .getRegistry()
+            .findWaitingTask(registry, new IncarnationId(request.getIncarnation()))
+            .filter(task -> task.getName().value().equals(request.getName()))
+        : Optional.empty();
   }
 
   @Override
@@ -90,7 +106,12 @@ public final class TaskQueryService extends TaskQueryGrpc.TaskQueryImplBase {
           long untilTs =
               request.hasUntilTs() ? request.getUntilTs() : context.sourceStore().fetchTimestamp();
           var response = PollCheckpointResponse.newBuilder().setUntilTs(untilTs);
-          flushAndPoll(task, untilTs).findCheckpointTs().ifPresent(response::setCheckpointTs);
+          try {
+            flushAndPoll(task, untilTs).findCheckpointTs().ifPresent(response::setCheckpointTs);
+          } catch (DamagedBackupException e) {
+            // Storage can fail to show an object briefly, so the client retries until its timeout.
+            throw task.isLive() ? new UnavailableException(String.valueOf(e.getMessage()), e) : e;
+          }
           return response.build();
         });
   }

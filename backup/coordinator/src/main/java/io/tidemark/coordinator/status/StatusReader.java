@@ -74,10 +74,21 @@ public final class StatusReader {
         .getFirst();
   }
 
-  /** Returns the status of every task, in registration order. */
+  /** Returns the status of every task, in registration order, and then of each waiting one. */
   public List<TaskStatus> listStatuses() throws InterruptedException {
     RegistryView view = readRegistry().requireKnownTasks();
-    return readSample(view.state().tasks(), view.failure(), currentMaintenance).listStatuses();
+    Deadline deadline = Deadlines.createDeadline(timeout);
+    Future<List<TaskRecord>> waitingTasks =
+        startRead(
+            () -> view.failure().isEmpty() ? registry.listWaitingTasks(view.state()) : List.of());
+    List<TaskStatus> statuses =
+        new ArrayList<>(
+            readSample(view.state().tasks(), view.failure(), currentMaintenance).listStatuses());
+    ReadResult.awaitResult(waitingTasks, deadline, "the metadata servers")
+        .findValue()
+        .orElse(List.of())
+        .forEach(task -> statuses.add(StatusSources.buildWaitingStatus(task, Instant.now())));
+    return statuses;
   }
 
   /**

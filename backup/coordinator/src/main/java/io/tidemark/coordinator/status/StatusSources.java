@@ -29,22 +29,38 @@ record StatusSources(
 
   TaskStatus buildStatus(Instant now) {
     TaskSpec spec = task.spec();
-    var status =
-        TaskStatus.newBuilder()
-            .setName(spec.name().value())
-            .setIncarnation(spec.incarnation().value())
+    TaskStatus.Builder status =
+        describeSpec(spec)
             .setState(getState())
-            .setStartTs(spec.startTs())
             .setLagSeconds(Lag.computeSeconds(findCheckpointTs().orElse(spec.startTs()), now))
-            .addAllBlockers(listBlockers(now))
-            .setStorageUrl(spec.storageUrl())
-            .addAllRanges(spec.ranges().toMessages())
-            .setFlushIntervalMillis(spec.flushInterval().toMillis())
-            .setEncrypted(spec.keysetPath() != null);
+            .addAllBlockers(listBlockers(now));
     findCheckpointTs().ifPresent(status::setCheckpointTs);
     progress.findValue().ifPresent(status::setProgress);
     findOwner().ifPresent(owner -> status.setOwner(owner.name()).setOwnerEpoch(owner.epoch()));
     return status.build();
+  }
+
+  /** Describes a task that the metadata has lost, and that no node could register again. */
+  static TaskStatus buildWaitingStatus(TaskRecord task, Instant now) {
+    String detail =
+        "the metadata has lost this incarnation, which keeps its history until its name is free and its checkpoint is readable; to end it, run 'tidemark task remove %s --incarnation %s'"
+            .formatted(task.getName(), task.getIncarnation());
+    return describeSpec(task.spec())
+        .setState(State.WAITING)
+        .setLagSeconds(Lag.computeSeconds(task.holdTs(), now))
+        .addBlockers(TaskBlockers.createTaskBlocker(task.spec(), Reason.NO_OWNER, detail))
+        .build();
+  }
+
+  private static TaskStatus.Builder describeSpec(TaskSpec spec) {
+    return TaskStatus.newBuilder()
+        .setName(spec.name().value())
+        .setIncarnation(spec.incarnation().value())
+        .setStartTs(spec.startTs())
+        .setStorageUrl(spec.storageUrl())
+        .addAllRanges(spec.ranges().toMessages())
+        .setFlushIntervalMillis(spec.flushInterval().toMillis())
+        .setEncrypted(spec.keysetPath() != null);
   }
 
   private Optional<Owner> findOwner() {

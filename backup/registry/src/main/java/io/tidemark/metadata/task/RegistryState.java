@@ -212,15 +212,20 @@ public record RegistryState(
   /**
    * Adds a task that the metadata has lost, unless another task has its name: only storage or an
    * operator can say which of the two has ended. It fails at once if a restore has since bypassed
-   * its changelog.
+   * its changelog. The restore that registered it has not, although old metadata shows it as
+   * active.
    */
   public RegistryState recoverTask(TaskRecord task) {
-    if (findTask(task.getIncarnation()).isPresent() || findTask(task.getName()).isPresent()) {
+    if (findTask(task.getIncarnation()).isPresent()
+        || (task.intent() != TaskIntent.REMOVE && findTask(task.getName()).isPresent())) {
       return this;
     }
     long nextVersion = Math.max(version, task.intentVersion()) + 1;
     TaskRecord recovered = task;
     if (restores.stream()
+        .filter(
+            restore ->
+                !restore.isActive() || !restore.deriveChildId().equals(task.getIncarnation()))
         .anyMatch(
             restore ->
                 restore.endsAfter(task.holdTs())

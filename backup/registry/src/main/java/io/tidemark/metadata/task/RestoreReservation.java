@@ -1,7 +1,10 @@
 package io.tidemark.metadata.task;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +26,11 @@ public record RestoreReservation(
 
   public boolean isActive() {
     return endTs == null;
+  }
+
+  /** Returns the ID of the incarnation that continues the backup, if the restore starts one. */
+  public IncarnationId deriveChildId() {
+    return new IncarnationId(UUID.nameUUIDFromBytes(("child/" + id).getBytes(UTF_8)).toString());
   }
 
   /** Returns whether the restore may have written after {@code timestamp}. */

@@ -9,6 +9,7 @@ import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.metadata.zookeeper.DocumentDirectory;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -29,12 +30,16 @@ public final class TaskRegistry {
 
   private final DocumentDirectory<TaskSpec> maintainedTasks;
 
+  /** Lost incarnations whose name another one had. An entry counts only while its task is lost. */
+  private final DocumentDirectory<TaskRecord> waitingTasks;
+
   private TaskRegistry(MetadataClient metadata) {
     session = metadata.getSession();
     activeVersion = metadata.getClusterVersion()::getActiveVersion;
     document = new Document<>(session, "/registry", RegistryState.class, RegistryState.EMPTY);
     endedTasks = new DocumentDirectory<>(session, "/ended-tasks", String.class);
     maintainedTasks = new DocumentDirectory<>(session, "/maintained-tasks", TaskSpec.class);
+    waitingTasks = new DocumentDirectory<>(session, "/waiting-tasks", TaskRecord.class);
   }
 
   public static TaskRegistry of(MetadataClient metadata) {
@@ -134,6 +139,7 @@ public final class TaskRegistry {
     openRemovalVersion(task.get().getName())
         .updateValue(version -> Math.max(version, task.get().intentVersion()));
     recordEnd(incarnation, "removed");
+    waitingTasks.deleteValue(incarnation.value());
     return document.updateValue(state -> state.finishRemoval(incarnation));
   }
 
@@ -155,6 +161,31 @@ public final class TaskRegistry {
   public RegistryState recoverTask(TaskRecord task) {
     return document.updateValue(
         state -> isLost(state, task.getIncarnation()) ? state.recoverTask(task) : state);
+  }
+
+  /** Shows a lost task that cannot be registered to operators, who can then remove it. */
+  public void addWaitingTask(TaskRecord task) {
+    waitingTasks.putValue(task.getIncarnation().value(), task);
+  }
+
+  public Optional<TaskRecord> findWaitingTask(RegistryState state, IncarnationId incarnation) {
+    return waitingTasks.readValue(incarnation.value()).filter(_ -> isLost(state, incarnation));
+  }
+
+  public List<TaskRecord> listWaitingTasks(RegistryState state) {
+    return waitingTasks.readValues().stream()
+        .filter(task -> isLost(state, task.getIncarnation()))
+        .toList();
+  }
+
+  /** Registers {@code incarnation} as an unfinished removal, if it is a waiting task. */
+  public void removeWaitingTask(IncarnationId incarnation) {
+    findWaitingTask(readState(), incarnation)
+        .ifPresent(
+            task -> {
+              var _ =
+                  recoverTask(task.withLifecycle(TaskIntent.REMOVE, null, task.intentVersion()));
+            });
   }
 
   @CanIgnoreReturnValue
@@ -209,7 +240,8 @@ public final class TaskRegistry {
                 task -> task.getName().equals(spec.name()) && task.intent() == TaskIntent.REMOVE)
             .mapToLong(TaskRecord::intentVersion)
             .reduce(openRemovalVersion(spec.name()).readValue(), Math::max);
-    if (removalVersion > observedVersion) {
+    // A removal that finished across a loss of metadata can have a version above the registry's.
+    if (Math.min(removalVersion, state.version()) > observedVersion) {
       throw new InvalidInputException(
           "a later command has removed task '%s' since registry version %d; repeat 'task start' to start it again"
               .formatted(spec.name(), observedVersion));

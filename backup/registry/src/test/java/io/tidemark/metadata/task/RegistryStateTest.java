@@ -147,6 +147,31 @@ class RegistryStateTest {
         .hasMessageContaining("the limit is 131072 bytes");
   }
 
+  @Test
+  void recoveredChildFailsForEveryRestoreExceptItsOwnActiveOne() {
+    var restore = new RestoreReservation("own", LOW_RANGES, incarnation, 50);
+    var childSpec =
+        new TaskSpec(
+            spec.name(),
+            restore.deriveChildId(),
+            spec.storageUrl(),
+            100,
+            LOW_RANGES,
+            spec.flushInterval());
+    RegistryState oldState = RegistryState.EMPTY.reserveRestore(restore);
+    TaskRecord child = oldState.registerContinuation("own", childSpec).tasks().getFirst();
+
+    assertThat(oldState.recoverTask(child).listLiveTasks()).containsExactly(child);
+    // That end may have been an abort.
+    assertThat(oldState.finishRestore("own", 200).recoverTask(child).listLiveTasks()).isEmpty();
+    assertThat(
+            RegistryState.EMPTY
+                .reserveRestore(new RestoreReservation("other", LOW_RANGES, incarnation, 50))
+                .recoverTask(child)
+                .listLiveTasks())
+        .isEmpty();
+  }
+
   private static TaskSpec createSpec(String name, long startTs, KeyRanges ranges) {
     return new TaskSpec(
         new TaskName(name),

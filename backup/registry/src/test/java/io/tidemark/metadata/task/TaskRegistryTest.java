@@ -11,6 +11,7 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.TestMetadataServer;
+import io.tidemark.metadata.zookeeper.Document;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -107,6 +108,18 @@ class TaskRegistryTest {
     assertThat(registry.setIntent(spec.incarnation(), TaskIntent.REMOVE, observedVersion).tasks())
         .extracting(TaskRecord::intent)
         .containsExactly(TaskIntent.REMOVE);
+  }
+
+  @Test
+  void removalVersionFromLostMetadataDoesNotRefuseANewStart() {
+    TaskRegistry registry = TaskRegistry.of(first);
+    TaskSpec spec = createSpec("ledger");
+    new Document<>(first.getSession(), "/removed-task-names/ledger", Long.class, 0L)
+        .updateValue(_ -> 1000L);
+
+    RegistryState state = registry.registerTask(spec, registry.readState().version(), _ -> {});
+
+    assertThat(state.listLiveIncarnations()).containsExactly(spec.incarnation());
   }
 
   @Test

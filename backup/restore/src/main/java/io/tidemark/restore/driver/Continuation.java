@@ -43,7 +43,7 @@ record Continuation(
     @Nullable Duration retention,
     @Nullable String keysetPath) {
   /** Chooses the settings of a new child of {@code parent}. */
-  static Continuation planChild(Backup parent, BackupLocation location) {
+  static Continuation planChild(IncarnationId child, Backup parent, BackupLocation location) {
     TaskDescriptor task = parent.checkpoint().task();
     // Anyone who can write to the storage can clear the checkpoint's flag, so the keyset decides.
     Path keysetFile = location.keysetFile();
@@ -54,7 +54,7 @@ record Continuation(
               "restore without --continue-backup, and then start a task with --encryption-keyset");
     }
     return new Continuation(
-        IncarnationId.generate(),
+        child,
         location.storageUrl(),
         location.layout().task(),
         task.retention().orElse(null),

@@ -149,9 +149,11 @@ public final class RestoreDriver implements AutoCloseable {
           RestoreState.createInitial(
               request,
               request.continuesBackup()
-                  ? Continuation.planChild(point.backup(), request.location())
+                  ? Continuation.planChild(
+                      restore.deriveChildId(), point.backup(), request.location())
                   : null));
     }
+    registry.checkChildUnregistered(restore);
     RestoreState state;
     try {
       new UnfinishedRestore(restore, registry.readState(restore.id()))
@@ -366,10 +368,15 @@ public final class RestoreDriver implements AutoCloseable {
 
   /** The child begins with the restored state, so it ends unless the ranges have that state. */
   private void recordOutcome(UnfinishedRestore restore, Outcome outcome) {
-    if (outcome == Outcome.ABORTED || outcome == Outcome.PARTIAL) {
+    boolean lacksState = outcome == Outcome.ABORTED || outcome == Outcome.PARTIAL;
+    if (lacksState) {
       restore.findContinuation().ifPresent(RestoreDriver::closeChild);
     }
     registry.finishRestore(restore.reservation().id(), cluster.target().fetchTimestamp());
+    if (lacksState) {
+      // Until the previous line, a node could register a child that the metadata had lost.
+      registry.failChild(restore.reservation());
+    }
   }
 
   private static void closeChild(Continuation continuation) {
@@ -393,7 +400,8 @@ public final class RestoreDriver implements AutoCloseable {
           "the restore has loaded all data and may already serve it; replace --abort by %s to finish it, which needs no backup storage"
               .formatted(aborted.formatResumeOptions()));
     }
-    Outcome outcome = cluster.createDecision(restore.id()).proposeAbort(() -> {});
+    Outcome outcome =
+        cluster.createDecision(restore.id()).proposeAbort(() -> registry.failChild(restore));
     recordOutcome(aborted, outcome);
     return reportAbortOutcome(restore.id(), outcome);
   }
@@ -439,7 +447,7 @@ public final class RestoreDriver implements AutoCloseable {
       Continuation.checkBase(point);
       // The child is registered when an abort is no longer possible, so it is checked now.
       TaskSpec child =
-          Continuation.planChild(point.backup(), request.location())
+          Continuation.planChild(restore.deriveChildId(), point.backup(), request.location())
               .createSpec(
                   restore.ranges(), cluster.target().fetchTimestamp(), cluster.countNodes());
       registry.checkContinuation(restore, child);

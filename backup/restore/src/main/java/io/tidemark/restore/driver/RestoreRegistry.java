@@ -75,6 +75,24 @@ final class RestoreRegistry {
     tasks.registerContinuation(restoreId, spec);
   }
 
+  /**
+   * Refuses to load more data under a live child. A node registers one again if the metadata has
+   * gone back to before the end of {@code restore}.
+   */
+  void checkChildUnregistered(RestoreReservation restore) {
+    if (tasks.readState().listLiveIncarnations().contains(restore.deriveChildId())
+        && !new UnfinishedRestore(restore, readState(restore.id())).isCommitting()) {
+      throw new InvalidInputException(
+          "incarnation %s already continues the backup of restore %s, so the metadata has lost its progress; run the restore with --abort, which finishes it if it has begun to serve its data"
+              .formatted(restore.deriveChildId(), restore.id()));
+    }
+  }
+
+  /** Fails the child of {@code restore}, if one is registered, because its base is erased. */
+  void failChild(RestoreReservation restore) {
+    tasks.failTask(restore.deriveChildId(), "the restore whose backup it continued was aborted");
+  }
+
   void addRestore(RestoreReservation restore, RestoreState initialState) {
     states.updateValue(
         value -> value.withChange(map -> map.putIfAbsent(restore.id(), initialState)));

@@ -95,7 +95,9 @@ class ContinuationTest {
 
   private Continuation planChild(BackupLocation parent) {
     return Continuation.planChild(
-        Backup.open(store, parent.layout(), Encryption.load(parent.keysetFile())), parent);
+        IncarnationId.generate(),
+        Backup.open(store, parent.layout(), Encryption.load(parent.keysetFile())),
+        parent);
   }
 
   /** Stores an empty backup, which is unencrypted if {@code keyset} is null. */

@@ -14,9 +14,8 @@ import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.metadata.zookeeper.LocalCopy;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the live tasks on the node's disk, and registers one again if the registry lacks it without
  * a record of its end. If two incarnations claim one name, only a removal in storage or a command
- * ends one of them. Not thread-safe.
+ * ends one of them. The lost one is probably an earlier, removed one, so it waits until storage
+ * shows otherwise. Not thread-safe.
  */
 final class TaskRecordCopy {
   private static final Logger logger = LoggerFactory.getLogger(TaskRecordCopy.class);
@@ -33,7 +33,6 @@ final class TaskRecordCopy {
 
   private final TaskRegistry registry;
   private final LocalCopy<Content> copy;
-  private final Set<IncarnationId> waitingIncarnations = new HashSet<>();
   private volatile List<TaskRecord> savedTasks;
 
   TaskRecordCopy(TaskRegistry registry, Path dataDirectory) {
@@ -51,9 +50,15 @@ final class TaskRecordCopy {
     if (haveEqualSettings(savedTasks, registry.getCachedState().listLiveTasks())) {
       return;
     }
-    List<TaskRecord> lostTasks = listLostTasks(registry.readState());
-    // No task waits for the storage of another one.
-    lostTasks.forEach(this::recoverTask);
+    RegistryState initialState = registry.readState();
+    List<TaskRecord> lostTasks = listLostTasks(initialState);
+    List<TaskRecord> waitingTasks =
+        lostTasks.stream()
+            .filter(
+                task -> registry.findWaitingTask(initialState, task.getIncarnation()).isPresent())
+            .toList();
+    // Only a waiting task depends on storage, which may hang.
+    lostTasks.stream().filter(task -> !waitingTasks.contains(task)).forEach(this::recoverTask);
     RegistryState state = registry.readState();
     List<TaskRecord> currentTasks =
         Stream.concat(state.listLiveTasks().stream(), listLostTasks(state).stream()).toList();
@@ -68,6 +73,14 @@ final class TaskRecordCopy {
           .filter(other -> !other.getIncarnation().equals(task.getIncarnation()))
           .ifPresent(this::recoverRemoval);
     }
+    waitingTasks.stream()
+        .filter(task -> state.findTask(task.getName()).isEmpty())
+        .filter(
+            task ->
+                findStoredState(task)
+                    .filter(stored -> stored != CheckpointState.REMOVED)
+                    .isPresent())
+        .forEach(this::recoverTask);
   }
 
   private List<TaskRecord> listLostTasks(RegistryState state) {
@@ -83,9 +96,10 @@ final class TaskRecordCopy {
           "Registered task {} (incarnation {}) again; the metadata had lost it",
           task.getName(),
           task.getIncarnation());
-    } else if (waitingIncarnations.add(task.getIncarnation())) {
+    } else if (registry.isLost(state, task.getIncarnation())) {
+      registry.addWaitingTask(task);
       logger.warn(
-          "The metadata has lost incarnation {} of task {}, and another incarnation has that name. Unless storage shows one of them as removed, the lost one keeps its history until 'task remove' frees the name",
+          "The metadata has lost incarnation {} of task {}, and another incarnation has that name. Unless storage shows one of them as removed, the lost one keeps its history until 'task remove' frees the name or ends it",
           task.getIncarnation(),
           task.getName());
     }
@@ -93,23 +107,22 @@ final class TaskRecordCopy {
 
   /** Repeats in the registry a removal that the checkpoint object of {@code task} records. */
   private void recoverRemoval(TaskRecord task) {
-    if (isRemovedInStorage(task)) {
+    if (findStoredState(task).equals(Optional.of(CheckpointState.REMOVED))) {
       registry.recordEnd(task.getIncarnation(), "removed");
       registry.setIntent(task.getIncarnation(), TaskIntent.REMOVE);
     }
   }
 
-  private static boolean isRemovedInStorage(TaskRecord task) {
+  private static Optional<CheckpointState> findStoredState(TaskRecord task) {
     try (ObjectStore store = ObjectStores.open(task.spec().storageUrl())) {
       var layout = new BackupLayout(task.getName(), task.getIncarnation());
-      return new CheckpointStore(store, layout).readCheckpoint().getState()
-          == CheckpointState.REMOVED;
+      return Optional.of(new CheckpointStore(store, layout).readCheckpoint().getState());
     } catch (TidemarkException e) {
       logger.debug(
           "Cannot read the checkpoint of incarnation {}: {}",
           task.getIncarnation(),
           e.getMessage());
-      return false;
+      return Optional.empty();
     }
   }
 

@@ -1,23 +1,30 @@
 package io.tidemark.storeadapter.retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.checkpoint.TaskDescriptor;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.TestZooKeeper;
-import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskIntent;
+import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.runtime.config.ClusterConfig;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,33 +33,70 @@ class TaskRecordCopyTest {
 
   @TempDir private Path directory;
 
-  /** Expected to fail: only a checkpoint in storage shows a removal that the metadata has lost. */
+  @AutoClose private final Closer resources = Closer.create();
+  private TaskSpec lost;
+  private TaskSpec successor;
+  private TaskRegistry registry;
+  private TaskRecordCopy copy;
+
+  /** The node has a task that the metadata has lost, and another incarnation has its name. */
+  @BeforeEach
+  void loseTask() throws Exception {
+    lost = createSpec("lost");
+    TaskRegistry original = startRegistry(resources, "original");
+    original.registerTask(lost);
+    awaitCachedState(original);
+    new TaskRecordCopy(original, directory).reconcileTasks();
+
+    registry = startRegistry(resources, "reverted");
+    successor = createSpec("successor");
+    registry.registerTask(successor);
+    copy = new TaskRecordCopy(registry, directory);
+    reconcileTasks();
+  }
+
   @Test
-  void knownIssueRemovedTaskWithoutFilesReturnsOnceItsNameIsFree() throws Exception {
-    try (Closer resources = Closer.create()) {
-      TaskSpec removed = createSpec("removed");
-      TaskRegistry original = startRegistry(resources, "original");
-      original.registerTask(removed);
-      awaitCachedState(original);
-      new TaskRecordCopy(original, directory).reconcileTasks();
-      removeTask(original, removed);
+  void waitingTaskReturnsOnlyOnceItsNameIsFreeAndStorageShowsThatItIsLive() {
+    removeTask(registry, successor);
+    reconcileTasks();
 
-      // The node was down during that removal, and the metadata has lost its record.
-      TaskRegistry reverted = startRegistry(resources, "reverted");
-      TaskSpec successor = createSpec("successor");
-      reverted.registerTask(successor);
-      awaitCachedState(reverted);
-      var copy = new TaskRecordCopy(reverted, directory);
-      copy.reconcileTasks();
-      removeTask(reverted, successor);
-      awaitCachedState(reverted);
-      copy.reconcileTasks();
+    assertThat(registry.readState().listLiveIncarnations()).isEmpty();
+    assertThat(registry.listWaitingTasks(registry.readState()))
+        .extracting(TaskRecord::spec)
+        .containsExactly(lost);
+    assertThat(copy.listSavedIncarnations()).containsExactly(lost.incarnation());
 
-      RegistryState state = reverted.readState();
-      assertThatThrownBy(() -> assertThat(state.listLiveIncarnations()).isEmpty())
-          .isInstanceOf(AssertionError.class)
-          .hasMessageContaining("[removed]");
+    try (ObjectStore store = ObjectStores.open(lost.storageUrl())) {
+      new CheckpointStore(store, new BackupLayout(lost.name(), lost.incarnation()))
+          .createCheckpoint(
+              new TaskDescriptor(
+                  lost.name(),
+                  lost.incarnation(),
+                  "test",
+                  lost.startTs(),
+                  Optional.empty(),
+                  false));
     }
+    reconcileTasks();
+
+    assertThat(registry.readState().listLiveIncarnations()).containsExactly(lost.incarnation());
+    assertThat(registry.listWaitingTasks(registry.readState())).isEmpty();
+  }
+
+  @Test
+  void removalOfAWaitingTaskReleasesItsHistoryAndKeepsTheOtherIncarnation() {
+    registry.removeWaitingTask(lost.incarnation());
+    registry.finishRemoval(lost.incarnation());
+    reconcileTasks();
+
+    assertThat(registry.hasRecordedEnd(lost.incarnation())).isTrue();
+    assertThat(registry.listWaitingTasks(registry.readState())).isEmpty();
+    assertThat(copy.listSavedIncarnations()).containsExactly(successor.incarnation());
+  }
+
+  private void reconcileTasks() {
+    awaitCachedState(registry);
+    copy.reconcileTasks();
   }
 
   private TaskRegistry startRegistry(Closer resources, String name) throws Exception {

@@ -42,7 +42,15 @@ final class StatusFormatter {
           Strings.emptyToNull(task.getOwner()),
           Strings.emptyToNull(reasons));
     }
-    return tasks.isEmpty() ? "There are no tasks." : table.toString();
+    String notes =
+        tasks.stream()
+            .filter(task -> task.getState() == TaskStatus.State.WAITING)
+            .map(
+                task ->
+                    "\n\n%s (waiting): %s"
+                        .formatted(task.getName(), escapeText(task.getBlockers(0).getDetail())))
+            .collect(joining());
+    return tasks.isEmpty() ? "There are no tasks." : table + notes;
   }
 
   static String formatStatus(TaskStatus task) {
