@@ -33,12 +33,20 @@ omissions, and stores nothing without `--discard-unreadable`. A harmless gap, le
 | Option | Why not |
 |---|---|
 | The owner creates the object again | A deposed owner's delayed create would land as well, and a new owner does not know the last published time. |
-| Versioning in `cluster up` | MinIO keeps all versions of an object in one file, which grows by 1.4 KB with each publish and is rewritten each time. |
 | A newer MinIO | conda-forge has none after RELEASE.2025-01-20. |
 
+## A killed writer
+The kernel closes the connection of a killed process, which no client code can prevent. So `cluster up` enables versioning on a MinIO
+with several servers, which protects `window` and `keys` too.
+
+That was rejected at first, because MinIO keeps all versions of an object in one file, which each publish rewrites. A lifecycle rule that
+keeps ten noncurrent versions bounds it. MinIO applies the rule only in its scans. With two PUTs of 1 KB a second on a nearly empty bucket,
+the file reached 1.4 MB before a scan trimmed it, after 13 minutes. A larger bucket is scanned less often. A deleted object now takes
+space for at least another day. The test is `MinioVersioningIT`.
+
 ## What remains
-The kernel closes the connection of a killed owner, which no client code can prevent. If a drive is writing at that moment, the
-object is still lost, and the task stalls until the repair. The repair cannot recover the cluster ID or the retention.
+On another MinIO with several servers and no versioning, a kill during a write still loses the object, and the task stalls until the
+repair. The repair cannot recover the cluster ID or the retention.
 
 ## Cost and tests
 Each replacement takes one more virtual thread, and closing a store waits up to 2 s for a pending one. `S3ReplacementTest`

@@ -1,14 +1,18 @@
-# A removed task returns from a stale node's copy
+# A removed task returned from a stale node's copy
 
-**Open.** Found by a model that retested the recovery of lost tasks.
+Found by a model that retested the recovery of lost tasks.
 
-**How it shows.** While a node is down, a task is removed, its files are deleted, and its name is used again. The metadata then goes back to
-an old disk, and the node returns. After the next `task remove`, the old incarnation is `running`, and `task start` fails with "already
-exists".
+**How it showed.** While a node was down, a task was removed, its files were deleted, and its name was used again. The metadata then went
+back to an old disk, and the node returned. The old incarnation held history, no command showed it, and none could remove it. After the next
+`task remove` it was `running`, and `task start` failed with "already exists".
 
-**Cause.** `TaskRecordCopy` keeps a lost incarnation waiting for its name unless its checkpoint is `REMOVED`. A missing checkpoint is no
-evidence, because the mount may be wrong.
+**Cause.** `TaskRecordCopy` kept a lost incarnation waiting for its name unless its checkpoint was `REMOVED`, and only that node knew.
 
-**Left to try.** List waiting incarnations in `task list`, and let `task remove --incarnation ID --force` record the end of one.
+**Fix.** The node records it in `/waiting-tasks`. `task list` shows it, and `task remove --incarnation` registers it as an unfinished
+removal, which needs no name and then takes the ordinary path. A waiting task returns only if its checkpoint is readable and not removed.
+A missing checkpoint does not end it, because the mount may be wrong.
 
-**Test.** `TaskRecordCopyTest.knownIssueRemovedTaskWithoutFilesReturnsOnceItsNameIsFree`.
+**What remains.** If its name is free when the node returns, such a task is registered at once. It is visible and stalled, and
+`task remove --force` ends it.
+
+**Cost and test.** `task list` makes one more request to the metadata servers. `TaskRecordCopyTest` has both outcomes.

@@ -1,13 +1,18 @@
-# A report with a timestamp up to 2 s in the future passes validation
+# A report with a timestamp up to 2 s in the future passed validation
 
-**Open.** Release 0.5.0 documented it as a limit. A model that reviewed the journal and the manual listed it as a bug.
+Release 0.5.0 documented it as a limit. A model that reviewed the journal and the manual listed it as a bug.
 
-**How it shows.** The owner merges the report, so a faulty node can raise its ranges above the current time.
+**How it showed.** The owner merged the report, so a faulty node could raise its ranges above the current time.
 
-**Cause.** `ReportValidator` compares with the replicated [upper bound](checkpoint-ownership.md#future-timestamps), which leads the issued
+**Cause.** `ReportValidator` compared with the replicated [upper bound](checkpoint-ownership.md#future-timestamps), which leads the issued
 timestamps.
 
-**Left to try.** Hold a report until a timestamp from placement has passed it. That makes merging depend on the placement leader, and a
-false timestamp below the current time would still pass.
+**Fix.** `IssuedTimestampBound` fetches a new timestamp instead. Waiting for placement without a limit would hold back the last reports
+before a placement failover, and stall an owner that is cut off from placement alone. So after 100 ms it uses the replicated bound, until
+that request has ended.
 
-**Test.** `ReportValidatorTest.knownIssueAcceptsAFutureTimestampBelowTheBound`.
+**What remains.** The old margin applies while placement does not answer the owner. A false timestamp in the past is never detected.
+
+**Cost.** Most batches of reports wait for one timestamp request, which the tasks share. The owner no longer reads the bound every 2 s.
+
+**Test.** `IssuedTimestampBoundTest`.

@@ -93,10 +93,9 @@ once in 30 s, for either cause, so the rotation stops when it returns to the fir
 resigned within the limit on tasks too, so it now [waits for its rebuild](task-memory.md#a-failover-at-the-limit).
 
 ## Future timestamps
-Comparing a report with a fresh timestamp would be exact, but would make merging depend on the placement leader, and so
-delay the last reports before a placement failover. The owner compares with the replicated upper bound in ZooKeeper, and
-reads it again only when a report exceeds the cached value. A false timestamp between the current time and that bound is
-not detected.
+Comparing a report with a fresh timestamp is exact, but makes merging depend on the placement leader, and so would
+delay the last reports before a placement failover. The owner at first compared only with the replicated upper bound in
+ZooKeeper, and [now does so](bug-report-in-the-future.md) only while placement does not answer.
 
 ## What failed
 - The checkpoint named the snapshot manifest relative to the storage URL, and restore resolved it relative to the
