@@ -79,8 +79,13 @@ public final class CheckpointStore {
    * and decides again: the write may have landed, or a successor may have claimed the object.
    */
   public TransitionResult applyTransition(Transition transition) {
+    return applyTransition(transition, /* minRevision= */ 0);
+  }
+
+  /** As {@link #applyTransition(Transition)}, but rejects an object below {@code minRevision}. */
+  public TransitionResult applyTransition(Transition transition, long minRevision) {
     try {
-      return decideAndWrite(transition);
+      return decideAndWrite(transition, minRevision);
     } catch (UnavailableException e) {
       return new TransitionResult.Unknown(e);
     }
@@ -110,10 +115,13 @@ public final class CheckpointStore {
     }
   }
 
-  private TransitionResult decideAndWrite(Transition transition) {
+  private TransitionResult decideAndWrite(Transition transition, long minRevision) {
     List<Exception> failures = new ArrayList<>();
     while (true) {
       Version current = lastVersion != null ? lastVersion : readVersion();
+      if (current.checkpoint().revision() < minRevision) {
+        return new TransitionResult.Rejected(RejectionReason.REVERTED, current.checkpoint());
+      }
       switch (CheckpointTransitions.decideTransition(current.checkpoint(), transition)) {
         case Decision.AlreadyApplied _ -> {
           return new TransitionResult.Applied(current.checkpoint());

@@ -10,6 +10,8 @@ public enum RejectionReason {
   DEPOSED,
   /** The owner has not claimed the object. */
   NOT_CLAIMED,
+  /** The object has gone back to before a version that the caller has seen. */
+  REVERTED,
   /** The lifecycle state does not permit the transition. */
   ILLEGAL_STATE,
   /** The timestamp to publish is below the task's start time. */

@@ -2,6 +2,7 @@ package io.tidemark.coordinator.owner;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.EvictingQueue;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.tidemark.api.TidemarkException;
@@ -18,10 +19,12 @@ import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coordinator.decision.TaskEvent;
 import io.tidemark.metadata.election.Term;
 import io.tidemark.runtime.LatencyHistograms;
-import java.util.Optional;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,17 +48,24 @@ final class CheckpointWriter {
           .labelNames("outcome")
           .register();
 
+  private static final int MAX_FOUND_OBJECT_COUNT = 16;
+
   private final BooleanSupplier leadershipCheck;
   private final Supplier<TaskStorage> storage;
   private final Supplier<CheckpointStore> store;
   private final Stopwatch untilFirstPublish = Stopwatch.createStarted();
-  private volatile Optional<String> lastFoundObject = Optional.empty();
+
+  /** The most recently found segments, oldest first. Guarded by its own monitor. */
+  private final Queue<String> foundObjects = EvictingQueue.create(MAX_FOUND_OBJECT_COUNT);
+
   private volatile boolean isStorageReverted;
 
   /**
-   * A segment that the last applied write followed. Storage that has gone back as a whole lacks it.
+   * Segments that the last applied write followed. Storage that has gone back as a whole lacks one.
    */
-  private Optional<String> objectBeforeLastWrite = Optional.empty();
+  private List<String> objectsBeforeLastWrite = List.of();
+
+  private long lastAppliedRevision;
 
   /** {@code leadershipCheck} is {@link Term#confirmLeadership}. */
   CheckpointWriter(BooleanSupplier leadershipCheck, Supplier<TaskStorage> storage) {
@@ -73,7 +83,15 @@ final class CheckpointWriter {
 
   /** Thread-safe. {@code relativeName} omits the incarnation's prefix. */
   void recordFoundObject(String relativeName) {
-    lastFoundObject = Optional.of(relativeName);
+    synchronized (foundObjects) {
+      foundObjects.add(relativeName);
+    }
+  }
+
+  private List<String> listFoundObjects() {
+    synchronized (foundObjects) {
+      return List.copyOf(foundObjects);
+    }
   }
 
   /** Returns whether the objects that this term has found may be gone. Thread-safe. */
@@ -86,17 +104,22 @@ final class CheckpointWriter {
    * write fails for a reason that has no event of its own.
    */
   TaskEvent writeCheckpoint(Transition transition, BooleanSupplier isBarrierCurrent) {
+    if (isStorageReverted) {
+      throw new UnavailableException(
+          "storage has gone back, so this term's found segments may be gone");
+    }
     confirmLeadership(transition.owner());
     if (!isBarrierCurrent.getAsBoolean()) {
       return new TaskEvent.BarrierOutdated();
     }
-    Optional<String> foundObject = lastFoundObject;
+    List<String> objectsBeforeWrite = listFoundObjects();
     return switch (WRITE_SECONDS
         .labelValues("put")
-        .time(() -> store.get().applyTransition(transition))) {
+        .time(() -> store.get().applyTransition(transition, lastAppliedRevision))) {
       case TransitionResult.Applied(Checkpoint applied) -> {
         WRITES.labelValues("applied").inc();
-        objectBeforeLastWrite = foundObject;
+        objectsBeforeLastWrite = objectsBeforeWrite;
+        lastAppliedRevision = applied.revision();
         logTransition(transition, applied);
         yield new TaskEvent.WriteCompleted(applied);
       }
@@ -109,7 +132,7 @@ final class CheckpointWriter {
           confirmLeadership(transition.owner());
           yield new TaskEvent.HigherEpochFound(current.owner().orElseThrow());
         }
-        if (reason == RejectionReason.NOT_CLAIMED) {
+        if (reason == RejectionReason.NOT_CLAIMED || reason == RejectionReason.REVERTED) {
           yield claimAgain(transition, current);
         }
         throw new TidemarkException(
@@ -129,18 +152,26 @@ final class CheckpointWriter {
   }
 
   /**
-   * Handles a checkpoint object that has gone back to an earlier term. If its segments remain, the
-   * offsets that this term has found are still valid, and the next publish records them again.
+   * Handles a checkpoint object that has gone back to an earlier revision. If its segments remain,
+   * the offsets that this term has found are still valid, and the next publish records them again.
    */
   private TaskEvent claimAgain(Transition rejected, Checkpoint current) {
     String problem =
-        "the checkpoint of incarnation %s has gone back to revision %d, from before the claim of %s"
-            .formatted(current.getIncarnation(), current.revision(), rejected.owner());
-    if (objectBeforeLastWrite.filter(storage.get()::containsObject).isEmpty()) {
+        "the checkpoint of incarnation %s has gone back to revision %d, after %s had stored revision %d"
+            .formatted(
+                current.getIncarnation(),
+                current.revision(),
+                rejected.owner(),
+                lastAppliedRevision);
+    if (objectsBeforeLastWrite.isEmpty()
+        || !Stream.concat(objectsBeforeLastWrite.stream(), listFoundObjects().stream())
+            .distinct()
+            .allMatch(storage.get()::containsObject)) {
       isStorageReverted = true;
       throw new UnavailableException(problem + ", and its segments may be gone too");
     }
     logger.warn("Claiming again: {}", problem);
+    lastAppliedRevision = current.revision();
     return writeCheckpoint(
         new Transition.Claim(
             rejected.incarnation(),

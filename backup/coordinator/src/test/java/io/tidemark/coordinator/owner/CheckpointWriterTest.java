@@ -19,13 +19,19 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The checkpoint object goes back to the last version of the previous term. */
+/** The checkpoint object goes back to the last version of the previous term, or of this one. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class CheckpointWriterTest {
   private static final String CLUSTER_ID = "cluster";
   private static final String SEGMENT_NAME = "log/segment";
   private static final Owner OWNER = new Owner("coordinator-2", 2);
 
+  @Parameter private boolean isWithinTerm;
   private TaskStorage storage;
   private CheckpointWriter writer;
 
@@ -42,6 +48,9 @@ class CheckpointWriterTest {
     applyTransition(new Transition.Claim(INCARNATION, new Owner("coordinator-1", 1), CLUSTER_ID));
     byte[] oldContent = storage.store().getObject(name).orElseThrow().content();
     applyTransition(new Transition.Claim(INCARNATION, OWNER, CLUSTER_ID));
+    if (isWithinTerm) {
+      oldContent = storage.store().getObject(name).orElseThrow().content();
+    }
     storage
         .store()
         .putImmutable(storage.getLayout().getRootDirectory() + SEGMENT_NAME, new byte[1]);
@@ -69,6 +78,15 @@ class CheckpointWriterTest {
 
     assertThat(storage.readCheckpoint().findCheckpointTs()).isEmpty();
     assertThat(writer.isStorageReverted()).isTrue();
+  }
+
+  @Test
+  void publishesNothingIfOnlyASegmentFromAfterTheLastWriteIsGone() {
+    writer.recordFoundObject("log/lost");
+
+    assertThatThrownBy(() -> publishCheckpoint(START_TS + 2)).hasMessageContaining("gone back");
+
+    assertThat(storage.readCheckpoint().findCheckpointTs()).isEmpty();
   }
 
   private void publishCheckpoint(long checkpointTs) {
