@@ -53,6 +53,7 @@ import org.slf4j.LoggerFactory;
  * objects.
  */
 final class FileObjectStore implements ObjectStore {
+  private static final int MAX_READ_ATTEMPTS = 3;
   private static final String CREATION_PREFIX = ".create-";
   private static final Logger logger = LoggerFactory.getLogger(FileObjectStore.class);
 
@@ -126,7 +127,29 @@ final class FileObjectStore implements ObjectStore {
 
   @Override
   public Optional<byte[]> getRange(String name, long offset, int length) {
-    return runOperation("read", name, (root, file) -> readRange(root, file, offset, length));
+    return runOperation(
+        "read", name, (root, file) -> retryRead(() -> readRange(root, file, offset, length)));
+  }
+
+  /**
+   * On NFS, a read fails with ESTALE if another client replaces the file after it was opened. Java
+   * has no exception class for that error, so each failure is retried.
+   */
+  @VisibleForTesting
+  static <T> T retryRead(FileRead<T> read) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return read.readFile();
+      } catch (IOException e) {
+        if (attempt == MAX_READ_ATTEMPTS) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  interface FileRead<T> {
+    T readFile() throws IOException;
   }
 
   private static Optional<byte[]> readRange(RootDirectory root, Path file, long offset, int length)

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
@@ -257,5 +258,21 @@ class FileObjectStoreTest extends ObjectStoreContract {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  @Test
+  void readIsRetriedAfterAStaleFileHandle() throws IOException {
+    var attemptCount = new AtomicInteger();
+
+    int successfulAttempt =
+        FileObjectStore.retryRead(
+            () -> {
+              if (attemptCount.incrementAndGet() < 3) {
+                throw new IOException("Stale file handle");
+              }
+              return attemptCount.get();
+            });
+
+    assertThat(successfulAttempt).isEqualTo(3);
   }
 }

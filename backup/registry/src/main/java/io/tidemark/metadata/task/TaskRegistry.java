@@ -33,6 +33,9 @@ public final class TaskRegistry {
   /** Lost incarnations whose name another one had. An entry counts only while its task is lost. */
   private final DocumentDirectory<TaskRecord> waitingTasks;
 
+  /** The highest registry version at which a removal may have left no record, or 0. */
+  private final Document<Long> unrecordedEndsVersion;
+
   private TaskRegistry(MetadataClient metadata) {
     session = metadata.getSession();
     activeVersion = metadata.getClusterVersion()::getActiveVersion;
@@ -40,6 +43,7 @@ public final class TaskRegistry {
     endedTasks = new DocumentDirectory<>(session, "/ended-tasks", String.class);
     maintainedTasks = new DocumentDirectory<>(session, "/maintained-tasks", TaskSpec.class);
     waitingTasks = new DocumentDirectory<>(session, "/waiting-tasks", TaskRecord.class);
+    unrecordedEndsVersion = new Document<>(session, "/unrecorded-ends-version", Long.class, 0L);
   }
 
   public static TaskRegistry of(MetadataClient metadata) {
@@ -146,6 +150,28 @@ public final class TaskRegistry {
   /** Ends the holds of {@code incarnation} once the registry lacks it. Absence alone ends none. */
   public void recordEnd(IncarnationId incarnation, String reason) {
     endedTasks.putValue(incarnation.value(), reason);
+  }
+
+  /**
+   * Stores the registry's version if protocol version 1 is active, under which a removal leaves no
+   * record. A coordinator calls this before it registers, so it precedes the activation of version
+   * 2.
+   */
+  public void saveUnrecordedEndsVersion() {
+    if (!getActiveVersion().isAtLeast(ProtocolVersion.V2)) {
+      long version = readState().version();
+      unrecordedEndsVersion.updateValue(saved -> Math.max(saved, version));
+    }
+  }
+
+  /**
+   * Records the end of an absent task that was registered, at {@code registryVersion}, before the
+   * saved version. Metadata that had lost this task would also have lost that version.
+   */
+  public void recordEarlyEnd(IncarnationId incarnation, long registryVersion) {
+    if (registryVersion < unrecordedEndsVersion.readValue() && isLost(readState(), incarnation)) {
+      recordEnd(incarnation, "removed under protocol version 1");
+    }
   }
 
   public boolean hasRecordedEnd(IncarnationId incarnation) {

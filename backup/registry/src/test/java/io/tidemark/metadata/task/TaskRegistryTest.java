@@ -111,6 +111,33 @@ class TaskRegistryTest {
   }
 
   @Test
+  void absentTaskHasEndedOnlyIfItsRemovalCouldLeaveNoRecord() {
+    record Identity(int formatVersion, String clusterId) {}
+    new Document<>(first.getSession(), "/cluster", Identity.class, new Identity(0, "test"))
+        .updateValue(_ -> new Identity(1, "test"));
+    TaskRegistry upgrading = TaskRegistry.of(server.connectClient());
+    TaskSpec removed = createSpec("removed");
+    TaskSpec live = createSpec("live");
+    upgrading.registerTask(removed);
+    upgrading.registerTask(live);
+    upgrading.setIntent(removed.incarnation(), TaskIntent.REMOVE);
+    long savedVersion =
+        new Document<>(first.getSession(), "/registry", RegistryState.class, RegistryState.EMPTY)
+            .updateValue(state -> state.finishRemoval(removed.incarnation()))
+            .version();
+    TaskSpec lost = createSpec("lost");
+
+    upgrading.saveUnrecordedEndsVersion();
+    upgrading.recordEarlyEnd(removed.incarnation(), 1);
+    upgrading.recordEarlyEnd(live.incarnation(), 2);
+    upgrading.recordEarlyEnd(lost.incarnation(), savedVersion + 1);
+
+    assertThat(List.of(removed, live, lost))
+        .filteredOn(spec -> upgrading.hasRecordedEnd(spec.incarnation()))
+        .containsExactly(removed);
+  }
+
+  @Test
   void removalVersionFromLostMetadataDoesNotRefuseANewStart() {
     TaskRegistry registry = TaskRegistry.of(first);
     TaskSpec spec = createSpec("ledger");

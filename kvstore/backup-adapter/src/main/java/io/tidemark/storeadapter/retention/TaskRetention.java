@@ -87,6 +87,11 @@ public final class TaskRetention implements AutoCloseable {
         && registry.readState().findTask(incarnation).isEmpty()) {
       registry.recordEnd(incarnation, "lost by the metadata");
     }
+    if (!taskCopy.listSavedIncarnations().contains(incarnation)) {
+      group.getStore().listStreams().stream()
+          .filter(stream -> stream.getIncarnation().equals(incarnation.value()))
+          .forEach(stream -> registry.recordEarlyEnd(incarnation, stream.getRegistryVersion()));
+    }
     return registry.hasRecordedEnd(incarnation);
   }
 

@@ -1,7 +1,6 @@
 package io.tidemark.storeadapter.retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
@@ -84,24 +83,6 @@ class RetentionPropagatorTest {
                     streams, recovered, _ -> false, /* areEndsRecorded= */ true)
                 .getLiveIncarnationsList())
         .containsExactly(successor.incarnation().value(), spec.incarnation().value());
-  }
-
-  /** Expected to fail: release 0.4.0 removed a task without a record of its end. */
-  @Test
-  void knownIssueKeepsTheStreamOfATaskThatRelease040Removed() {
-    RegistryState removed =
-        withoutTask
-            .recoverTask(task)
-            .setIntent(spec.incarnation(), TaskIntent.REMOVE)
-            .finishRemoval(spec.incarnation());
-    assertThat(removed.tasks()).isEmpty();
-
-    AdvanceRetention advance =
-        RetentionPropagator.planAdvance(streams, removed, _ -> false, /* areEndsRecorded= */ true);
-
-    assertThatThrownBy(() -> assertThat(advance.getLiveIncarnationsList()).isEmpty())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining(spec.incarnation().value());
   }
 
   private static TaskSpec createSpec() {
