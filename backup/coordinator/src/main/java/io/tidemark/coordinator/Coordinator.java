@@ -57,6 +57,7 @@ public final class Coordinator implements AutoCloseable {
   private Coordinator(ServerContext server, CoordinatorContext context) {
     this.context = context;
     MetadataClient metadata = context.metadata();
+    context.getRegistry().saveUnrecordedEndsVersion();
     registration = metadata.registerServer(server, MemberRole.COORDINATOR);
     heapMonitor = new HeapMonitor(context);
     var watchdog =
