@@ -17,6 +17,9 @@ The check no longer depends on the version. The task registry keeps the restore'
 write to the bucket cannot change it. The owner accepts a link that either `keys` or that reservation confirms, and always names it in the encrypted manifest.
 If the metadata loses the reservation of a restore of 0.5.0 in that interval, the task stalls and says to start a new one.
 
+The first version of this fix had a hole, which a model that tested it found. The reservation lacks `has_all_ranges`, so an edit of that flag passed, and `export --to latest` chose a child of some
+ranges in place of its parent. The owner now compares the ranges with the parent's encrypted manifest. Readers had never compared the flag with the child's manifest, and now do.
+
 A server also starts to watch the version when it connects.
 
 `BaseSnapshotDriverTest`, `KeyRecordTest.baseManifestNamesOnlyAParentThatTheRestoreHasAuthenticated` and `MetadataClientTest.serverWatchesTheVersionBeforeItsFirstUse` show it.

@@ -17,8 +17,10 @@ import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.Keysets;
+import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.SnapshotEntry;
+import io.tidemark.archive.proto.SnapshotManifest;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.BackupCatalog;
@@ -348,6 +350,27 @@ class ContinuedBackupTest extends MaintenanceFixture {
     source.assertWindowIsExact();
 
     forgeParent(source.openBackup().checkpoint().task().startTs(), parent);
+
+    assertReadsAreRefused();
+  }
+
+  @Test
+  void checkpointCannotClaimAllRangesOfTheParent() {
+    startEncryptedTask();
+    source.runWorkload(4, 2);
+    startChild();
+    Backup child = source.openBackup();
+    long startTs = child.checkpoint().task().startTs();
+    var manifest =
+        SnapshotManifest.newBuilder()
+            .setSnapshotTs(startTs)
+            .addAllTaskRanges(KeyRanges.ALL.toMessages())
+            .setParent(child.getParentLink().toMessage().toBuilder().setHasAllRanges(false));
+    overwriteObject(
+        child.layout().getManifestName(startTs),
+        BackupWrites.createWriter(child)
+            .sealFile(FileFooter.newBuilder().setManifest(manifest))
+            .content());
 
     assertReadsAreRefused();
   }

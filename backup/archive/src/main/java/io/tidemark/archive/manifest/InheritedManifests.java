@@ -2,14 +2,19 @@ package io.tidemark.archive.manifest;
 
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.Keyset;
+import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.format.SealedFile;
 import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.keys.WriteKeySelector;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.SnapshotManifest;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.window.StoredWindow;
 import java.util.function.Predicate;
 
 /** Seals the base manifest of a continued incarnation, which has no files. */
@@ -39,7 +44,8 @@ public final class InheritedManifests {
             .map(
                 keyset ->
                     records.isParentLinkAuthentic(keyset, parent)
-                        || isRegisteredParent.test(parent))
+                        || (isRegisteredParent.test(parent)
+                            && isRangeFlagAuthentic(records, keyset, parent, ranges)))
             .orElse(true);
     if (!isAuthentic) {
       throw new DamagedBackupException(
@@ -55,5 +61,29 @@ public final class InheritedManifests {
             .addAllTaskRanges(ranges.toMessages())
             .setParent(parent.toMessage());
     return writer.sealFile(FileFooter.newBuilder().setManifest(manifest));
+  }
+
+  /**
+   * The registry lacks {@link ParentLink#hasAllRanges}. If that is wrongly true, commands choose a
+   * child of some ranges in place of its parent. The parent's encrypted manifest decides.
+   */
+  private static boolean isRangeFlagAuthentic(
+      KeyRecordStore records, Keyset keyset, ParentLink link, KeyRanges childRanges) {
+    if (!link.hasAllRanges() || childRanges.equals(KeyRanges.ALL)) {
+      return true;
+    }
+    ObjectStore store = records.store();
+    var parent = new BackupLayout(records.layout().task(), link.incarnation());
+    return StoredWindow.readWindow(store, parent).stream()
+        .flatMap(stored -> stored.window().getSnapshotsList().reversed().stream())
+        .filter(snapshot -> snapshot.getSnapshotTs() <= link.restoredTs())
+        .findFirst()
+        .map(snapshot -> BlockFileReader.download(store, snapshot.getManifestName(), keyset))
+        .map(BlockFileReader::getFooter)
+        .filter(footer -> footer.getIncarnation().equals(link.incarnation().value()))
+        .filter(FileFooter::hasManifest)
+        .map(footer -> KeyRanges.fromMessages(footer.getManifest().getTaskRangesList()))
+        .filter(childRanges::equals)
+        .isPresent();
   }
 }

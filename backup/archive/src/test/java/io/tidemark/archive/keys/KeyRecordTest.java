@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Ticker;
 import com.google.common.reflect.Reflection;
 import io.tidemark.api.IncarnationId;
+import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
@@ -404,6 +405,32 @@ class KeyRecordTest {
 
     assertThat(sealInheritedManifest(link, _ -> false).getParent()).isEqualTo(link.toMessage());
     assertThatThrownBy(() -> sealInheritedManifest(forged, link::equals))
+        .hasMessageContaining("which neither");
+  }
+
+  @Test
+  void registryAuthenticatesAllRangesOnlyIfTheParentHasNoOthers() {
+    records.createRecord(original);
+    var parent = new BackupLayout(LAYOUT.task(), new IncarnationId("parent"));
+    KeyRanges parentRanges = KeyRanges.of(KeyRange.ofUtf8("a", "m"));
+    KeyRanges someRanges = KeyRanges.of(KeyRange.ofUtf8("a", "b"));
+    store.putImmutable(
+        parent.getManifestName(1),
+        new BlockFileWriter(parent.incarnation(), original)
+            .sealManifest(1, parentRanges, List.of())
+            .content());
+    Window.Builder window = Window.newBuilder().setEarliestTs(1);
+    window.addSnapshotsBuilder().setSnapshotTs(1).setManifestName(parent.getManifestName(1));
+    store.putImmutable(
+        parent.getWindowName(), StoredWindow.encodeWindow(parent.incarnation(), window.build()));
+    var whole = new ParentLink(parent.incarnation(), 5, /* hasAllRanges= */ true);
+    var partial = new ParentLink(parent.incarnation(), 5, /* hasAllRanges= */ false);
+
+    var _ = InheritedManifests.sealManifest(records, original, whole, 6, parentRanges, _ -> true);
+    var _ = InheritedManifests.sealManifest(records, original, partial, 6, someRanges, _ -> true);
+    assertThatThrownBy(
+            () ->
+                InheritedManifests.sealManifest(records, original, whole, 6, someRanges, _ -> true))
         .hasMessageContaining("which neither");
   }
 

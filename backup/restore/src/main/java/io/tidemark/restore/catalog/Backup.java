@@ -271,7 +271,8 @@ public record Backup(
     ParentLink authentic = base.findParent().orElse(link);
     if (base.hasFiles()
         || !authentic.incarnation().equals(link.incarnation())
-        || authentic.restoredTs() != link.restoredTs()) {
+        || authentic.restoredTs() != link.restoredTs()
+        || (link.hasAllRanges() && !authentic.hasAllRanges())) {
       throw new DamagedObjectException(
           layout.getCheckpointName(),
           "names parent %s at %s, which contradicts the manifest %s"
