@@ -8,6 +8,7 @@ import static io.tidemark.store.TestCommands.createRange;
 import static io.tidemark.store.TestCommands.createResolve;
 import static io.tidemark.store.TestCommands.createRetention;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.feed.Dependency;
 import io.tidemark.api.proto.KvResult;
@@ -39,6 +40,18 @@ class DependencyTest extends GroupTestBase {
     intact.applyCommands(prewriteAndCreateCommit());
 
     assertLossIsRevealed();
+  }
+
+  /** Expected to fail: a client before release 0.6.0 names no prewrite in its commit. */
+  @Test
+  void knownIssueCommitOfAnEarlierClientRevealsNoLostPrewrite() {
+    Command.Builder commit = prewriteAndCreateCommit().toBuilder();
+    commit.getKvBuilder().getCommitBuilder().clearDependencies();
+    intact.applyCommands(commit.build());
+
+    assertThatThrownBy(this::assertLossIsRevealed)
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("Expected size: 1 but was: 0");
   }
 
   @Test

@@ -164,6 +164,24 @@ class CheckedRaftSnapshotStorageTest implements EmbeddedChecksums {
     assertThat(directory.resolve("b/download")).doesNotExist();
   }
 
+  /** Expected to fail: a download reuses no file of another leader, even an equal one. */
+  @Test
+  void knownIssueDownloadStartsOverAtALeaderChange() throws IOException {
+    CheckedRaftSnapshotStorage firstLeader = openStorage("a");
+    CheckedRaftSnapshotStorage nextLeader = openStorage("c");
+    saveSnapshot(firstLeader, 5, "1.table", "2.table");
+    saveSnapshot(nextLeader, 5, "1.table", "2.table");
+    disconnectionBytes = TABLE_BYTES;
+    assertThat(downloadSnapshot(firstLeader, openStorage("b"))).isEqualTo(RaftError.EAGAIN);
+    disconnectionBytes = Long.MAX_VALUE;
+
+    assertThat(downloadSnapshot(nextLeader, openStorage("b"))).isEqualTo(RaftError.SUCCESS);
+
+    assertThatThrownBy(() -> assertThat(sentBytes).isEqualTo(2L * TABLE_BYTES))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("but was: " + 3 * TABLE_BYTES);
+  }
+
   @Test
   void downloadsOnlyTheChangedFilesOfTheNextSnapshot() throws IOException {
     CheckedRaftSnapshotStorage leader = openStorage("a");
