@@ -6,13 +6,14 @@ A model that tested the connectors stopped a backup while etcd took 50 MB, and s
 **Cause.** etcd sends up to 1,000 revisions as one message. The watch discarded it after 60 s, and asked for the same again. The fingerprint of the
 last mapped revision needs one revision, but downloaded all of them in three processes.
 
-**Fix.** `GrowingTimeout` doubles the timeouts of the watch, the count and a page of one row after each expiry, up to 30 minutes. After an expiry
-the watch asks for fragments, and so does the fingerprint of a revision from before the connection. A reader counts the keys at its first read,
-so the checks of a stream no longer do. The case now catches up in under three minutes, with 179 MB.
+**Fix.** `GrowingTimeout` doubles the timeouts of the watch, the count and a page of one row after each expiry, up to 16 minutes. After an expiry
+the watch asks for fragments, and after the next one for a whole response again. A reader counts the keys at its first read,
+so the checks of a stream no longer do.
 
-**Rejected.** Fragments for every fingerprint: one fragment of small events takes etcd many seconds, which would hold up the timeline.
+**Undone.** The fingerprint of an old revision asked for fragments at once. A model that retested this restarted the backup after 20 deletes of 10,000
+short keys. One fragment of those takes etcd minutes, so a restart of 22 s had not ended after 240 s.
 
-**Cost.** The first attempt of the reader still waits 60 s. For an hour after an expiry, a silent watch is noticed later; keepalives still end a
+**Cost.** The first attempt still waits 60 s. For an hour after an expiry, a silent watch is noticed later; keepalives still end a
 dead connection.
 
 **Test.** `EtcdConnectionTest.readsABacklogInFragmentsAfterItsResponseHasTimedOut` and `doublesTheTimeoutOfAKeyCountUntilItSuffices`.

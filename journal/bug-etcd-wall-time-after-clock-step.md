@@ -9,12 +9,14 @@ A closed timestamp is permanent, so later versions must get later timestamps. No
 
 ## Fix
 
-The timeline records each reading that is over 3 s from the closed timestamp in `ClockHistory`. A reading that is behind makes the times up to
-the closed timestamp ambiguous, from the start of the gap that it falls into. The coordinators copy those periods to `checkpoint.json`, and a
+The timeline records each reading that is over 3 s from the closed timestamp in `ClockHistory`. A reading that is behind makes the next seconds
+ambiguous, and all of a gap that it falls into. The coordinators copy those periods to `checkpoint.json`, and a
 read refuses a wall time in one. Decimal timestamps and `latest` still work, and so does a resumed restore.
 
 ## Rejected
 
+- Recording every time up to the closed timestamp at once. A model that retested this set the clock back an hour for 5 s, and the whole previous
+  hour was refused for good.
 - Ignoring a step ahead. It may correct a slow clock, and a restore would then have writes from after its time.
 - Refusing every gap. A reboot looks the same as a step ahead, and the times of an outage are promised to be restorable.
 - Marking the version records. The records that show the step follow the ambiguous time at any distance.

@@ -12,6 +12,9 @@ The value leaves no space for the comparison with the progress key, so `EtcdTarg
 The put cannot be fenced, so the end of the restore is. A fenced transaction creates `/tidemark/unfinished-restore-put`, the put is sent once,
 and its answer deletes that key. The transaction that deletes the progress key requires it to be absent.
 
+A model that retested this restored several oversized values. The first refusal interrupted the next put, which left the key behind. No put
+begins after a refusal now, and a resumed restore reports the key before it writes.
+
 ## Rejected
 
 Refusing such a row would stop every restore of it into a target with the source's limit. A lease as the fence takes up to 10 bytes, which the

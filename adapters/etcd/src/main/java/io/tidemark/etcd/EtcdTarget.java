@@ -21,6 +21,7 @@ import io.tidemark.etcd.proto.TxnRequest;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Writes rows in transactions that commit only while this restore's progress key exists. */
 class EtcdTarget implements BatchTarget {
@@ -45,6 +46,9 @@ class EtcdTarget implements BatchTarget {
 
   /** The value of {@link #PENDING_PUT_KEY} for the next large row. Guarded by this. */
   private ByteString putId = createPutId();
+
+  /** Why the target has refused a large row. Guarded by this. */
+  private @Nullable InvalidInputException refusal;
 
   EtcdTarget(EtcdClient client) {
     this.client = client;
@@ -116,6 +120,10 @@ class EtcdTarget implements BatchTarget {
    * once, and {@link #PENDING_PUT_KEY} exists until it is answered.
    */
   private synchronized void writeLargeRow(Row row) {
+    // A refusal makes the caller interrupt its other writes, which must not leave a put unanswered.
+    if (refusal != null) {
+      throw refusal;
+    }
     announcePut();
     try {
       client.pinMember().callMember(EtcdClient.LONG_TIMEOUT, stub -> stub.put(createPut(row)));
@@ -127,13 +135,16 @@ class EtcdTarget implements BatchTarget {
       throw failure;
     } catch (EtcdClient.TooLargeException e) {
       deletePendingPut();
-      throw new InvalidInputException(
-          ("the target cannot hold key '%s', whose value has %d bytes; raise its"
-                  + " --max-request-bytes limit and repeat the restore (%s)")
-              .formatted(row.key(), row.value().size(), e.getMessage()),
-          e);
+      refusal =
+          new InvalidInputException(
+              ("the target cannot hold key '%s', whose value has %d bytes; raise its"
+                      + " --max-request-bytes limit and repeat the restore (%s)")
+                  .formatted(row.key(), row.value().size(), e.getMessage()),
+              e);
+      throw refusal;
     } catch (InvalidInputException e) {
       deletePendingPut();
+      refusal = e;
       throw e;
     }
     deletePendingPut();
@@ -194,7 +205,9 @@ class EtcdTarget implements BatchTarget {
         (expected.isEmpty() && replacement.isPresent())
             ? createProgress(replacement.get())
             : commitProgress(expected, replacement, NO_LEASE);
-    if (!isReplaced && replacement.isEmpty() && readPair(PENDING_PUT_KEY).isPresent()) {
+    // A restore that resumes could not end either, and learns that before it writes.
+    if (((!isReplaced && replacement.isEmpty()) || expected.equals(replacement))
+        && readPair(PENDING_PUT_KEY).isPresent()) {
       throw createPendingPutException();
     }
     // Also after a failed comparison: a call whose reply was lost may have stored the record.

@@ -17,7 +17,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Hashes the events of a revision. One connection reaches one etcd process and therefore one
@@ -28,16 +27,12 @@ final class Fingerprints {
   private static final long INITIAL_REVISION = 1;
 
   private static final int MAX_CACHED_COUNT = 4096;
-  private static final int MIN_FRAGMENTED_BACKLOG = 10;
 
   private record CacheKey(long connectionNumber, long revision) {}
 
   private final EtcdClient client;
   private final Cache<CacheKey, Fingerprint> cache =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_COUNT).build();
-
-  /** The first request on the current connection, which is normally for the newest revision. */
-  private final AtomicReference<CacheKey> firstKey = new AtomicReference<>(new CacheKey(0, 0));
 
   Fingerprints(EtcdClient client) {
     this.client = client;
@@ -53,14 +48,8 @@ final class Fingerprints {
     // Only a response shows which connection is current.
     var _ = member.readStatus();
     var key = new CacheKey(member.getConnectionNumber(), revision);
-    // A revision from before the connection can precede a backlog, of which a response has up to
-    // 1,000 revisions. Its first fragment suffices.
-    CacheKey first =
-        firstKey.updateAndGet(
-            known -> known.connectionNumber() == key.connectionNumber() ? known : key);
-    boolean isFragmented = revision < first.revision() - MIN_FRAGMENTED_BACKLOG;
     try {
-      return cache.get(key, () -> loadFingerprint(member, key, isFragmented));
+      return cache.get(key, () -> loadFingerprint(member, key));
     } catch (ExecutionException | UncheckedExecutionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
     }
@@ -91,11 +80,10 @@ final class Fingerprints {
         : fingerprint.getPutHash();
   }
 
-  private static Fingerprint loadFingerprint(
-      EtcdClient member, CacheKey key, boolean isFragmented) {
+  private static Fingerprint loadFingerprint(EtcdClient member, CacheKey key) {
     Optional<Fingerprint> ofEvents;
     try {
-      ofEvents = readFingerprint(member, key.revision(), isFragmented);
+      ofEvents = readFingerprint(member, key.revision());
     } catch (HistoryUnavailableException _) {
       ofEvents = Optional.empty();
     }
@@ -108,12 +96,11 @@ final class Fingerprints {
   }
 
   /** Returns empty if the revision has too many events for a watch. */
-  private static Optional<Fingerprint> readFingerprint(
-      EtcdClient member, long number, boolean isFragmented) {
+  private static Optional<Fingerprint> readFingerprint(EtcdClient member, long number) {
     Optional<Revision> revision = Optional.of(new Revision(number, List.of()));
     if (number > INITIAL_REVISION) {
       member.checkRetained(number - 1);
-      try (var watch = new RevisionWatch(member, number - 1, isFragmented)) {
+      try (var watch = new RevisionWatch(member, number - 1)) {
         revision = watch.readRevision();
       }
       // Only a read after the events shows that no compaction has dropped a delete from them.

@@ -9,7 +9,7 @@ import java.time.Duration;
  * doubles after each expiry, until none has expired for an hour. Thread-safe.
  */
 final class GrowingTimeout {
-  private static final Duration MAX_TIMEOUT = Duration.ofMinutes(30);
+  private static final Duration MAX_TIMEOUT = Duration.ofMinutes(16);
   private static final Duration RESET_DELAY = Duration.ofHours(1);
 
   private final Duration initialTimeout;
@@ -27,6 +27,11 @@ final class GrowingTimeout {
 
   boolean isRaised() {
     return !getTimeout().equals(initialTimeout);
+  }
+
+  /** Concurrent expiries of one timeout count once. */
+  boolean hasOddExpiryCount() {
+    return Long.numberOfTrailingZeros(getTimeout().dividedBy(initialTimeout)) % 2 == 1;
   }
 
   synchronized void recordExpiry(Duration expiredTimeout) {

@@ -34,11 +34,12 @@ final class ReaderPace {
   void finishBatch(long backlog) {
     receiveTime.stop();
     Duration timeout = period.getTimeout();
-    if (startBacklog >= 0 && periodTime.elapsed().compareTo(timeout) < 0) {
+    if (periodTime.elapsed().compareTo(timeout) < 0) {
+      startBacklog = startBacklog < 0 ? backlog : startBacklog;
       return;
     }
-    if (startBacklog >= 0
-        && backlog > startBacklog
+    // After a switch the member may be slower than the last, even if the backlog no longer grows.
+    if ((period.isRaised() || (startBacklog >= 0 && backlog > startBacklog))
         && receiveTime.elapsed().multipliedBy(2).compareTo(periodTime.elapsed()) > 0) {
       isFallingBehind = true;
       period.recordExpiry(timeout);

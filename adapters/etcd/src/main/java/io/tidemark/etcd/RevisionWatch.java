@@ -46,8 +46,7 @@ final class RevisionWatch implements AutoCloseable {
   private boolean isFragmented;
 
   /** Watches the revisions above {@code afterRevision} on the one member of {@code client}. */
-  RevisionWatch(EtcdClient client, long afterRevision, boolean isFragmented) {
-    this.isFragmented = isFragmented;
+  RevisionWatch(EtcdClient client, long afterRevision) {
     this.client = client;
     connectionNumber = client.getConnectionNumber();
     returnedRevision = afterRevision;
@@ -154,8 +153,9 @@ final class RevisionWatch implements AutoCloseable {
   private WatchStream getStream() {
     if (stream == null) {
       // A slow link needs fragments too: the timeout discards a response that is still arriving.
+      // Fragments of small events time out as well, so the attempts alternate.
       boolean needsFragments =
-          isFragmented || (watchCount == 1 && client.getWatchTimeout().isRaised());
+          isFragmented || (watchCount == 1 && client.getWatchTimeout().hasOddExpiryCount());
       stream =
           new WatchStream(
               client, returnedRevision + 1, watchCount, needsFragments, this::probeMember);

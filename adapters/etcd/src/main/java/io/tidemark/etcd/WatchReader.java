@@ -45,7 +45,7 @@ final class WatchReader implements CommitReader {
     this.largeRevisions = largeRevisions;
     this.pace = pace;
     this.memberSwitch = memberSwitch;
-    watch = new RevisionWatch(client, afterRevision, /* isFragmented= */ false);
+    watch = new RevisionWatch(client, afterRevision);
   }
 
   @Override

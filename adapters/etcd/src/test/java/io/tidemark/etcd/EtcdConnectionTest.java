@@ -90,7 +90,7 @@ class EtcdConnectionTest {
       awaitResponse(client);
       Callable<Long> readFirstRevision =
           () -> {
-            try (var watch = new RevisionWatch(client.pinMember(), 1, /* isFragmented= */ false)) {
+            try (var watch = new RevisionWatch(client.pinMember(), 1)) {
               return watch.readRevision().orElseThrow().number();
             }
           };

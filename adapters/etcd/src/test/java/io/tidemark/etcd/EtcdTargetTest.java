@@ -71,6 +71,22 @@ class EtcdTargetTest {
   }
 
   @Test
+  void beginsNoPutAfterTheTargetHasRefusedALargeRow() {
+    var rows = List.of(new Row(Key.ofUtf8("oversized"), ByteString.copyFrom(new byte[1_700_000])));
+    assertThat(target.replaceProgress(Optional.empty(), PROGRESS)).isTrue();
+    try {
+      assertThatThrownBy(() -> target.writeRows(rows)).hasMessageContaining("cannot hold");
+      long revision = etcd.readRevision();
+
+      assertThatThrownBy(() -> target.writeRows(rows)).hasMessageContaining("cannot hold");
+
+      assertThat(etcd.readRevision()).isEqualTo(revision);
+    } finally {
+      assertThat(target.replaceProgress(PROGRESS, Optional.empty())).isTrue();
+    }
+  }
+
+  @Test
   void noRestoreEndsWhileThePutOfALargeRowMayArrive() {
     // The default of --max-request-bytes admits this value in a put, but not in a transaction.
     var row = new Row(Key.ofUtf8("large"), ByteString.copyFrom(new byte[(1536 << 10) - 50]));

@@ -18,6 +18,9 @@ record ClockHistory(List<ClockStep> gaps, List<ClockStep> backwardSteps) {
   /** A slow source delays timestamps by as much. */
   private static final Duration TOLERANCE = Duration.ofSeconds(3);
 
+  /** Longer than the interval at which a coordinator reads the clock. */
+  private static final long EXTENSION_MILLIS = 10_000;
+
   static boolean isIrregular(long closedTs, long nowTs) {
     return nowTs > Timestamps.plus(closedTs, TOLERANCE)
         || nowTs < Timestamps.minus(closedTs, TOLERANCE);
@@ -29,16 +32,19 @@ record ClockHistory(List<ClockStep> gaps, List<ClockStep> backwardSteps) {
       return new ClockHistory(
           ClockStep.mergeSteps(gaps, List.of(new ClockStep(closedTs, nowTs))), backwardSteps);
     }
-    // A return into a gap shows that it was a step ahead, so all of its times lack commits.
-    long afterTs =
-        gaps.stream()
-            .filter(gap -> gap.containsTimestamp(nowTs))
-            .mapToLong(ClockStep::afterTs)
-            .findFirst()
-            .orElse(nowTs);
-    // Each commit raises closedTs by one. Rounding spares a write for each.
-    long untilTs = Timestamps.fromMillis(Timestamps.toMillis(closedTs) + 1);
-    return new ClockHistory(
-        gaps, ClockStep.mergeSteps(backwardSteps, List.of(new ClockStep(afterTs, untilTs))));
+    // The clock may be behind only briefly, so the step has just the times that it passes again.
+    // Rounding spares most writes, also because each commit raises closedTs by one.
+    long closedEndTs = Timestamps.fromMillis(Timestamps.toMillis(closedTs) + 1);
+    long roundedMillis = (Timestamps.toMillis(nowTs) / EXTENSION_MILLIS + 2) * EXTENSION_MILLIS;
+    var step = new ClockStep(nowTs, Math.min(closedEndTs, Timestamps.fromMillis(roundedMillis)));
+    for (ClockStep gap : gaps) {
+      if (gap.containsTimestamp(nowTs)) {
+        // A return into a gap suggests a step ahead, above all if no other gap has followed.
+        long untilTs =
+            gap.equals(gaps.getLast()) ? closedEndTs : Math.max(gap.untilTs(), step.untilTs());
+        step = new ClockStep(gap.afterTs(), untilTs);
+      }
+    }
+    return new ClockHistory(gaps, ClockStep.mergeSteps(backwardSteps, List.of(step)));
   }
 }

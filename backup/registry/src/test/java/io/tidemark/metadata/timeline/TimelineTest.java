@@ -91,6 +91,24 @@ class TimelineTest {
   }
 
   @Test
+  void recordsOnlyTheTimesThatAClockPassesAgainWhileItIsBehind() {
+    Instant behindTime = now.minusSeconds(3600);
+    appendEntries(1);
+    for (int seconds = 0; seconds <= 30; seconds += 5) {
+      now = behindTime.plusSeconds(seconds);
+      appendEntries(1);
+    }
+    now = behindTime.plusSeconds(3635);
+    appendEntries(1);
+
+    assertThat(timeline.readClockSteps())
+        .containsExactly(
+            new ClockStep(
+                Timestamps.fromInstant(behindTime),
+                Timestamps.fromInstant(behindTime.plusSeconds(50))));
+  }
+
+  @Test
   void recordsNoClockStepWithinTheTolerance() {
     appendEntries(1);
     now = now.minusSeconds(2);
