@@ -2,11 +2,13 @@ package io.tidemark.coordinator.status;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.proto.TaskBlocker;
 import io.tidemark.api.proto.TaskBlocker.Reason;
 import io.tidemark.api.proto.TaskProgress;
 import io.tidemark.api.proto.TaskStatus;
 import io.tidemark.api.proto.TaskStatus.State;
+import io.tidemark.api.store.ClockStep;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.coordinator.diagnosis.Lag;
@@ -34,10 +36,27 @@ record StatusSources(
             .setState(getState())
             .setLagSeconds(Lag.computeSeconds(findCheckpointTs().orElse(spec.startTs()), now))
             .addAllBlockers(listBlockers(now));
+    checkpoint
+        .findValue()
+        .flatMap(stored -> stored.findClockStep(Timestamps.fromInstant(now)))
+        .ifPresent(step -> addClockStep(status, step, now));
     findCheckpointTs().ifPresent(status::setCheckpointTs);
     progress.findValue().ifPresent(status::setProgress);
     findOwner().ifPresent(owner -> status.setOwner(owner.name()).setOwnerEpoch(owner.epoch()));
     return status.build();
+  }
+
+  /** The checkpoint is ahead of the clock and would hide a stall, so the lag is an upper bound. */
+  private void addClockStep(TaskStatus.Builder status, ClockStep step, Instant now) {
+    status
+        .setLagSeconds(Math.max(status.getLagSeconds(), Lag.computeSeconds(step.afterTs(), now)))
+        .addBlockers(
+            createBlocker(
+                Reason.CLOCK_STEP,
+                "the clock has stepped back, so until %s the checkpoint shows no stall, and no wall time after %s is restorable"
+                    .formatted(
+                        Timestamps.toInstant(step.untilTs()),
+                        Timestamps.toInstant(step.afterTs()))));
   }
 
   /** Describes a task that the metadata has lost, and that no node could register again. */

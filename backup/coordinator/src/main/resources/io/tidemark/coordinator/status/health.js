@@ -26,6 +26,7 @@ export const NEXT_STEPS = {
   paused: "Run `tidemark task resume NAME`.",
   failed: "Repair the cause, run `tidemark task remove NAME`, and start the task again.",
   owner_heap: "Raise `-Xmx` on every coordinator, or remove a task.",
+  clock_step: "Correct the clock. Monitor `tidemark backup resolve --to latest` meanwhile.",
   history_unavailable: "Start a new task now, and run `tidemark backup verify` on this one.",
 };
 

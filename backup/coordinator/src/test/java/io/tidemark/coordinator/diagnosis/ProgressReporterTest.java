@@ -5,13 +5,11 @@ import static io.tidemark.coordinator.Fixtures.SPEC;
 import static io.tidemark.coordinator.Fixtures.START_TS;
 import static io.tidemark.coordinator.Fixtures.createReport;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.proto.TaskBlocker;
 import io.tidemark.api.proto.TaskBlocker.Reason;
 import io.tidemark.archive.checkpoint.Checkpoint;
-import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.coordinator.decision.TaskCoverage;
 import java.time.Duration;
@@ -67,31 +65,6 @@ class ProgressReporterTest {
               assertThat(blocker.getReason()).isEqualTo(Reason.NO_REPORT);
               assertThat(blocker.getDetail()).contains("restarted without a leader");
             });
-  }
-
-  /** Expected to fail: a stall is measured by the wall clock, which is behind the checkpoint. */
-  @Test
-  void knownIssueReportsNoStallAfterAClockStepAheadAndBack() {
-    coverage.raiseFloor(NOW_TS);
-    var task =
-        new TaskDescriptor(
-            SPEC.name(),
-            INCARNATION,
-            "cluster",
-            START_TS,
-            Optional.empty(),
-            /* encrypted= */ false);
-    Checkpoint checkpoint =
-        Checkpoint.createSynthetic(task, new Publication(NOW_TS, "snapshot/manifest", Map.of()));
-    Instant time = Timestamps.toInstant(NOW_TS).plusSeconds(45);
-    assertThat(listBlockers(time, checkpoint, _ -> false)).isNotEmpty();
-
-    List<TaskBlocker> blockers =
-        listBlockers(time.minus(Duration.ofMinutes(30)), checkpoint, _ -> false);
-
-    assertThatThrownBy(() -> assertThat(blockers).isNotEmpty())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("Expecting actual not to be empty");
   }
 
   private List<Reason> listReasons() {

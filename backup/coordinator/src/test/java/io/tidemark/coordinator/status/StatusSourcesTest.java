@@ -9,8 +9,10 @@ import io.tidemark.api.proto.TaskBlocker;
 import io.tidemark.api.proto.TaskBlocker.Reason;
 import io.tidemark.api.proto.TaskProgress;
 import io.tidemark.api.proto.TaskStatus;
+import io.tidemark.api.store.ClockStep;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
+import io.tidemark.archive.checkpoint.CheckpointTransitions;
 import io.tidemark.archive.checkpoint.Lifecycle;
 import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.archive.checkpoint.Publication;
@@ -61,6 +63,26 @@ class StatusSourcesTest {
     assertThat(status.getCheckpointTs()).isEqualTo(STORED_TS);
     assertThat(status.getLagSeconds()).isEqualTo(2);
     assertThat(status.getBlockersList()).isEmpty();
+  }
+
+  @Test
+  void showsNoHealthyTaskWhileItsCheckpointIsAheadAfterAClockStep() {
+    var step = new ClockStep(SPEC.startTs(), STORED_TS + 1);
+    var sources =
+        new StatusSources(
+            TASK,
+            new ReadResult.Success<>(
+                CheckpointTransitions.addClockSteps(
+                    STORED.findValue().orElseThrow(), List.of(step))),
+            PROGRESS);
+
+    TaskStatus status = sources.buildStatus(Timestamps.toInstant(step.afterTs()).plusSeconds(45));
+
+    assertThat(status.getLagSeconds()).isEqualTo(45);
+    assertThat(status.getBlockersList())
+        .extracting(TaskBlocker::getReason)
+        .containsExactly(Reason.CLOCK_STEP);
+    assertThat(sources.buildStatus(HEALTHY_TIME).getBlockersList()).isEmpty();
   }
 
   @Test
