@@ -13,6 +13,7 @@ import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.HistoryPeriod;
 import io.tidemark.restore.read.BackupReader;
+import io.tidemark.restore.read.VersionHistory;
 import io.tidemark.restore.scan.CompactedState;
 import io.tidemark.restore.sort.ExternalSorter;
 import io.tidemark.restore.sort.RecordCursor;
@@ -98,6 +99,10 @@ final class SnapshotBuilder {
         "snapshotTs=%s is after compactedTs=%s",
         snapshotTs,
         backup.getCompactedTs());
+    // A snapshot keeps only the last version record, which would hide a wrong state. The compacted
+    // logs of a copy can be past its checkpoint.
+    new VersionHistory(backup, resources)
+        .checkState(Math.min(snapshotTs, backup.getCheckpointTs()));
     var state = new CompactedState(backup, snapshotTs);
     var parts = new SnapshotParts(backup, snapshotTs);
     long sliceBytes =

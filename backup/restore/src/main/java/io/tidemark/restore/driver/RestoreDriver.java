@@ -22,6 +22,8 @@ import io.tidemark.restore.driver.RestoreDecision.Outcome;
 import io.tidemark.restore.driver.RestoreListener.Stage;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
+import io.tidemark.restore.read.VersionHistory;
+import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.ClusterConfig;
@@ -434,7 +436,7 @@ public final class RestoreDriver implements AutoCloseable {
   }
 
   private RestoreReservation planRestore(RecoveryPoint point, RestoreRequest request) {
-
+    new VersionHistory(point.backup(), SortResources.forProcess()).checkState(point.timestamp());
     var restore =
         new RestoreReservation(
             UUID.randomUUID().toString(),
