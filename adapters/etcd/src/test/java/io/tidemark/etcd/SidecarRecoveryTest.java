@@ -27,6 +27,7 @@ import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.metadata.task.TaskSpec;
@@ -221,6 +222,27 @@ class SidecarRecoveryTest {
     await()
         .atMost(Duration.ofSeconds(30))
         .until(() -> timeline.readInterval(Long.MAX_VALUE).end().version() == revision);
+  }
+
+  @Test
+  void sidecarRegistersATaskAgainThatTheMetadataHasLost() throws IOException {
+    startTask();
+    Path dataDirectory = directory.resolve("sidecar");
+    ServerContext context =
+        ServerContext.open(ServerSettings.onLoopback("sidecar", config, dataDirectory));
+    resources.register(context::close);
+    resources.register(new Sidecar(context, new EtcdAdapter().openSource(etcd.getUrl())));
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> Files.exists(dataDirectory.resolve("tasks")));
+
+    metadata
+        .openDocument("registry", RegistryState.class, RegistryState.EMPTY)
+        .updateValue(_ -> RegistryState.EMPTY);
+
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> TaskRegistry.of(metadata).readState().findTask(INCARNATION).isPresent());
   }
 
   private void startTask() throws IOException {

@@ -2,8 +2,10 @@ package io.tidemark.sidecar;
 
 import com.google.common.io.Closer;
 import io.tidemark.agent.BackupAgent;
+import io.tidemark.agent.TaskRecordCopy;
 import io.tidemark.api.source.ChangeSource;
 import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.concurrent.PeriodicTask;
@@ -35,6 +37,9 @@ public final class Sidecar implements Closeable {
     startTask("advance-timeline", ADVANCE_INTERVAL, feed::advanceTimeline);
     startTask("check-history", CHECK_INTERVAL, feed::checkTasks);
     startTask("release-history", RELEASE_INTERVAL, feed::releaseHistory);
+    // No sidecar predates protocol version 2, so every removed task has a record of its end.
+    var taskCopy = new TaskRecordCopy(TaskRegistry.of(metadata), context.getDataDirectory());
+    startTask("task-copy", CHECK_INTERVAL, taskCopy::reconcileTasks);
   }
 
   private void startTask(String name, Duration interval, PeriodicTask.Action action) {

@@ -53,10 +53,8 @@ record StatusSources(
         .addBlockers(
             createBlocker(
                 Reason.CLOCK_STEP,
-                "the clock has stepped back, so until %s the checkpoint shows no stall, and no wall time after %s is restorable"
-                    .formatted(
-                        Timestamps.toInstant(step.untilTs()),
-                        Timestamps.toInstant(step.afterTs()))));
+                "the clock has stepped back, so the checkpoint shows no stall until the clock reaches it, and no wall time since %s is restorable"
+                    .formatted(Timestamps.toInstant(step.afterTs()))));
   }
 
   /** Describes a task that the metadata has lost, and that no node could register again. */

@@ -1,5 +1,6 @@
 package io.tidemark.storeadapter.retention;
 
+import io.tidemark.agent.TaskRecordCopy;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.metadata.MetadataClient;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
+import io.tidemark.agent.TaskRecordCopy;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;

@@ -1,4 +1,4 @@
-package io.tidemark.storeadapter.retention;
+package io.tidemark.agent;
 
 import com.google.common.collect.Lists;
 import io.tidemark.api.IncarnationId;
@@ -21,12 +21,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the live tasks on the node's disk, and registers one again if the registry lacks it without
- * a record of its end. If two incarnations claim one name, only a removal in storage or a command
- * ends one of them. The lost one is probably an earlier, removed one, so it waits until storage
- * shows otherwise. Not thread-safe.
+ * Keeps the live tasks on the disk of a node or sidecar, and registers one again if the registry
+ * lacks it without a record of its end. If two incarnations claim one name, only a removal in
+ * storage or a command ends one of them. The lost one is probably an earlier, removed one, so it
+ * waits until storage shows otherwise. Not thread-safe.
  */
-final class TaskRecordCopy {
+public final class TaskRecordCopy {
   private static final Logger logger = LoggerFactory.getLogger(TaskRecordCopy.class);
 
   private record Content(List<TaskRecord> tasks) {}
@@ -35,18 +35,18 @@ final class TaskRecordCopy {
   private final LocalCopy<Content> copy;
   private volatile List<TaskRecord> savedTasks;
 
-  TaskRecordCopy(TaskRegistry registry, Path dataDirectory) {
+  public TaskRecordCopy(TaskRegistry registry, Path dataDirectory) {
     this.registry = registry;
     copy = new LocalCopy<>(dataDirectory.resolve("tasks"), Content.class);
     savedTasks = copy.readValue().map(Content::tasks).orElse(List.of());
   }
 
   /** Returns the incarnations in the copy. Any thread may call it. */
-  List<IncarnationId> listSavedIncarnations() {
+  public List<IncarnationId> listSavedIncarnations() {
     return Lists.transform(savedTasks, TaskRecord::getIncarnation);
   }
 
-  void reconcileTasks() {
+  public void reconcileTasks() {
     if (haveEqualSettings(savedTasks, registry.getCachedState().listLiveTasks())) {
       return;
     }
