@@ -2,6 +2,7 @@ package io.tidemark.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
@@ -212,6 +213,22 @@ class StoragePolicyIT {
         assertThat(store.containsObject(name)).as(name).isTrue();
       }
     }
+  }
+
+  /** Expected to fail: MinIO has no condition key for {@code If-None-Match}. */
+  @Test
+  void knownIssuePolicyCannotRequireAConditionalWrite() {
+    String policy =
+        """
+        {"Version":"2012-10-17","Statement":[{"Effect":"Allow","Action":"s3:PutObject",\
+        "Resource":"arn:aws:s3:::tidemark/*","Condition":{"Null":{"s3:if-none-match":"false"}}}]}
+        """;
+
+    Throwable failure = catchThrowable(() -> assumeRole(policy));
+
+    assertThatThrownBy(() -> assertThat(failure).isNull())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("invalid condition key 's3:if-none-match'");
   }
 
   @Test
