@@ -14,11 +14,14 @@ Once the fragments hold 10,000 events of one unfinished revision, `RevisionWatch
 that revision and the previous one, and keeps only the deleted keys. Its fingerprint has only the puts, as after a compaction. The case now catches
 up in about 75 s, on four shared cores.
 
+A model that retested this ran three tasks, whose readers each kept all keys, and both sidecars ran out of heap. They now share one result.
+
 Waiting longer alone was rejected: all fragments take minutes for each process, and their parsed events exceed the heap.
 
 ## Remaining
 
-A commit must fit into the heap. Above 60% of it, the reader stalls with a message that names the size, so that a larger heap continues the task.
+A commit must fit into the heap. Above 60% of it, the reader stalls with a message that names the size, so that a larger heap continues the task. The
+limit ignores what each further task needs for its own records.
 
 ## Test
 

@@ -23,6 +23,10 @@ read refuses a wall time in one. Decimal timestamps and `latest` still work, and
 
 ## Remaining
 
+A clock that stays ahead for longer than its step is ordinary skew until it returns, and only the times that it then passes again are refused. Matching
+the return with an earlier gap of the same length would refuse days of exact times after a chance match with an outage.
+`TimelineTest.knownIssueRecordsTheTimesOfAClockThatStayedAhead` shows it.
+
 The step back must be seen: if the backup never runs between it and the end of the period, nothing is recorded. A checkpoint that `backup repair`
 rebuilds lacks the periods, and release 0.5.0 neither records nor refuses them.
 

@@ -4,6 +4,7 @@ import io.tidemark.api.Key;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.etcd.proto.Event;
 import io.tidemark.etcd.proto.KeyValue;
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -22,6 +23,12 @@ final class LargeRevisions {
   private final long maxHeapBytes;
   private volatile @Nullable Refusal refusal;
 
+  /** The last result, and the connection on which its scan began. Guarded by this. */
+  private SoftReference<Revision> lastRevision = new SoftReference<>(null);
+
+  private long lastNumber;
+  private long lastConnection;
+
   LargeRevisions(long maxHeapBytes) {
     this.maxHeapBytes = maxHeapBytes;
   }
@@ -36,8 +43,26 @@ final class LargeRevisions {
     }
   }
 
-  /** Throws {@link UnavailableException} if the revision exceeds the heap limit. */
-  Revision readRevision(EtcdClient member, long number) {
+  /**
+   * Throws {@link UnavailableException} if the revision exceeds the heap limit. The readers of all
+   * tasks reach it at about the same time, so they share one scan and its keys.
+   */
+  synchronized Revision readRevision(EtcdClient member, long number) {
+    checkReadable(member, number - 1);
+    long connectionNumber = member.getConnectionNumber();
+    Revision shared =
+        lastNumber == number && lastConnection == connectionNumber ? lastRevision.get() : null;
+    if (shared != null) {
+      return shared;
+    }
+    Revision revision = compareKeys(member, number);
+    lastRevision = new SoftReference<>(revision);
+    lastNumber = number;
+    lastConnection = connectionNumber;
+    return revision;
+  }
+
+  private Revision compareKeys(EtcdClient member, long number) {
     List<Event> puts = new ArrayList<>();
     List<Key> deletedKeys = new ArrayList<>();
     long deleteCount = 0;

@@ -75,6 +75,17 @@ class LargeRevisionTest {
   }
 
   @Test
+  void readersShareOneCopyOfTheDeletedKeys() {
+    var revisions = new LargeRevisions(Long.MAX_VALUE);
+    try (var client = new EtcdClient(EtcdUrl.parse(etcd.getUrl()))) {
+      client.readHeader(deleteRevision);
+
+      assertThat(revisions.readRevision(client.pinMember(), deleteRevision))
+          .isSameAs(revisions.readRevision(client.pinMember(), deleteRevision));
+    }
+  }
+
+  @Test
   void comparesOnlyThePutsInItsFingerprint() {
     try (var client = new EtcdClient(EtcdUrl.parse(etcd.getUrl()))) {
       assertThat(new Fingerprints(client).getFingerprint(deleteRevision).hasDeleteHash()).isFalse();

@@ -108,6 +108,26 @@ class TimelineTest {
                 Timestamps.fromInstant(behindTime.plusSeconds(50))));
   }
 
+  /** Expected to fail: only the times that the clock passes again are recorded. */
+  @Test
+  void knownIssueRecordsTheTimesOfAClockThatStayedAhead() {
+    Instant correctTime = now;
+    appendEntries(1);
+    for (int seconds = 1; seconds <= 30; seconds++) {
+      now = correctTime.plusSeconds(seconds + 15);
+      appendEntries(1);
+    }
+    now = correctTime.plusSeconds(31);
+    appendEntries(1);
+    long lackingTs = Timestamps.fromInstant(correctTime.plusSeconds(10));
+    boolean isRecorded =
+        timeline.readClockSteps().stream().anyMatch(step -> step.containsTimestamp(lackingTs));
+
+    assertThatThrownBy(() -> assertThat(isRecorded).as("the time that lacks commits").isTrue())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("the time that lacks commits");
+  }
+
   @Test
   void recordsNoClockStepWithinTheTolerance() {
     appendEntries(1);
