@@ -165,27 +165,43 @@ class VoteGateTest {
   void followerWaitsForALeaderThatIsSlowToOpenItsQuorumPort() throws Exception {
     try (var network = new TestNetwork();
         var ensemble = new TestEnsemble(directory, 3, network)) {
-      List<Integer> followerIds = new ArrayList<>();
-      int leaderId = 0;
-      for (int id = 1; id <= 3; id++) {
-        if (ensemble.isLeader(id)) {
-          leaderId = id;
-        } else {
-          followerIds.add(id);
-        }
+      // If the other follower has the newer epoch, it wins, and the slow port is not tested.
+      int attemptCount = 1;
+      while (!tryElectSlowLeader(ensemble, network)) {
+        assertThat(attemptCount++).isLessThan(3);
       }
-      // With equal logs the higher ID wins, and then calls its peer before it opens the port.
-      int successorId = followerIds.getLast();
-      network.delayConnections(successorId, Duration.ofMillis(600));
-
-      ensemble.crashServers(leaderId);
-
-      // After a failed attempt the lower ID can have the newer epoch, and win.
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .until(() -> ensemble.isLeader(successorId) || ensemble.isLeader(followerIds.getFirst()));
-      ensemble.writeValue(followerIds.getFirst(), "new");
-      assertThat(ensemble.readValue(successorId)).isEqualTo("new");
     }
+  }
+
+  /** Fails if no server is elected, and returns whether the one with the slow port was. */
+  private static boolean tryElectSlowLeader(TestEnsemble ensemble, TestNetwork network)
+      throws Exception {
+    List<Integer> followerIds = new ArrayList<>();
+    int leaderId = 0;
+    for (int id = 1; id <= 3; id++) {
+      if (ensemble.isLeader(id)) {
+        leaderId = id;
+      } else {
+        followerIds.add(id);
+      }
+    }
+    // With equal logs the higher ID wins, and then calls its peer before it opens the port.
+    int successorId = followerIds.getLast();
+    network.delayConnections(successorId, Duration.ofMillis(600));
+
+    ensemble.crashServers(leaderId);
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> ensemble.isLeader(successorId) || ensemble.isLeader(followerIds.getFirst()));
+    ensemble.writeValue(followerIds.getFirst(), "new");
+    assertThat(ensemble.readValue(successorId)).isEqualTo("new");
+    if (ensemble.isLeader(successorId)) {
+      return true;
+    }
+    network.delayConnections(successorId, Duration.ZERO);
+    ensemble.startServers(leaderId);
+    ensemble.awaitState(SERVING, 1, 2, 3);
+    return false;
   }
 }
