@@ -111,15 +111,17 @@ public final class RollbackDriver implements AutoCloseable {
     registry.listRollbacks().stream()
         .filter(rollback -> rollback.ranges().overlaps(ranges))
         .forEach(rollback -> logger.warn("{}", rollback.createConflict().getMessage()));
+    if (!scope.addsPrefix()) {
+      return compareState(
+          scope, point, () -> new StateDifference(target.scanRanges(ranges), (_, _) -> {}));
+    }
     RollbackTarget.SpaceCheck spaceCheck = target.beginSpaceCheck(ranges);
     RollbackSummary summary =
         compareState(
             scope,
             point,
             () -> new StateDifference(target.scanRanges(ranges), spaceCheck::addWrite));
-    if (scope.addsPrefix()) {
-      spaceCheck.checkDiskSpace();
-    }
+    spaceCheck.checkDiskSpace();
     return summary;
   }
 
