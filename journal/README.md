@@ -159,63 +159,86 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [A commit with a future timestamp stopped changelog truncation](bug-commit-in-the-future.md)
 - [A compaction of etcd at the checkpoint's revision failed the task](bug-etcd-compaction-at-checkpoint.md)
 - [A compactor that could not open a backup raised no alert](bug-failing-compactor-raises-no-alert.md)
+- [A compactor whose clock was ahead wrote a log for each publish](bug-fast-clock-compacts-continuously.md)
 - [A continued restore that was resumed from a copy published checkpoints that restored nowhere](bug-continued-restore-from-a-copy.md)
+- [A coordinator deadlocked as it started, and then kept the election](bug-class-loading-deadlock.md)
+- [A copy stopped after a key rotation](bug-copy-stops-after-key-rotation.md)
 - [A copy that had expired the restored time refused the child with a misleading error](bug-expired-copy-refuses-child.md)
 - [A copy without the right to delete reread its whole history in every round](bug-copy-without-delete-rereads-history.md)
 - [A delayed duplicate rollback left a range read-only for good](bug-late-rollback-fence.md)
-- [A delayed put of a very large row can overwrite a write after an etcd restore](bug-unfenced-large-etcd-row.md)
+- [A delayed put of a very large row could overwrite a write after an etcd restore](bug-unfenced-large-etcd-row.md)
 - [A delayed request recreated the progress key after a restore](bug-delayed-progress-key.md)
 - [A delayed start registered a task after its removal](bug-delayed-start-undoes-removal.md)
 - [A deposed owner's write creates a deleted checkpoint again](bug-late-write-creates-deleted-checkpoint.md)
 - [A group that had lost all replicas blocked every repair](bug-lost-group-blocks-repair.md)
 - [A hung follower put a rollback's commit minutes into the future](bug-hung-follower-delays-rollback.md)
 - [A hung mount under one task stalled all tasks](bug-hung-mount-stalls-all-tasks.md)
-- [A jump of every clock expires a time early](bug-clock-jump-expires-early.md)
+- [A jump of every clock expired a time early](bug-clock-jump-expires-early.md)
+- [A killed rollback leaves its ranges read-only](bug-killed-rollback-keeps-fence.md)
 - [A killed writer's temporary file outlived `backup delete`](bug-temporary-file-outlives-deletion.md)
 - [A lagging etcd follower held the backup back without bound](bug-etcd-lagging-member.md)
 - [A late timestamp or a clock step expired a live transaction's locks](bug-lease-ignores-cluster-time.md)
 - [A leader change during a snapshot load left the follower stuck](bug-leader-change-during-snapshot-load.md)
 - [A leader could not hand off while a replica was catching up](bug-transfer-during-catch-up.md)
+- [A leader that was cut off from the metadata filled the disks of its group](bug-leader-without-metadata-fills-disks.md)
+- [A learner's log kept restarted voters from electing a leader](bug-learner-log-blocks-election.md)
 - [A long flush interval made the window six times the retention](bug-long-flush-interval-extends-retention.md)
 - [A metadata clone formed a second quorum](bug-metadata-clone-second-quorum.md)
 - [A missing segment below a cursor can stall a task for good](bug-hole-below-cursor.md)
+- [A move never ended on a slow link](bug-move-on-a-slow-link.md)
 - [A new task failed for another task's backlog](bug-new-task-fails-for-another-backlog.md)
 - [A node that died before its group's first election could not be drained](bug-new-node-dies.md)
 - [A node without metadata stalled every started or resumed task](bug-cut-off-node-misses-task-commands.md)
 - [A parallel scan returned the wrong rows](bug-unordered-parallel-scan.md)
 - [A paused owner locked `checkpoint.json` for 30 s](bug-paused-owner-locks-checkpoint.md)
+- [A published time held half of a transaction after two disks went back by a second](bug-half-transaction-after-short-rollback.md)
 - [A read whose answer took over 2 s never completed](bug-slow-read-never-completes.md)
 - [A read-only command claimed new metadata servers](bug-command-claims-new-metadata.md)
 - [A reader aborted every attempt of a live client's large transaction](bug-primary-locked-last.md)
 - [A reader could move the cluster's time ahead](bug-timestamps-outrun-clock.md)
+- [A region returned with older rows, and no log named it](bug-returned-region-serves-old-rows.md)
+- [A removal across a loss of metadata could refuse later starts](bug-removal-version-above-registry.md)
 - [A removed node returned and voted on its discarded history](bug-removed-node-returns.md)
-- [A removed task returns from a stale node's copy](bug-removed-task-returns.md)
+- [A removed replica of a group without regions was never deleted](bug-replica-of-emptied-group-kept.md)
+- [A removed task returned from a stale node's copy](bug-removed-task-returns.md)
 - [A renewed certificate for etcd was never read](bug-etcd-tls-files-read-once.md)
-- [A report with a timestamp up to 2 s in the future passes validation](bug-report-in-the-future.md)
+- [A repaired target could install a region that it had moved on](bug-region-installed-twice.md)
+- [A report with a timestamp up to 2 s in the future passed validation](bug-report-in-the-future.md)
 - [A request that named a secondary key as the primary split a transaction](bug-secondary-key-as-primary.md)
 - [A resolve with a stale timestamp committed below the checkpoint](bug-unconfirmed-lock-resolution.md)
 - [A restart of etcd was taken for a restore](bug-etcd-restart-taken-for-restore.md)
 - [A restore failed because another one ended](bug-concurrent-restores-fail.md)
 - [A restore failed in an etcd with a low `--max-txn-ops`](bug-etcd-operation-limit.md)
 - [A restore into the live etcd made those times unrestorable](bug-backed-up-progress-key.md)
+- [A restore over 50 Mbit/s never finished](bug-restore-over-slow-link.md)
 - [A restore reported success after an abort had erased its data](bug-restore-commit-after-abort.md)
+- [A restore that was resumed after a forced removal reported data that the target had lost](bug-restore-resumed-after-override.md)
 - [A resumed rollback committed without a task](bug-rollback-without-a-task.md)
 - [A reused group ID deleted all replicas of a group](bug-reused-group-id.md)
+- [A rollback of etcd is missed if the last revision repeats](bug-etcd-repeated-restore.md)
 - [A rollback that waited for a dead group blocked another](bug-rollback-blocks-another.md)
 - [A rollback to a parent's time showed no split transactions, and no audit entry](bug-rollback-preview-of-an-ancestor.md)
 - [A scan on a closed client blocked for 30 s](bug-scan-after-close.md)
+- [A second clean stop lost the shutdown record](bug-second-stop-loses-shutdown-record.md)
+- [A second task failed before the first one's space had returned](bug-second-task-fails-at-reserve.md)
+- [A sidecar could fail a healthy task, or resign for ever on slow storage](bug-sidecar-stale-scan-and-slow-open.md)
 - [A silently dropped connection to etcd stopped the backup](bug-etcd-dropped-connection.md)
+- [A slow link to one etcd member held the backup back without bound](bug-etcd-slow-member-link.md)
 - [A sole voter's old disk overwrote two intact replicas](bug-sole-voter-old-disk.md)
-- [A task that 0.4.0 removed just before an upgrade keeps its history](bug-upgrade-keeps-removed-stream.md)
+- [A task that 0.4.0 removed just before an upgrade kept its history](bug-upgrade-keeps-removed-stream.md)
+- [A task that starts during `restore --continue-backup` can block it](bug-continued-restore-blocked-by-name.md)
 - [A timed-out pause undid a later resume](bug-delayed-pause-undoes-resume.md)
 - [A timed-out removal ended a task that had been resumed since](bug-delayed-remove-undoes-resume.md)
 - [A transfer between two hot keys starved](bug-two-hot-keys.md)
 - [A truncation could not give up a lost file of the last compacted log](bug-truncation-keeps-damaged-last-log.md)
 - [A truncation ignored a retention that was extended while it ran](bug-truncation-ignores-new-retention.md)
+- [A voter that died during a member's copy was not demoted](bug-no-demotion-during-copy.md)
 - [A writer used a retired key after an idle period](bug-retired-key-used-after-idle.md)
 - [Admitted tasks exhausted the owner's heap](bug-admitted-tasks-exhaust-owner-heap.md)
 - [After `backup compact` on a copy, `backup copy` failed for good](bug-compacted-copy-cannot-continue.md)
-- [After a clock steps ahead and back, status shows a stalled task as healthy](bug-clock-step-hides-stall.md)
+- [After a clock step ahead and back, a restore of etcd to a wall time lacked writes](bug-etcd-wall-time-after-clock-step.md)
+- [After a clock stepped ahead and back, status showed a stalled task as healthy](bug-clock-step-hides-stall.md)
+- [After a fork, a rebuilt checkpoint was one flush too low](bug-rebuilt-checkpoint-after-fork.md)
 - [After a metadata loss, a new group discarded a paused task's backlog](bug-metadata-loss-truncates-new-group.md)
 - [After a rebuild of `checkpoint.json`, `backup copy` failed for good](bug-rebuilt-checkpoint-stops-copy.md)
 - [After an old metadata disk, etcd revisions were stored twice](bug-timeline-on-old-metadata-disk.md)
@@ -225,51 +248,67 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [An edited flag made a continued backup upload in clear](bug-cleartext-child-of-encrypted-backup.md)
 - [An empty replica counted as caught up](bug-early-promotion.md)
 - [An etcd task that started in the past lacked up to 5 s of writes](bug-timeline-without-task.md)
+- [An etcd task vanished with an old metadata disk](bug-etcd-task-vanishes.md)
 - [An override lost moves, and a later move erased a healthy region](bug-lost-moves.md)
 - [Catching up on large values inflates the memory of the source etcd](bug-etcd-catch-up-memory.md)
+- [Clients that stopped reading could exhaust a node's memory](bug-stalled-clients-exhaust-node.md)
 - [Compaction deleted the only segment that proved the checkpoint](bug-compaction-deletes-final-watermark.md)
+- [Damage to an SST file's sequence number stopped every replica](bug-sst-sequence-number.md)
 - [During an upgrade from 0.4.0, a leader dropped a live task's stream](bug-upgrade-drops-live-stream.md)
-- [Five metadata servers can miss an accepted epoch](bug-five-servers-miss-an-epoch.md)
+- [Five metadata servers could miss an accepted epoch](bug-five-servers-miss-an-epoch.md)
+- [Fixed timeouts stalled an etcd backup for good](bug-etcd-fixed-timeouts.md)
 - [Garbage collection never ended in a versioned MinIO bucket](bug-empty-directory-retired-forever.md)
 - [Garbage collection ran out of heap with values of 1 MiB](bug-large-values-exhaust-compactor-heap.md)
+- [Just after an upgrade, the owner accepted an edited parent](bug-stale-version-accepts-forged-parent.md)
 - [Leaders did not apply a decided rollback whose command had died](bug-decided-rollback-not-applied.md)
+- [Locks of a lost group's transactions block scans of the other groups](bug-locks-of-a-lost-group.md)
 - [Metadata recovery removed the live task](bug-metadata-recovery-removes-live-task.md)
 - [Moves between other groups starved the repair after an override](bug-moves-starve-repair.md)
-- [Object Lock does not protect an old snapshot (open)](bug-object-lock-misses-old-snapshot.md)
+- [Object Lock did not protect an old snapshot](bug-object-lock-misses-old-snapshot.md)
+- [Old metadata failed the child of a finished restore](bug-recovered-child-fails.md)
 - [On MinIO, a node's credentials can overwrite backup objects](bug-node-overwrites-objects.md)
-- [One large range delete stalls an etcd backup](bug-etcd-large-range-delete.md)
+- [On a slow link, large reads took every S3 connection](bug-large-reads-take-every-connection.md)
+- [One failed read ended a command](bug-transient-read-failures.md)
+- [One large range delete stalled an etcd backup](bug-etcd-large-range-delete.md)
 - [One missing manifest stopped retention for good](bug-missing-manifest-stops-retention.md)
 - [Reads of a large transaction's keys stalled its group](bug-push-rewrites-every-lock.md)
-- [Region growth can exhaust the heap of each owner in turn](bug-last-task-exhausts-owner-heap.md)
+- [Region growth could exhaust the heap of each owner in turn](bug-last-task-exhausts-owner-heap.md)
+- [Replicas that caught up together could exhaust the heap](bug-catch-up-exhausts-node-heap.md)
 - [Running processes kept their cached metadata after an old disk](bug-cache-ignores-old-metadata.md)
 - [Stale routes made healthy keys unreachable](bug-stale-routes-after-placement-restart.md)
+- [Status did not name an unreachable placement service](bug-status-misses-placement-outage.md)
 - [The base snapshot of etcd never finished on a modest link](bug-etcd-page-never-shrinks.md)
 - [The buffers of several tasks exhausted each node's heap](bug-task-buffers-exhaust-node-heap.md)
 - [The certificate expiry metric followed the wrong authority](bug-expiry-metric-wrong-authority.md)
+- [The compactor does not rebuild a damaged log from its segments](bug-damaged-log-not-rebuilt.md)
 - [The launcher printed a storage URL that nothing accepted](bug-launcher-storage-url-escaped.md)
 - [The libraries' debug logs held secret keys and values](bug-library-debug-log-has-secrets.md)
 - [The owner never claimed a reverted checkpoint again](bug-reverted-checkpoint-stalls-owner.md)
 - [The owner published over a fork](bug-owner-publishes-over-fork.md)
+- [The owner published over storage that had gone back within its term](bug-storage-reverts-within-a-term.md)
 - [The repair after an override erased a released region](bug-repair-erases-released-region.md)
 - [The runbook's forced removal ended the new, healthy task](bug-forced-removal-hits-new-task.md)
 - [The upgrade became final beside a compactor of 0.4.0](bug-upgrade-ignores-old-compactor.md)
 - [Timestamps went back after a clock step and a metadata loss](bug-timestamp-bound-after-clock-step.md)
 - [Two checks of the metadata can be outdated when they are used](bug-metadata-check-races.md)
 - [Two connected metadata servers repeated their election](bug-metadata-election-loop.md)
+- [Two memory budgets counted too little](bug-memory-estimates-omit-overhead.md)
 - [Two restores into one etcd both succeeded](bug-overlapping-etcd-restores.md)
 - [Uploads and snapshot parts of release 0.4.0 are trusted](bug-unchecked-objects-of-0.4.0.md)
 - [`--to latest` finished a restore or rollback to another time](bug-resume-with-another-time.md)
-- [`backup close` ends a paused or stalled task of a live cluster](bug-close-ends-live-task.md)
+- [`backup close` ended a paused or stalled task of a live cluster](bug-close-ends-live-task.md)
 - [`backup copy --follow` never recovered from a remount](bug-copy-stalls-after-remount.md)
-- [`backup describe` misses a lost `window` of an encrypted backup with one log](bug-describe-misses-lost-window.md)
+- [`backup describe` missed a lost `window` of an encrypted backup with one log](bug-describe-misses-lost-window.md)
 - [`backup repair` dropped an unreadable snapshot, and maintenance deleted it](bug-repair-drops-unreadable-manifest.md)
 - [`keyset list` showed no objects for a key that the whole backup needed](bug-raw-key-not-counted.md)
 - [`keyset` commands acted on the removed incarnation](bug-keyset-selects-removed-incarnation.md)
+- [`kv apply` printed a stack trace and no outcome](bug-apply-prints-no-outcome.md)
 - [`kv put` exited 0 without writing a value that starts with `-h`](bug-kv-value-prints-help.md)
 - [`latest-provable` selected a time that was too early](bug-latest-provable-too-early.md)
 - [`metadata rebuild` hung or refused after placement had replaced nodes](bug-rebuild-with-replaced-nodes.md)
+- [`metadata rebuild` preferred a log that an override had discarded](bug-rebuild-prefers-discarded-log.md)
 - [`node list` hid a damaged replica](bug-node-list-hides-damage.md)
-- [`restore --add-prefix --dry-run` does not check disk space](bug-prefixed-dry-run-skips-disk-check.md)
-- [`task start` through a coordinator with a wrong keyset stalls the task](bug-start-with-wrong-keyset.md)
+- [`restore --add-prefix --dry-run` did not check disk space](bug-prefixed-dry-run-skips-disk-check.md)
+- [`task start` through a coordinator with a wrong keyset stalled the task](bug-start-with-wrong-keyset.md)
 - [`task wait` acknowledged a checkpoint that was not durable](bug-wait-acknowledges-unsynced-checkpoint.md)
 - [`task wait` requested no flush before the first publish](bug-task-wait-skips-flush.md)

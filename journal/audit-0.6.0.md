@@ -29,6 +29,18 @@ caused by a fix. Each of those fixes had passed its own tests.
 
 Two rolling upgrades from 0.5.0 under load lost and split no commit. After one of them, the three replicas of each group scanned equal.
 
+## Commit 0002c36d
+
+Three new testers had an hour each. One had four cores to itself.
+
+| Part | Runs | Finds |
+|---|---|---|
+| The core | Nine recorded runs, in which every read, export and restore matched the clients' record. Without faults: 237,579 writes at up to 2,760 a second, and a lag of at most 2.1 s. With faults the lag reached 8 to 15 s, 29 s when a voter was killed beside a learner, and 48 s after a power cut of everything. | 3 stalls |
+| Clients and etcd | 7,437 commits with 542 unknown outcomes, between both releases; 17,926 encrypted etcd writes under faults with 17 exact restores | 4 stalls |
+| The operator's tools | 18 node procedures under load, unfinished restores and rollbacks across upgrades, and 29 exact exports after random maintenance | 3 wrong results, 2 stalls |
+
+Two of the three wrong results were also in 0.5.0. Each took a second fault during a recovery.
+
 ## Cost
 
 Commits 98384d33 and 35578e81 ran alternately, three times each, on an otherwise idle machine with 32 AMD EPYC cores:
@@ -45,14 +57,34 @@ tidemark bench lag --nodes 3 --rate 6000 --duration 30s
 | Commit latency, p99 | 78.5-88.9 ms | 79.1-83.8 ms |
 | CPU of the nodes | 1.84-2.20 cores | 1.86-1.98 cores |
 
-Every run restored exactly. The runs show no cost beyond their own spread. Hot keys, encryption, several tasks, `file://` storage and etcd were not measured.
+The later fixes were measured in the same way. They add entry positions to each commit, and a timestamp request to each publish.
+
+| | 0002c36d | a7a19992 |
+|---|---|---|
+| Lag, p50 | 0.217-0.233 s | 0.222-0.257 s |
+| Lag, p99 | 0.347-0.367 s | 0.365-0.375 s |
+| Commit latency, p50 | 58.6-59.4 ms | 58.8-59.2 ms |
+| Commit latency, p99 | 77.2-91.4 ms | 79.8-82.3 ms |
+| CPU of the nodes | 1.80-1.93 cores | 1.81-1.93 cores |
+| CPU of the client | 1.22-1.28 cores | 1.30-1.32 cores |
+| CPU of the coordinators | 0.28-0.31 cores | 0.32-0.34 cores |
+
+Every run restored exactly. The first fixes show no cost beyond the spread of the runs. The later ones take about 5% more CPU in the client and 10% in the
+coordinators, and perhaps 15 to 30 ms of lag. Hot keys, encryption, several tasks, `file://` storage and etcd were not measured.
+
+## The eased fault runs
+
+`chaos` got a warm-up and a later start of two workloads, and its copy got a catch-up run. A model that had written neither removed all three. On four cores the first
+round then had a lag of 5.2 s. On two it had 27.9 s and 30.2 s, against 24.1 s with them. It saw no hidden bug, but two of its three runs on two cores failed on
+timestamps that seemed older than the history window of 30 s, one of them without any change. A cause in the product was not ruled out.
 
 ## Leads that nobody has run
 
-- A follower's first batch from index 1 that spans its snapshot may fail, because the fix for probes below a snapshot skips index 0.
-- A rebuilt checkpoint was not tried after a fork or an override, or for an etcd task.
-- The owner's refusal of a forged parent link has only a unit test. A child's retention still comes from the cleartext checkpoint.
-- etcd: slow storage counts toward a sidecar's resignation while it opens a stream, and a damaged last segment can hide a lost timestamp. The timeline holds unsalted hashes of keys and values, also for an encrypted task.
-- A removal that finishes across a loss of metadata could store a version above the registry's, and refuse `task start` until that catches up.
-- A compactor that is cut off from ZooKeeper raises no alert, and a refused copy of a child leaves a pin on its parent.
-- Concurrent base snapshots overwrite each other's timestamp in `TimestampCloser`, which could delay one by about 14 s.
+- A stale copy of `/lossy-overrides` could set a live replica aside, and an override may report no risk if both survivors have empty disks and the progress records are lost.
+- Draining a node just after another had joined took the override path once, without harm. A race with the first election might fail the tasks.
+- Logging is synchronous, so a blocked `stderr` may stall a node or an active leader.
+- `task start` failed once after 1 s on intermittent errors of storage, and `backup start` once at its first deadline of 2 s, without using the timeout.
+- A rollback of healthy ranges now waits for a task that a dead group stalls. If only a second task holds its undo, the output does not name that task.
+- etcd: TLS files are not reloaded after `PERMISSION_DENIED`, and a URL of a load balancer may never leave a partitioned member.
+- A transaction of over 128 keys may keep a reservation for about 1 s.
+- A refused copy of a child leaves a pin on its parent.
