@@ -17,6 +17,7 @@ import io.tidemark.placement.metadata.LossyOverride.RepairState;
 import io.tidemark.placement.metadata.StoreMetadata;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import org.apache.curator.framework.CuratorFramework;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -30,7 +31,15 @@ class OverrideDuringUpgradeTest {
   @Test
   void lossyOverrideWaitsForTheUpgradeAndIsThenRepaired() throws Exception {
     cluster.putValues(createValues("a/", 10, 10));
-    for (String name : NODE_NAMES) {
+    waitUpToTimeout()
+        .ignoreExceptions()
+        .until(
+            () ->
+                GROUPS.stream()
+                    .map(cluster.getNode("node-3").getGroups()::getGroup)
+                    .allMatch(group -> group.getReplica().getDurableIndex() > 0));
+    // node-3 stops first, so that its log has no demotion of another voter.
+    for (String name : NODE_NAMES.reversed()) {
       cluster.stopNode(name);
     }
     var outdated = new Member("outdated", MemberRole.COMPACTOR, "", Map.of("protocol", "2"));
@@ -47,10 +56,16 @@ class OverrideDuringUpgradeTest {
           .untilAsserted(() -> fleet.removeNode(name, /* isForced= */ true));
     }
     HostedGroups groups = cluster.getNode("node-3").getGroups();
+    Callable<Boolean> hasResetVoters =
+        () ->
+            groups.listGroups().stream()
+                .anyMatch(group -> group.getReplica().getMembers().size() < NODE_NAMES.size());
     waitUpToTimeout()
-        .failFast(() -> !groups.listLedGroups().isEmpty())
-        .during(Duration.ofSeconds(5))
-        .until(() -> groups.listLedGroups().isEmpty());
+        .failFast(hasResetVoters)
+        .during(Duration.ofSeconds(6))
+        .until(() -> !hasResetVoters.call());
+    assertThat(StoreMetadata.of(cluster.getMetadata()).getLossyOverrides().readValue().overrides())
+        .isEmpty();
 
     cluster.getMetadata().getMembership().removeMember(outdated.name());
     GROUPS.forEach(cluster::awaitLeader);
