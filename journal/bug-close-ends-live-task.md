@@ -16,4 +16,6 @@ as long as a task is paused, and Object Lock keeps all of them.
 A paused or stalled task costs one GET every 3 s. A cluster that has no coordinator, or cannot reach the storage, leaves no trace there, so no command that has only the storage can tell it
 from a lost one. A coordinator of release 0.5.0, or one that may not delete probes, does not answer either.
 
+The first version failed for credentials that may not delete, because it removed an unanswered probe. A model that tested the change found that, and `LivenessProbeTest` shows it.
+
 `BackupCloseIT` closes a paused task, a stalled one, and then one without a coordinator.

@@ -1,6 +1,7 @@
 package io.tidemark.archive;
 
 import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.StorageAccessException;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import java.time.Duration;
 import java.util.List;
@@ -23,7 +24,11 @@ public record LivenessProbe(ObjectStore store, BackupLayout layout) {
       return RetryPolicy.forPolling(timeout, Duration.ofMillis(250))
           .waitUntil(() -> !store.containsObject(getName()));
     } finally {
-      answerProbe();
+      try {
+        answerProbe();
+      } catch (StorageAccessException _) {
+        // Credentials that may not delete leave the object, and the next probe uses it again.
+      }
     }
   }
 
