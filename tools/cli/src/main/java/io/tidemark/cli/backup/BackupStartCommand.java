@@ -100,7 +100,12 @@ final class BackupStartCommand extends BaseCommand {
         TaskOptions options = TaskOptions.of(task, storageUrl);
         options = retention == null ? options : options.withRetention(retention);
         options = keysetFile.map(options::withEncryptionKeyset).orElse(options);
-        client.startTask(options, REQUEST_TIMEOUT);
+        try {
+          client.startTask(options, REQUEST_TIMEOUT);
+        } catch (InvalidInputException e) {
+          // A sidecar may just have registered the task again, after a loss of metadata.
+          existing = Optional.of(findTask(cluster.loadConfig()).orElseThrow(() -> e));
+        }
       }
       // An existing task keeps running even if this command's options are refused.
       cluster.detachProcesses();
