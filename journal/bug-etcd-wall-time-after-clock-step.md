@@ -10,7 +10,7 @@ A closed timestamp is permanent, so later versions must get later timestamps. No
 ## Fix
 
 The timeline records each reading that is over 3 s from the closed timestamp in `ClockHistory`. A reading that is behind makes the next seconds
-ambiguous, and all of a gap that it falls into. The coordinators copy those periods to `checkpoint.json`, and a
+ambiguous, and all of a gap that it falls into. The coordinator that `checkpoint.json` names as its owner copies those periods there, and a
 read refuses a wall time in one. Decimal timestamps and `latest` still work, and so does a resumed restore.
 
 ## Rejected

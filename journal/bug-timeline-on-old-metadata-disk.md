@@ -38,7 +38,7 @@ Requiring strictly rising versions in every reader was rejected: the state is co
 `latest`, compaction and copies would have failed for good. Reporting timeline entries as a lineage has the same effect, and a fork's
 last valid time would still admit the segment that landed alone. A write-ahead object for each flush would double the requests.
 
-If the version records are unreadable, a read of other keys goes on with a warning, so that damage does not spread to them.
+If the version records are damaged or need a deleted key, a read that does not select them goes on with a warning, so that damage does not spread to them.
 
 ## Cost
 

@@ -92,7 +92,10 @@ public final class Coordinator implements AutoCloseable {
             "record-clock-steps",
             CLOCK_STEP_INTERVAL,
             new ClockStepRecorder(
-                context.sourceStore(), context.getRegistry()::getCachedState, context.storages()));
+                context.name(),
+                context.sourceStore(),
+                context.getRegistry()::getCachedState,
+                context.storages()));
     candidate = metadata.joinElection(server, MemberRole.COORDINATOR, ownerService);
   }
 

@@ -18,19 +18,24 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies {@link SourceStore#readClockSteps} to the checkpoints, where a restore finds them. The
- * update is idempotent and needs no owner. Not thread-safe.
+ * Copies {@link SourceStore#readClockSteps} to the checkpoints, where a restore finds them. It
+ * writes only while the object names this coordinator as its owner. Not thread-safe.
  */
 public final class ClockStepRecorder implements PeriodicTask.Action {
   private static final Logger logger = LoggerFactory.getLogger(ClockStepRecorder.class);
 
+  private final String coordinatorName;
   private final SourceStore sourceStore;
   private final Supplier<RegistryState> registry;
   private final StorageCache storages;
   private final Map<IncarnationId, List<ClockStep>> recordedSteps = new HashMap<>();
 
   public ClockStepRecorder(
-      SourceStore sourceStore, Supplier<RegistryState> registry, StorageCache storages) {
+      String coordinatorName,
+      SourceStore sourceStore,
+      Supplier<RegistryState> registry,
+      StorageCache storages) {
+    this.coordinatorName = coordinatorName;
     this.sourceStore = sourceStore;
     this.registry = registry;
     this.storages = storages;
@@ -47,6 +52,10 @@ public final class ClockStepRecorder implements PeriodicTask.Action {
     }
   }
 
+  private boolean isOwner(Checkpoint checkpoint) {
+    return checkpoint.owner().filter(owner -> owner.name().equals(coordinatorName)).isPresent();
+  }
+
   private void recordSteps(TaskSpec spec, List<ClockStep> steps) {
     if (steps.equals(recordedSteps.getOrDefault(spec.incarnation(), List.of()))) {
       return;
@@ -56,8 +65,13 @@ public final class ClockStepRecorder implements PeriodicTask.Action {
           storages
               .getStorage(spec)
               .openCheckpointStore()
-              .updateCheckpoint(current -> CheckpointTransitions.addClockSteps(current, steps));
-      if (stored.publication().isPresent()) {
+              .updateCheckpoint(
+                  current ->
+                      isOwner(current)
+                          ? CheckpointTransitions.addClockSteps(current, steps)
+                          : current);
+      if (stored.publication().isPresent()
+          && CheckpointTransitions.addClockSteps(stored, steps).equals(stored)) {
         recordedSteps.put(spec.incarnation(), steps);
       }
     } catch (TidemarkException e) {

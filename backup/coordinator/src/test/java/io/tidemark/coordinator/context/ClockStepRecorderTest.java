@@ -40,8 +40,7 @@ class ClockStepRecorderTest {
   @Test
   void recordsAStepAfterTheFirstPublishAndLaterPublishesKeepIt(@TempDir Path directory) {
     try (var storages = new StorageCache(_ -> ObjectStores.open("file://" + directory))) {
-      var recorder =
-          new ClockStepRecorder(SOURCE, () -> RegistryState.EMPTY.registerTask(SPEC), storages);
+      var recorder = createRecorder(OWNER.name(), storages);
       CheckpointStore ownerStore = storages.getStorage(SPEC).openCheckpointStore();
       ownerStore.createCheckpoint(
           new TaskDescriptor(
@@ -56,6 +55,8 @@ class ClockStepRecorderTest {
 
       recorder.run();
       publishCheckpoint(ownerStore, STEP.untilTs());
+      createRecorder("standby", storages).run();
+      assertThat(ownerStore.readCheckpoint().publication().orElseThrow().clockSteps()).isEmpty();
       recorder.run();
       publishCheckpoint(ownerStore, STEP.untilTs() + 1);
 
@@ -63,6 +64,11 @@ class ClockStepRecorderTest {
       assertThat(stored.checkpointTs()).isEqualTo(STEP.untilTs() + 1);
       assertThat(stored.clockSteps()).containsExactly(STEP);
     }
+  }
+
+  private static ClockStepRecorder createRecorder(String name, StorageCache storages) {
+    return new ClockStepRecorder(
+        name, SOURCE, () -> RegistryState.EMPTY.registerTask(SPEC), storages);
   }
 
   private static void publishCheckpoint(CheckpointStore store, long checkpointTs) {

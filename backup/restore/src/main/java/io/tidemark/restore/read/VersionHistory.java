@@ -10,6 +10,7 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.source.VersionRecords;
+import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.format.Records;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.restore.catalog.Backup;
@@ -36,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * later copies have replayed every commit in order, so only the times before that are refused.
  *
  * <p>A check passes with a warning if the records are unreadable: the caller's own read finds that
- * damage unless it selects other keys, which must stay restorable.
+ * damage unless it selects other keys or times, which must stay restorable.
  */
 public final class VersionHistory {
   private static final Logger logger = LoggerFactory.getLogger(VersionHistory.class);
@@ -144,7 +145,7 @@ public final class VersionHistory {
     Optional<String> problem;
     try {
       problem = backup.readWithCurrentWindow(findProblem);
-    } catch (DamagedBackupException e) {
+    } catch (DamagedBackupException | KeysetException e) {
       logger.warn("Cannot check the order of the source's versions: {}", e.getMessage());
       return;
     }
@@ -227,7 +228,7 @@ public final class VersionHistory {
             }
             return lowestVersion.get();
           });
-    } catch (DamagedBackupException _) {
+    } catch (DamagedBackupException | KeysetException _) {
       return lowestVersion.get(); // Damage after a time must leave it restorable.
     }
   }

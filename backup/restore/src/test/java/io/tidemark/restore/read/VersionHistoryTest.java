@@ -3,6 +3,7 @@ package io.tidemark.restore.read;
 import static io.tidemark.restore.TestBackup.LAYOUT;
 import static io.tidemark.restore.TestBackup.START_TS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.Change;
@@ -21,10 +22,12 @@ import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.Keysets;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.coverage.ReportCodec;
 import io.tidemark.restore.TestBackup;
+import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.sort.SortResources;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -105,6 +108,25 @@ class VersionHistoryTest {
         .hasMessageContaining("falls back to 1 at " + toTimestamp(40));
     assertThat(listChanges(reader, 0, 39)).hasSize(2);
     assertThat(listChanges(reader, 50, 70)).hasSize(1);
+  }
+
+  /** A listing of changes does not need the snapshot before it, which can have an old key. */
+  @Test
+  void passesIfTheSnapshotNeedsADeletedKey(@TempDir Path directory) {
+    Path oldKeyset = directory.resolve("old.json");
+    Path newKeyset = directory.resolve("new.json");
+    Keysets.createKeyset(oldKeyset);
+    Keysets.createKeyset(newKeyset);
+    backup = new TestBackup(directory, Encryption.load(oldKeyset));
+    backup.writeSnapshot(VersionRecords.createRecord(0, START_TS));
+    var _ = publishCheckpoint(10);
+    Backup view = Backup.open(backup.getStore(), LAYOUT, Encryption.load(newKeyset));
+
+    assertThatCode(
+            () ->
+                new VersionHistory(view, SortResources.forProcess())
+                    .checkInterval(START_TS, toTimestamp(10)))
+        .doesNotThrowAnyException();
   }
 
   private static void assertRefused(BackupReader reader, int time) {
