@@ -15,7 +15,12 @@ Their log at term 5 beat the real one at term 3, and 50 of 50 later writes were 
 - A node reads the record from ZooKeeper before it starts a replica, unless it only restarts a failed one. With a stale cache it could have joined without
   writing the override's number, and set its live replica aside at the next restart.
 
+**A gap in that fix.** A model that retested it found that placement could add an omitted holder of an override of 0.5.0 again before that node had deleted
+its log. The node started the discarded log and waited for the other removed node, so the group stayed at one voter. A joining node now sets aside files
+that have no number, and writes one, so that a restart during the join keeps its progress.
+
 **Rejected.**
+- Recording the omitted holders as excluded. Which of them are members is known only once the replicas run, and placement acts within 0.2 s of the election.
 - Only a number on each survivor. Every survivor records the override, so the number can rise before another has stored it. That survivor would be excluded, perhaps with the newest log.
 - Raising the term by a large step. The removed nodes can raise theirs too, and the pending repair would still be lost.
 
@@ -23,4 +28,4 @@ Their log at term 5 beat the real one at term 3, and 50 of 50 later writes were 
 
 **Open.** If all metadata is lost before a cluster has ever run protocol version 3, nothing identifies a log that 0.5.0 discarded.
 
-**Tests.** `RebuiltLayoutTest`, `MetadataRebuildTest.restoresTheOverridesFromTheNodesAndDiscardsAnExcludedReplica`.
+**Tests.** `RebuiltLayoutTest`, `StaleGroupTableTest`, `MetadataRebuildTest.restoresTheOverridesFromTheNodesAndDiscardsAnExcludedReplica`.

@@ -17,8 +17,8 @@ public record OverrideFiles(Path dataDirectory) {
 
   /**
    * Returns the last override for which the node has discarded its files of {@code group}, or 0.
-   * Empty means that the replica has not been current under protocol version 3, so that an override
-   * of an earlier release may have excluded it without a record.
+   * Empty means that the replica has neither joined nor been current under protocol version 3, so
+   * that an override of an earlier release may have excluded it without a record.
    */
   public OptionalLong findNumber(GroupId group) {
     NumberFile file = getNumberFile(group);

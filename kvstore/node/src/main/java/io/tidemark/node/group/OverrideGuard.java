@@ -1,9 +1,14 @@
 package io.tidemark.node.group;
 
 import io.tidemark.api.GroupId;
+import io.tidemark.api.ProtocolVersion;
+import io.tidemark.metadata.ClusterVersion;
+import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.LossyOverride;
 import io.tidemark.placement.metadata.LossyOverrides;
+import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.replication.ReplicaHost;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -19,6 +24,7 @@ final class OverrideGuard {
 
   private final String nodeName;
   private final Document<LossyOverrides> overrides;
+  private final ClusterVersion version;
   private final OverrideFiles files;
   private final ReplicaHost replicaHost;
   private final HostedGroups groups;
@@ -27,13 +33,14 @@ final class OverrideGuard {
 
   OverrideGuard(
       String nodeName,
-      Document<LossyOverrides> overrides,
+      MetadataClient metadata,
       Path dataDirectory,
       ReplicaHost replicaHost,
       HostedGroups groups,
       ProgressRecorder progress) {
     this.nodeName = nodeName;
-    this.overrides = overrides;
+    overrides = StoreMetadata.of(metadata).getLossyOverrides();
+    version = metadata.getClusterVersion();
     files = new OverrideFiles(dataDirectory);
     this.replicaHost = replicaHost;
     this.groups = groups;
@@ -42,10 +49,11 @@ final class OverrideGuard {
   }
 
   /**
-   * Sets aside the files of {@code group} if they predate an override that excluded this node. Raft
+   * Sets aside the files of a group if they may predate an override that excluded this node. Raft
    * cannot repair them: it never truncates a snapshot, and the group may reuse their terms.
    */
-  void prepareStart(GroupId group) {
+  void prepareStart(GroupAssignment assignment) {
+    GroupId group = assignment.group();
     // Only a failed replica relies on the cache, so that it can restart while ZooKeeper is down.
     if (!checkedGroups.contains(group) || !groups.listStoppedGroups().contains(group)) {
       checkedGroups.remove(group);
@@ -54,16 +62,26 @@ final class OverrideGuard {
       checkedGroups.add(group);
     }
     Optional<LossyOverride> override = overrides.getCachedValue().findOverride(group);
-    if (override.isEmpty()
-        || !override.get().excludesReplica(nodeName, files.findNumber(group).orElse(0))) {
-      return;
+    if (override.isPresent()
+        && override.get().excludesReplica(nodeName, files.findNumber(group).orElse(0))) {
+      setAsideReplica(group);
+      progress.forgetGroup(group);
+      files.writeNumber(group, override.get().number());
+    } else if (assignment.change() != null
+        && nodeName.equals(assignment.change().joiningNode())
+        && version.getActiveVersion().isAtLeast(ProtocolVersion.V3)
+        && files.findNumber(group).isEmpty()) {
+      // An override before protocol version 3 left no record. The number spares a restarted join.
+      setAsideReplica(group);
+      files.writeNumber(group, 0);
     }
+  }
+
+  private void setAsideReplica(GroupId group) {
     if (replicaHost.listStoredGroups().contains(group)) {
       replicaHost.setAsideReplica(group);
       logger.warn("Set aside the replica of group {}, which continued without this node", group);
     }
-    progress.forgetGroup(group);
-    files.writeNumber(group, override.get().number());
   }
 
   /** The lock keeps a slow call from applying an older value than a later call. */

@@ -93,12 +93,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     progress = new ProgressRecorder(nodeName, StoreMetadata.of(metadata), PROGRESS_INTERVAL);
     overrideGuard =
         new OverrideGuard(
-            nodeName,
-            StoreMetadata.of(metadata).getLossyOverrides(),
-            origin.getDataDirectory(),
-            replicaHost,
-            groups,
-            progress);
+            nodeName, metadata, origin.getDataDirectory(), replicaHost, groups, progress);
     shutdownRecorder = new ShutdownRecorder(nodeName, metadata);
     repairer = new ReplicaRepairer(nodeName, replicaHost, groups, this::stopReplica);
     // A virtual thread that waits for a stalled disk would occupy its carrier.
@@ -224,7 +219,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
         repairer.repairReplica(assignment, progress.readRecordedIndex(id));
       }
       if (groups.findGroup(id).isEmpty()) {
-        overrideGuard.prepareStart(id);
+        overrideGuard.prepareStart(assignment);
         groups.addGroup(
             factory.startReplica(
                 assignment,

@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StaleGroupTableTest {
   private static final GroupId GROUP = new GroupId(1);
@@ -50,6 +52,41 @@ class StaleGroupTableTest {
         .allMatch(name -> Files.exists(cluster.getDataDirectory(name).resolve("raft/group-1")));
     groupTable.updateValue(table -> table.withAssignment(current));
     assertThat(cluster.scanPrefix("a/")).isEqualTo(values);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void joiningNodeKeepsItsFilesOnlyIfTheyHaveAnOverrideNumber(boolean hasNumber)
+      throws IOException {
+    var group = new GroupId(2);
+    Path directory = cluster.getDataDirectory("node-3");
+    Path numberFile = directory.resolve("override-group-2");
+    waitUpToTimeout().until(() -> Files.exists(numberFile));
+    cluster.stopNode("node-3");
+    Path marker = Files.createTempFile(directory.resolve("raft/group-2"), "marker", "");
+    if (!hasNumber) {
+      Files.delete(numberFile);
+    }
+    // The other nodes stop their replicas, so no leader ends the change before node-3 starts.
+    var groupTable = StoreMetadata.of(cluster.getMetadata()).getGroupTable();
+    GroupAssignment current = groupTable.readValue().findGroup(group).orElseThrow();
+    var change = new ReplicaChange("node-3", null, Set.of(), null);
+    var joining = new GroupAssignment(group, List.of("node-3", "node-7"), "node-7", change, false);
+    groupTable.updateValue(table -> table.withAssignment(joining));
+
+    cluster.startNode("node-3");
+    HostedGroups groups = cluster.getNode("node-3").getGroups();
+    waitUpToTimeout().until(() -> groups.findGroup(group).isPresent());
+
+    assertThat(Files.exists(marker)).isEqualTo(hasNumber);
+    cluster.stopNode("node-3"); // An empty replica polls only the nodes of the table at its start.
+    groupTable.updateValue(table -> table.withAssignment(current));
+    cluster.startNode("node-3");
+    waitUpToTimeout()
+        .until(
+            () ->
+                cluster.awaitLeaderReplica(group).getReplica().listCaughtUpMembers().size()
+                    == NODE_NAMES.size());
   }
 
   @Test
