@@ -12,23 +12,39 @@ import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectSummary;
+import io.tidemark.runtime.concurrent.ConcurrentCalls;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * Refuses a new unencrypted incarnation of a task that has an encrypted one in the same storage.
  */
 public record PlaintextGuard(ObjectStore store) {
+  private static final int MAX_CONCURRENT_READS = 16;
+
   /**
    * Throws {@link InvalidInputException} if any incarnation of {@code task} is encrypted.
    *
    * @param advice ends the error message
    */
   public void checkNoEncryptedIncarnation(TaskName task, String advice) {
-    for (String name : store.listDirectories(task + "/")) {
-      if (Names.isValidName(name) && isEncrypted(new BackupLayout(task, new IncarnationId(name)))) {
-        throw new InvalidInputException(
-            "task '%s' has an encrypted backup in this storage (incarnation %s), and the new incarnation would be unencrypted; %s"
-                .formatted(task, name, advice));
-      }
+    List<String> names =
+        store.listDirectories(task + "/").stream().filter(Names::isValidName).toList();
+    Optional<String> encryptedName =
+        ConcurrentCalls.mapAll(
+                names,
+                MAX_CONCURRENT_READS,
+                name ->
+                    Optional.of(name)
+                        .filter(_ -> isEncrypted(new BackupLayout(task, new IncarnationId(name)))))
+            .stream()
+            .flatMap(Optional::stream)
+            .min(Comparator.naturalOrder());
+    if (encryptedName.isPresent()) {
+      throw new InvalidInputException(
+          "task '%s' has an encrypted backup in this storage (incarnation %s), and the new incarnation would be unencrypted; %s"
+              .formatted(task, encryptedName.get(), advice));
     }
   }
 
