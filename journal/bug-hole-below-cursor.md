@@ -9,5 +9,5 @@ again](found-objects.md) only if the store has not truncated it.
 
 **Left to try.** Let the owner list the log for the missing offsets, and fail the task with a reason if they are absent.
 
-**Test.** None is expected to fail. `TaskStateMachineTest.reportsLostHistoryInsteadOfRejectingARunWhoseHoleIsTruncated` covers the diagnosis
+**Test.** `TaskStateMachineTest.knownIssueTruncatedHoleNeitherAdvancesNorFailsTheTask` fails as expected. `TaskStateMachineTest.reportsLostHistoryInsteadOfRejectingARunWhoseHoleIsTruncated` covers the diagnosis
 of one case.

@@ -10,6 +10,9 @@ that finds any other state in `checkpoint.json` prefers that copy, so the incarn
 can claim it. The name `final/checkpoint.json` matches the existing bucket policies, so an upgrade needs no new permission. The
 audit directory would have matched too, but `backup copy` copies it before the data that the checkpoint needs.
 
+The first version also read the copy under `--as-of`. A model that tested it suspended versioning and removed the task, after which the
+unversioned copy made every such read fail. A view of an earlier time now ignores it.
+
 The storage check now sends `If-Match` for a missing key, and `task start` says what to deny if storage accepts it. A refusal would
 also refuse the MinIO of `cluster up`.
 

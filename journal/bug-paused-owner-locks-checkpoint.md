@@ -13,3 +13,7 @@ Lowering `MINIO_IDLE_TIMEOUT` would also cut off slow uploads, and would help on
 A checkpoint too large for one write to the socket keeps a window of microseconds. A rejected write costs a new connection, and
 each publish saves a round trip. The tests are `S3ReplacementTest.sendsTheBodyWithTheHeader` and
 `S3ObjectStoreTest.rejectedReplacementDoesNotFailTheNextOne`.
+
+`window` and `keys` are replaced by the same client. A create-only PUT still sends the header first. A script showed that MinIO
+answers 412 at once if the object exists, and blocks its readers only if it does not. So a paused writer can lock `upload-probe`,
+`window` or `keys` only when it first creates that object.

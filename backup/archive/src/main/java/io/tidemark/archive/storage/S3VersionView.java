@@ -140,11 +140,6 @@ final class S3VersionView implements ReadOnlyObjectStore {
   }
 
   @Override
-  public boolean mayReplaceMissingObjects() {
-    return true;
-  }
-
-  @Override
   public void close() {
     bucket.close();
   }

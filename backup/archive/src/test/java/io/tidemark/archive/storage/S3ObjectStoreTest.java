@@ -34,12 +34,17 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
 
 /**
  * Runs the contract against a MinIO process, which {@code bin/test} puts on the path. With {@code
  * -Dtidemark.externalS3=true}, it uses the server that the four standard AWS variables name.
  */
 class S3ObjectStoreTest extends ObjectStoreContract {
+  private static final TaskDescriptor TASK =
+      new TaskDescriptor(
+          new TaskName("payments"), new IncarnationId("first"), "test", 1, Optional.empty(), false);
+
   @TempDir private static Path directory;
   private static Process server;
   private static S3Settings settings;
@@ -119,6 +124,33 @@ class S3ObjectStoreTest extends ObjectStoreContract {
   }
 
   @Test
+  void earlierCheckpointIsReadableAfterARemovalWithoutVersioning() {
+    var layout = new BackupLayout(TASK.name(), TASK.incarnation());
+    String bucket = "suspended-" + UUID.randomUUID();
+    try (S3Client client = S3Clients.createClient(settings);
+        ObjectStore store = ObjectStores.open("s3://" + bucket, settings)) {
+      client.createBucket(request -> request.bucket(bucket));
+      setVersioning(client, bucket, BucketVersioningStatus.ENABLED);
+      Checkpoint initial = new CheckpointStore(store, layout).createCheckpoint(TASK);
+      Instant time = store.listObjects("").findFirst().orElseThrow().lastModified();
+      setVersioning(client, bucket, BucketVersioningStatus.SUSPENDED);
+      await().until(() -> Instant.now().isAfter(time.plusMillis(10)));
+      new FinalCheckpoint(store, layout)
+          .createCopy(CheckpointTransitions.closeCheckpoint(initial, initial));
+
+      try (ObjectStore view =
+          ObjectStores.open(ObjectStores.formatUrlAsOf("s3://" + bucket, time), settings)) {
+        assertThat(new CheckpointStore(view, layout).readCheckpoint()).isEqualTo(initial);
+      }
+    }
+  }
+
+  private static void setVersioning(S3Client client, String bucket, BucketVersioningStatus status) {
+    client.putBucketVersioning(
+        request -> request.bucket(bucket).versioningConfiguration(config -> config.status(status)));
+  }
+
+  @Test
   void rejectedReplacementDoesNotFailTheNextOne() {
     try (ObjectStore store = openStore()) {
       store.putImmutable("a", new byte[1]);
@@ -155,18 +187,10 @@ class S3ObjectStoreTest extends ObjectStoreContract {
 
   @Test
   void removalSurvivesADelayedWriteToTheDeletedCheckpoint() {
-    var task =
-        new TaskDescriptor(
-            new TaskName("payments"),
-            new IncarnationId("first"),
-            "test",
-            1,
-            Optional.empty(),
-            false);
-    var layout = new BackupLayout(task.name(), task.incarnation());
+    var layout = new BackupLayout(TASK.name(), TASK.incarnation());
     try (ObjectStore store = openStore()) {
       var checkpoints = new CheckpointStore(store, layout);
-      Checkpoint initial = checkpoints.createCheckpoint(task);
+      Checkpoint initial = checkpoints.createCheckpoint(TASK);
       StoredObject delayed = store.getObject(layout.getCheckpointName()).orElseThrow();
       Checkpoint removed =
           checkpoints.updateCheckpoint(
@@ -180,7 +204,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
       assertThat(
               new CheckpointStore(store, layout)
                   .applyTransition(
-                      new Transition.Claim(task.incarnation(), new Owner("owner", 9), "test")))
+                      new Transition.Claim(TASK.incarnation(), new Owner("owner", 9), "test")))
           .isEqualTo(new TransitionResult.Rejected(RejectionReason.ILLEGAL_STATE, removed));
     }
   }

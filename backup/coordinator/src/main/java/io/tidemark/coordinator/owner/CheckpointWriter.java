@@ -2,6 +2,7 @@ package io.tidemark.coordinator.owner;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
+import com.google.common.base.Ticker;
 import com.google.common.collect.EvictingQueue;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -19,6 +20,7 @@ import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coordinator.decision.TaskEvent;
 import io.tidemark.metadata.election.Term;
 import io.tidemark.runtime.LatencyHistograms;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -49,6 +51,7 @@ final class CheckpointWriter {
           .register();
 
   private static final int MAX_FOUND_OBJECT_COUNT = 16;
+  private static final Duration MAX_UNCHECKED_INTERVAL = Duration.ofSeconds(1);
 
   private final BooleanSupplier leadershipCheck;
   private final Supplier<TaskStorage> storage;
@@ -66,9 +69,16 @@ final class CheckpointWriter {
   private List<String> objectsBeforeLastWrite = List.of();
 
   private long lastAppliedRevision;
+  private final Stopwatch sinceLastWrite;
+  private final RequestHedger checkHedger = new RequestHedger();
 
   /** {@code leadershipCheck} is {@link Term#confirmLeadership}. */
   CheckpointWriter(BooleanSupplier leadershipCheck, Supplier<TaskStorage> storage) {
+    this(leadershipCheck, storage, Ticker.systemTicker());
+  }
+
+  CheckpointWriter(BooleanSupplier leadershipCheck, Supplier<TaskStorage> storage, Ticker ticker) {
+    this.sinceLastWrite = Stopwatch.createUnstarted(ticker);
     this.leadershipCheck = leadershipCheck;
     this.storage = storage;
     var hedger = new RequestHedger();
@@ -108,6 +118,7 @@ final class CheckpointWriter {
       throw new UnavailableException(
           "storage has gone back, so this term's found segments may be gone");
     }
+    checkCheckpointExists();
     confirmLeadership(transition.owner());
     if (!isBarrierCurrent.getAsBoolean()) {
       return new TaskEvent.BarrierOutdated();
@@ -120,6 +131,7 @@ final class CheckpointWriter {
         WRITES.labelValues("applied").inc();
         objectsBeforeLastWrite = objectsBeforeWrite;
         lastAppliedRevision = applied.revision();
+        sinceLastWrite.reset().start();
         logTransition(transition, applied);
         yield new TaskEvent.WriteCompleted(applied);
       }
@@ -163,13 +175,7 @@ final class CheckpointWriter {
                 current.revision(),
                 rejected.owner(),
                 lastAppliedRevision);
-    if (objectsBeforeLastWrite.isEmpty()
-        || !Stream.concat(objectsBeforeLastWrite.stream(), listFoundObjects().stream())
-            .distinct()
-            .allMatch(storage.get()::containsObject)) {
-      isStorageReverted = true;
-      throw new UnavailableException(problem + ", and its segments may be gone too");
-    }
+    checkFoundObjects(problem);
     logger.warn("Claiming again: {}", problem);
     lastAppliedRevision = current.revision();
     return writeCheckpoint(
@@ -179,6 +185,32 @@ final class CheckpointWriter {
             current.task().clusterId(),
             OptionalLong.of(storage.get().spec().startTs())),
         () -> true);
+  }
+
+  /**
+   * Storage that restarts without the checkpoint object may accept the next write, which would hide
+   * the loss. A restart interrupts the writes, so frequent ones need no check.
+   */
+  private void checkCheckpointExists() {
+    if (sinceLastWrite.isRunning()
+        && sinceLastWrite.elapsed().compareTo(MAX_UNCHECKED_INTERVAL) > 0
+        && storage.get().store().mayReplaceMissingObjects()) {
+      String name = storage.get().getLayout().getCheckpointName();
+      if (!checkHedger.sendRequest(() -> storage.get().store().containsObject(name), () -> {})) {
+        checkFoundObjects(name + " is missing");
+      }
+    }
+  }
+
+  /** Ends this writer unless its recently found segments exist. */
+  private void checkFoundObjects(String problem) {
+    if (objectsBeforeLastWrite.isEmpty()
+        || !Stream.concat(objectsBeforeLastWrite.stream(), listFoundObjects().stream())
+            .distinct()
+            .allMatch(storage.get()::containsObject)) {
+      isStorageReverted = true;
+      throw new UnavailableException(problem + ", and its segments may be gone too");
+    }
   }
 
   private void confirmLeadership(Owner owner) {

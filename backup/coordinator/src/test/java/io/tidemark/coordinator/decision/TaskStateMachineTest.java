@@ -245,6 +245,31 @@ class TaskStateMachineTest {
         .containsExactly(Blocker.Reason.RETENTION);
   }
 
+  /** Expected to fail: the owner does not search the log for the offsets of a truncated hole. */
+  @Test
+  void knownIssueTruncatedHoleNeitherAdvancesNorFailsTheTask() {
+    startRunning(NO_BARRIER);
+    retentionTs = START_TS + 1;
+    var _ = reportSegments(createSegment(0, 4, 9));
+    var _ = findObject("log/0");
+
+    List<TaskEffect> effects = advanceTime(Duration.ofHours(1));
+
+    assertThatThrownBy(
+            () ->
+                assertThat(effects)
+                    .isNotEmpty()
+                    .anyMatch(
+                        effect -> !(effect instanceof SendFeedback) && !isOffsetRecord(effect)))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("Expecting any elements of");
+  }
+
+  private static boolean isOffsetRecord(TaskEffect effect) {
+    return effect instanceof TaskEffect.WriteCheckpoint write
+        && write.transition() instanceof Transition.RecordOffsets;
+  }
+
   @Test
   void retriesAFailedCheckAndReportsTheStall() {
     startRunning(NO_BARRIER);

@@ -6,13 +6,18 @@ import static io.tidemark.coordinator.Fixtures.START_TS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
+import com.google.common.reflect.Reflection;
 import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.checkpoint.Transition;
+import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.archive.storage.ObjectSummary;
 import io.tidemark.coordinator.context.TaskStorage;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,17 +39,41 @@ class CheckpointWriterTest {
   @Parameter private boolean isWithinTerm;
   private TaskStorage storage;
   private CheckpointWriter writer;
+  private long nowNanos;
 
   @BeforeEach
   void revertCheckpoint(@TempDir Path directory) {
-    storage = new TaskStorage(SPEC, ObjectStores.open("file://" + directory));
+    ObjectStore files = ObjectStores.open("file://" + directory);
+    // As MinIO does, this store ignores the ETag of a missing object.
+    ObjectStore store =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "mayReplaceMissingObjects" -> true;
+                  case String name
+                      when name.equals("replaceObject")
+                          && !files.containsObject((String) arguments[0]) ->
+                      files.createObject((String) arguments[0], (byte[]) arguments[1]);
+                  default -> method.invoke(files, arguments);
+                });
+    storage = new TaskStorage(SPEC, store);
     String name = storage.getLayout().getCheckpointName();
     storage
         .openCheckpointStore()
         .createCheckpoint(
             new TaskDescriptor(
                 SPEC.name(), INCARNATION, CLUSTER_ID, START_TS, Optional.empty(), false));
-    writer = new CheckpointWriter(() -> true, () -> storage);
+    writer =
+        new CheckpointWriter(
+            () -> true,
+            () -> storage,
+            new Ticker() {
+              @Override
+              public long read() {
+                return nowNanos;
+              }
+            });
     applyTransition(new Transition.Claim(INCARNATION, new Owner("coordinator-1", 1), CLUSTER_ID));
     byte[] oldContent = storage.store().getObject(name).orElseThrow().content();
     applyTransition(new Transition.Claim(INCARNATION, OWNER, CLUSTER_ID));
@@ -87,6 +116,18 @@ class CheckpointWriterTest {
     assertThatThrownBy(() -> publishCheckpoint(START_TS + 2)).hasMessageContaining("gone back");
 
     assertThat(storage.readCheckpoint().findCheckpointTs()).isEmpty();
+  }
+
+  @Test
+  void publishesNothingIfStorageRestartsEmpty() {
+    storage
+        .store()
+        .deleteObjects(storage.store().listObjects("").map(ObjectSummary::name).toList());
+    nowNanos += Duration.ofSeconds(2).toNanos();
+
+    assertThatThrownBy(() -> publishCheckpoint(START_TS + 2)).hasMessageContaining("is missing");
+
+    assertThat(storage.store().listObjects("")).isEmpty();
   }
 
   private void publishCheckpoint(long checkpointTs) {
