@@ -41,6 +41,15 @@ Three new testers had an hour each. One had four cores to itself.
 
 Two of the three wrong results were also in 0.5.0. Each took a second fault during a recovery.
 
+Four more testers had 15 to 35 minutes for the fixes that followed. Their recorded runs, two of them across an upgrade from 0.5.0, showed no loss and no wrong read.
+
+| Fixes | Finds |
+|---|---|
+| Rollback, client and elections | An abort still exited 0 with half of a rollback. A check against the registry let one edited flag of a parent link through, which was a regression. A write over a slow link still expired. |
+| etcd | Four regressions: a slow restart over small events, a refusal of correct wall times, a leftover key after an oversized value, and a move to a slower member. Four smaller gaps. |
+| Replication and repair | A stall after `metadata rebuild` beside nodes that 0.5.0 had removed |
+| The owner and maintenance | Two regressions: a removal broke `--as-of` once versioning was suspended, and `backup close` needed the right to delete. Three smaller gaps. One of them stays: `backup close` no longer rewrites a stale `checkpoint.json` beside the final one, which misleads only a reader of 0.5.0. |
+
 ## Cost
 
 Commits 98384d33 and 35578e81 ran alternately, three times each, on an otherwise idle machine with 32 AMD EPYC cores:

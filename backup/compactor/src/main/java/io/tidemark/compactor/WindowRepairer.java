@@ -72,6 +72,10 @@ public final class WindowRepairer {
     if (WindowRepair.hasEvidenceOfLaterWindow(backup)) {
       return Optional.of("outdated");
     }
+    // A copy stores its window before its first checkpoint, and cannot continue without it.
+    if (!isStored && store.containsObject(layout.getCopyMarkerName())) {
+      return Optional.of("missing");
+    }
     return WindowRepair.listGaps(backup.window()).isEmpty()
         ? Optional.empty()
         : Optional.of("incomplete");

@@ -262,6 +262,20 @@ class BackupCopierTest extends MaintenanceFixture {
   }
 
   @Test
+  void uncompactedCopyContinuesAfterARepairOfItsLostWindow() {
+    source.runWorkload(3, 2);
+    var _ = copyBackup();
+    destination.deleteObjects(List.of(source.layout.getWindowName()));
+    source.runWorkload(4, 2);
+    assertThatThrownBy(this::copyBackup).hasMessageContaining("backup repair");
+
+    WindowRepairer.applyRepair(
+        WindowRepairer.planRepair(destination, source.layout, encryption).orElseThrow());
+
+    assertCopyCatchesUp();
+  }
+
+  @Test
   void copyThatWasCompactedItselfContinues() {
     source.runWorkload(3, 2);
     assertCopyCatchesUp();
