@@ -17,7 +17,11 @@ unrepaired override of its own, no move began again. And a group with one replic
 
 **Second fix.** The record marks the group as skipped. It is then fenced, and no move or repair waits for it. The repair that skips it raises its own epochs to
 a fresh timestamp. If the skipped group gets a leader again, it repairs its regions like any other, and so erases the keys that have been served elsewhere since.
-A group's only replica counts as lost once it reports no term.
+
+**Undone.** That fix also skipped a group whose only replica reported no term. A model that read it pointed out that an unmounted disk would then
+cost the group keys on its return, without any operator's command. A skip needs a forced removal again.
+
+**Still open.** A group that has only one replica cannot be given up. That needs a command of its own.
 
 **Also rejected.** Giving the group up for good. The cluster only infers the loss, and a disk that was merely not mounted would have cost the whole group.
 

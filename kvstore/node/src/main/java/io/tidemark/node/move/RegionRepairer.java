@@ -180,12 +180,12 @@ public record RegionRepairer(
   }
 
   /**
-   * Returns whether every node of the group reports an empty replica, after an operator has removed
-   * another by force. The last replica cannot be removed, so it needs no removal. A node that does
-   * not answer may still hold regions.
+   * Returns whether an operator has removed a node of the group by force, and every remaining node
+   * reports an empty replica. A node that does not answer may still hold regions, and so may an
+   * unmounted disk. A skipped group can lose keys when it returns, so that needs the operator.
    */
   private boolean hasLostAllReplicas(GroupAssignment assignment) {
-    return (!assignment.getLostNodes().isEmpty() || assignment.replicas().size() == 1)
+    return !assignment.getLostNodes().isEmpty()
         && assignment.replicas().stream()
             .allMatch(node -> probe.hasEmptyReplica(node, assignment.group()));
   }

@@ -36,9 +36,11 @@ import io.tidemark.store.proto.RegionClaims;
 import io.tidemark.store.proto.RepairRegions;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -156,24 +158,64 @@ class PendingRepairTest {
   }
 
   @Test
-  @Order(Integer.MAX_VALUE) // Its group would slow the repairs of the other tests.
-  void beginsMovesAfterAnUnrepairedGroupHasLostItsOnlyReplica() throws IOException {
+  @Order(Integer.MAX_VALUE - 1) // Its group would slow the repairs of the other tests.
+  void beginsMovesAfterAnUnrepairedGroupHasLostAllReplicas() throws IOException {
     var lostGroup = new GroupId(5);
-    var assignment =
+    GroupAssignment assignment =
         new GroupAssignment(
-            lostGroup, List.of("node-1"), "node-1", null, /* needsRegions= */ false);
+                lostGroup, List.of("node-1", "node-6"), "node-1", null, /* needsRegions= */ false)
+            .markLost("node-6", null);
     StoreMetadata metadata = StoreMetadata.of(cluster.getMetadata());
+    addEmptyReplica(assignment);
+    Key key = Key.ofUtf8("h");
+
+    waitUpToTimeout()
+        .until(
+            () -> metadata.getLossyOverrides().readValue().listSkippedGroups().contains(lostGroup));
+    waitUpToTimeout().ignoreExceptions().untilAsserted(() -> requestMove(key, 2, 3));
+
+    waitUpToTimeout().until(() -> holdsKey(new GroupId(3), key));
+  }
+
+  /** Expected to fail: no command gives up a group whose only replica is lost. */
+  @Test
+  @Order(Integer.MAX_VALUE) // Its group would block the repairs of the other tests.
+  void knownIssueBeginsNoMoveAfterAnUnrepairedGroupHasLostItsOnlyReplica() throws IOException {
+    var lostGroup = new GroupId(6);
+    addEmptyReplica(
+        new GroupAssignment(
+            lostGroup, List.of("node-1"), "node-1", null, /* needsRegions= */ false));
+    Document<LossyOverrides> record = StoreMetadata.of(cluster.getMetadata()).getLossyOverrides();
+    // An empty disk alone must not give the group up. Each node checks every 2 s.
+    waitUpToTimeout()
+        .failFast(() -> record.readValue().listSkippedGroups().contains(lostGroup))
+        .during(Duration.ofSeconds(5))
+        .until(() -> record.readValue().listUnrepairedGroups().contains(lostGroup));
+    ThrowingCallable assertMoveBegins =
+        () -> assertThatCode(() -> requestMove(Key.ofUtf8("a"), 1, 2)).doesNotThrowAnyException();
+
+    waitUpToTimeout()
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(assertMoveBegins)
+                    .isInstanceOf(AssertionError.class)
+                    .hasMessageContaining("no move begins until the groups [6] have repaired"));
+  }
+
+  /** Adds an unrepaired group whose replica on node-1 lacks a recorded entry. */
+  private static void addEmptyReplica(GroupAssignment assignment) throws IOException {
+    StoreMetadata metadata = StoreMetadata.of(cluster.getMetadata());
+    int id = assignment.group().value();
     cluster.stopNode("node-1");
-    metadata.writeReplicaProgress("node-1", new ReplicaProgress(Map.of(lostGroup.value(), 10L)));
+    Map<Integer, Long> indexes =
+        new HashMap<>(metadata.readReplicaProgress("node-1").durableIndexes());
+    indexes.put(id, 10L);
+    metadata.writeReplicaProgress("node-1", new ReplicaProgress(indexes));
     metadata
         .getGroupTable()
-        .updateValue(table -> table.withMissingGroups(new GroupTable(6, List.of(assignment))));
-    updateOverrides(current -> current.withOverride(lostGroup, NODE_NAMES, 1));
-
+        .updateValue(table -> table.withMissingGroups(new GroupTable(id + 1, List.of(assignment))));
+    updateOverrides(current -> current.withOverride(assignment.group(), NODE_NAMES, 1));
     cluster.startNode("node-1");
-
-    waitUpToTimeout().ignoreExceptions().untilAsserted(() -> requestMove(Key.ofUtf8("h"), 2, 3));
-    assertThat(metadata.getLossyOverrides().readValue().listSkippedGroups()).contains(lostGroup);
   }
 
   /** Expected to fail: only the primary key's group knows whether the transaction committed. */
