@@ -3,6 +3,7 @@ package io.tidemark.node.group;
 import com.google.common.base.Stopwatch;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.ProtocolVersion;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.StoreMetadata;
@@ -71,8 +72,12 @@ final class VoterReconciler {
         .thenApply(_ -> true)
         .completeOnTimeout(false, checkInterval.toNanos(), TimeUnit.NANOSECONDS)
         .join()) {
-      if (findVoterToDemote(replica).isPresent()) {
-        replica.cancelCatchUp();
+      try {
+        if (findVoterToDemote(replica).isPresent()) {
+          replica.cancelCatchUp();
+        }
+      } catch (UnavailableException e) {
+        logger.info("Group {} will check its voters again: {}", replica.getGroup(), e.getMessage());
       }
     }
   }

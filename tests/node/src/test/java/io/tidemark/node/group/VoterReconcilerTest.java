@@ -26,6 +26,8 @@ class VoterReconcilerTest {
   private final VoterReconciler reconciler =
       new VoterReconciler(cluster.getMetadata(), Duration.ofMillis(10));
 
+  private int remainingFailureCount;
+
   @Test
   void cancelsACatchUpToDemoteASilentVoter() {
     var _ = change.orTimeout(1, TimeUnit.MINUTES);
@@ -35,6 +37,18 @@ class VoterReconcilerTest {
                 reconciler.changeVoters(
                     createLeader(List.of("c"), List.of("a", "b")), TARGET_VOTERS))
         .hasCauseInstanceOf(UnavailableException.class);
+  }
+
+  @Test
+  void keepsWatchingAfterAFailedCheck() {
+    var _ = change.orTimeout(1, TimeUnit.MINUTES);
+    remainingFailureCount = 1;
+
+    assertThatThrownBy(
+            () ->
+                reconciler.changeVoters(
+                    createLeader(List.of("c"), List.of("a", "b")), TARGET_VOTERS))
+        .hasRootCauseMessage("canceled");
   }
 
   @Test
@@ -52,7 +66,12 @@ class VoterReconcilerTest {
         (_, method, _) ->
             switch (method.getName()) {
               case "getGroup" -> new GroupId(9);
-              case "listUnresponsiveMembers" -> silentVoters;
+              case "listUnresponsiveMembers" -> {
+                if (remainingFailureCount-- > 0) {
+                  throw new UnavailableException("injected failure");
+                }
+                yield silentVoters;
+              }
               case "listCaughtUpMembers" -> caughtUpVoters;
               case "changeMembers" -> change;
               case "cancelCatchUp" ->
