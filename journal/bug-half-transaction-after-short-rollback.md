@@ -49,6 +49,9 @@ A lost entry at such an index seemed to belong to the old epoch, so even an uplo
 About 27 bytes in the answer to each write, and for each participant in three commands of a transaction that spans groups. A report grows by about 38 bytes
 for each group with which its group has shared a transaction since the previous report. At 300 groups that is at most 11 KB, by calculation.
 
+The owner holds about 88 bytes for each pair of groups, or 8 MB for a task of 300 groups. It counts them for a running task, but not when it admits one.
+While a task stalls, each leader change adds one dependency to every other group, and only the end of the stall or of the task drops them.
+
 ## Tests
 
 `LostDisksIT.publishesNoPartOfATransactionWhoseUnrecordedCommitIsLost` was an expected failure. `DependencyTest` has each row of the table,

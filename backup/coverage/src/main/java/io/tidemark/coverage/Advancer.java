@@ -37,6 +37,9 @@ public final class Advancer {
   /** Past this count a group's newest deferred report replaces the previous one. */
   private static final int MAX_DEFERRED_REPORTS_PER_GROUP = 64;
 
+  /** A dependency, its epoch, its group ID and the reference to it. */
+  private static final long DEPENDENCY_HEAP_BYTES = 88;
+
   private final IncarnationId incarnation;
   private final CoverageMap map;
   private final GatedSpans gatedSpans;
@@ -140,11 +143,18 @@ public final class Advancer {
     return List.copyOf(latestReports.values());
   }
 
-  /** Returns the bytes that the map and each group's latest report have allocated for regions. */
+  /**
+   * Returns the bytes that the map and each group's latest report have allocated for regions and
+   * dependencies.
+   */
   public long countHeapBytes() {
     return map.countHeapBytes()
         + latestReports.values().stream()
-            .mapToLong(report -> report.getWatermark().regions().countHeapBytes())
+            .map(GroupReport::getWatermark)
+            .mapToLong(
+                watermark ->
+                    watermark.regions().countHeapBytes()
+                        + DEPENDENCY_HEAP_BYTES * watermark.dependencies().size())
             .sum();
   }
 

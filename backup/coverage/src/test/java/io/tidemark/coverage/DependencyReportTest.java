@@ -45,6 +45,17 @@ class DependencyReportTest {
   }
 
   @Test
+  void heapSizeIncludesTheDependencies() {
+    var plain = new Advancer(INCARNATION, KeyRanges.ALL, 0);
+    var dependent = new Advancer(INCARNATION, KeyRanges.ALL, 0);
+
+    plain.mergeReport(createReport(2, Lineage.UNTRACKED, List.of()));
+    dependent.mergeReport(createReport(2, Lineage.UNTRACKED, List.of(createDependency(1, 5))));
+
+    assertThat(dependent.countHeapBytes()).isGreaterThan(plain.countHeapBytes());
+  }
+
+  @Test
   void deltaHoldsOnlyTheChangedDependencies() {
     FlushReport parent =
         createReport(
