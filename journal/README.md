@@ -164,6 +164,7 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [A coordinator deadlocked as it started, and then kept the election](bug-class-loading-deadlock.md)
 - [A copy stopped after a key rotation](bug-copy-stops-after-key-rotation.md)
 - [A copy that had expired the restored time refused the child with a misleading error](bug-expired-copy-refuses-child.md)
+- [A copy that had lost its window asked for a repair that did nothing](bug-copy-without-window-cannot-be-repaired.md)
 - [A copy without the right to delete reread its whole history in every round](bug-copy-without-delete-rereads-history.md)
 - [A delayed duplicate rollback left a range read-only for good](bug-late-rollback-fence.md)
 - [A delayed put of a very large row could overwrite a write after an etcd restore](bug-unfenced-large-etcd-row.md)
@@ -271,6 +272,7 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [One failed read ended a command](bug-transient-read-failures.md)
 - [One large range delete stalled an etcd backup](bug-etcd-large-range-delete.md)
 - [One missing manifest stopped retention for good](bug-missing-manifest-stops-retention.md)
+- [Placement added a group to a table that had been lost](bug-group-planned-in-empty-table.md)
 - [Reads of a large transaction's keys stalled its group](bug-push-rewrites-every-lock.md)
 - [Region growth could exhaust the heap of each owner in turn](bug-last-task-exhausts-owner-heap.md)
 - [Replicas that caught up together could exhaust the heap](bug-catch-up-exhausts-node-heap.md)
@@ -309,6 +311,7 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [`metadata rebuild` preferred a log that an override had discarded](bug-rebuild-prefers-discarded-log.md)
 - [`node list` hid a damaged replica](bug-node-list-hides-damage.md)
 - [`restore --add-prefix --dry-run` did not check disk space](bug-prefixed-dry-run-skips-disk-check.md)
+- [`task start` read the earlier incarnations one by one](bug-start-slows-with-incarnations.md)
 - [`task start` through a coordinator with a wrong keyset stalled the task](bug-start-with-wrong-keyset.md)
 - [`task wait` acknowledged a checkpoint that was not durable](bug-wait-acknowledges-unsynced-checkpoint.md)
 - [`task wait` requested no flush before the first publish](bug-task-wait-skips-flush.md)

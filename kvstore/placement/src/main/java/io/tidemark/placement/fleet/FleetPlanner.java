@@ -48,8 +48,9 @@ final class FleetPlanner {
 
   /** Returns {@code table} with at most one group changed or added. */
   static GroupTable planStep(GroupTable table, FleetView view, int groupsPerNode) {
-    if (view.ledGroups().isEmpty()) {
-      return table; // The cluster is not initialized, or this placement leader has no reports yet.
+    // The cluster is not initialized or has lost its table, or this leader has no reports yet.
+    if (table.groups().isEmpty() || view.ledGroups().isEmpty()) {
+      return table;
     }
     return new FleetPlanner(table, view, groupsPerNode).findStep().orElse(table);
   }

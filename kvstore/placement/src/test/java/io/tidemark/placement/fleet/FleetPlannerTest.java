@@ -121,6 +121,12 @@ class FleetPlannerTest {
   }
 
   @Test
+  void createsNoGroupInAnEmptyTableWhileNodesStillLeadGroups() {
+    assertThat(FleetPlanner.planStep(GroupTable.EMPTY, createView(), 1))
+        .isEqualTo(GroupTable.EMPTY);
+  }
+
+  @Test
   void growsAGroupThatHasTooFewReplicas() {
     table = GroupTable.EMPTY.withNewGroup(List.of("a1"), "a1");
 

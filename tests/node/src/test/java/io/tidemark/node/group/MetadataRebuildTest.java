@@ -54,7 +54,7 @@ class MetadataRebuildTest {
       cluster.startNode(name);
     }
 
-    assertThat(rebuildMetadata()).isEqualTo(GROUPS.size());
+    rebuildMetadata();
 
     assertThat(cluster.scanPrefix("a/")).isEqualTo(values);
     assertThat(metadata.getGroupTable().readValue().findGroup(GROUP).orElseThrow().replicas())
@@ -90,12 +90,8 @@ class MetadataRebuildTest {
     for (String name : NODE_NAMES) {
       cluster.startNode(name);
     }
-    int groupCount = rebuildMetadata();
+    rebuildMetadata();
 
-    // Placement may have added a group for the nodes that the empty table showed as idle.
-    GroupTable table = metadata.getGroupTable().readValue();
-    assertThat(table.groups()).map(GroupAssignment::group).containsAll(GROUPS);
-    assertThat(groupCount).isBetween(GROUPS.size(), table.groups().size());
     assertThat(record.readValue()).isEqualTo(overrides);
     waitUpToTimeout().until(() -> Files.notExists(marker));
     assertThat(cluster.scanPrefix("b/")).isEqualTo(values);
@@ -106,16 +102,16 @@ class MetadataRebuildTest {
                     == NODE_NAMES.size());
   }
 
-  private static int rebuildMetadata() {
+  private static void rebuildMetadata() {
     var request = RebuildMetadataRequest.newBuilder().setNodeCount(NODE_NAMES.size()).build();
-    return waitUpToTimeout()
+    waitUpToTimeout()
         .ignoreExceptions()
         .until(
             () ->
                 MetadataRebuildGrpc.newBlockingStub(cluster.getChannel("node-1"))
-                    .withDeadlineAfter(TIMEOUT)
-                    .rebuildMetadata(request)
-                    .getGroupCount(),
-            groupCount -> groupCount >= GROUPS.size());
+                        .withDeadlineAfter(TIMEOUT)
+                        .rebuildMetadata(request)
+                        .getGroupCount()
+                    == GROUPS.size());
   }
 }
