@@ -28,7 +28,8 @@ also refuse the MinIO of `cluster up`.
 ## What remains
 The delayed write still creates the object. In a task that is not removed, the checkpoint is then lower, though true, until the
 owner [claims it again](bug-reverted-checkpoint-stalls-owner.md) at its next write. A paused or failed task makes no such write
-until the next command or owner. Release 0.5.0 neither writes nor reads the copy.
+until the next command or owner. Release 0.5.0 neither writes nor reads the copy, and the new `backup close`
+leaves the stale object as it is, so use the old one to close it for such a reader.
 
 ## Cost and tests
 On S3, each read of a checkpoint that is not removed takes a second request. An uncontended publish reads nothing.

@@ -12,6 +12,8 @@ back to an old disk, and the node returned. The old incarnation held history, no
 removal, which needs no name and then takes the ordinary path. A waiting task returns only if its checkpoint is readable and not removed.
 A missing checkpoint does not end it, because the mount may be wrong.
 
+A model that tested the fix showed that the waiting incarnation can also be the only good one, so the advice in `task list` names both removals.
+
 **What remains.** If its name is free when the node returns, such a task is registered at once. It is visible and stalled, and
 `task remove --force` ends it.
 

@@ -60,7 +60,7 @@ record StatusSources(
   /** Describes a task that the metadata has lost, and that no node could register again. */
   static TaskStatus buildWaitingStatus(TaskRecord task, Instant now) {
     String detail =
-        "the metadata has lost this incarnation, which keeps its history until its name is free and its checkpoint is readable; to end it, run 'tidemark task remove %s --incarnation %s'"
+        "the metadata has lost this incarnation, which keeps its history until its name is free and its checkpoint is readable. If it is the current backup, remove the other incarnation of the name, with --force if that has no files; otherwise run 'tidemark task remove %s --incarnation %s'"
             .formatted(task.getName(), task.getIncarnation());
     return describeSpec(task.spec())
         .setState(State.WAITING)
