@@ -50,6 +50,9 @@ Four more testers had 15 to 35 minutes for the fixes that followed. Their record
 | Replication and repair | A stall after `metadata rebuild` beside nodes that 0.5.0 had removed |
 | The owner and maintenance | Two regressions: a removal broke `--as-of` once versioning was suspended, and `backup close` needed the right to delete. Three smaller gaps. One of them stays: `backup close` no longer rewrites a stale `checkpoint.json` beside the final one, which misleads only a reader of 0.5.0. |
 
+The regressions are fixed, except that the move to a slower etcd member is only shorter. Only the fixes of the etcd regressions were tested again by
+a second model. The full test run then found [one more bug](bug-group-planned-in-empty-table.md).
+
 ## Cost
 
 Commits 98384d33 and 35578e81 ran alternately, three times each, on an otherwise idle machine with 32 AMD EPYC cores:
@@ -89,11 +92,12 @@ timestamps that seemed older than the history window of 30 s, one of them withou
 
 ## Leads that nobody has run
 
-- A stale copy of `/lossy-overrides` could set a live replica aside, and an override may report no risk if both survivors have empty disks and the progress records are lost.
+- An override may report no risk if both survivors have empty disks and the progress records are lost.
 - Draining a node just after another had joined took the override path once, without harm. A race with the first election might fail the tasks.
 - Logging is synchronous, so a blocked `stderr` may stall a node or an active leader.
 - `task start` failed once after 1 s on intermittent errors of storage, and `backup start` once at its first deadline of 2 s, without using the timeout.
 - A rollback of healthy ranges now waits for a task that a dead group stalls. If only a second task holds its undo, the output does not name that task.
 - etcd: TLS files are not reloaded after `PERMISSION_DENIED`, and a URL of a load balancer may never leave a partitioned member.
 - A transaction of over 128 keys may keep a reservation for about 1 s.
-- A refused copy of a child leaves a pin on its parent.
+- A superseded move may create a range empty although its source still has the rows.
+- `OwnerChangeIT` exceeded its limit of file descriptors once, and `ContinuationIT` failed once in its last copy, both on overloaded cores. Neither cause is known.
