@@ -220,6 +220,7 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [A rollback that waited for a dead group blocked another](bug-rollback-blocks-another.md)
 - [A rollback to a parent's time showed no split transactions, and no audit entry](bug-rollback-preview-of-an-ancestor.md)
 - [A scan on a closed client blocked for 30 s](bug-scan-after-close.md)
+- [A scan that timed out on a lock sometimes blamed the node](bug-scan-timeout-hides-lock.md)
 - [A second clean stop lost the shutdown record](bug-second-stop-loses-shutdown-record.md)
 - [A second task failed before the first one's space had returned](bug-second-task-fails-at-reserve.md)
 - [A sidecar could fail a healthy task, or resign for ever on slow storage](bug-sidecar-stale-scan-and-slow-open.md)
