@@ -5,8 +5,8 @@ was answering slowly, instead of naming the locked key that an operator must sca
 
 **Cause.** By reading: the wait for the lock's primary ended just before the deadline. One more attempt began and was cut short, and its error replaced the lock's.
 
-**Fix.** After the deadline, a scan reports the lock of its previous attempt. Reads of single keys still report their last error.
+**Fix.** After the deadline, the error names the lock of the previous attempt, and then the last error. The first fix covered only scans, and dropped the last error.
 
 **Cost.** None.
 
-**Test.** Only that test, which meets the race by chance.
+**Test.** `BlockedReadTest.timeoutNamesTheLockBeforeTheLastAttempt`, for a scan and for one key.

@@ -16,8 +16,7 @@ its pages after a slow round. The node counts 512 bytes for each lookup in the h
 The same mistake was left in writes. A later tester could not commit 6 MB over the same link: each prewrite was sent again behind its own first
 copy, 40 to 77 MB in all. A late answer to a prewrite is now used too.
 
-**Open.** That commits in 14 to 27 s at 10 Mbit/s. At 5 Mbit/s, or with small socket buffers, the locks expire instead, probably because the heartbeats wait
-behind the uploads. A longer `client.attempt_timeout` committed in both runs at 10 Mbit/s.
+That commits in 14 to 27 s at 10 Mbit/s. At 5 Mbit/s, or with small socket buffers, the [locks expired instead](bug-heartbeat-behind-prewrites.md).
 
 The same tester found that the first fix failed on a path that queues over about 2.4 s of data, such as a tunnel at 3 Mbit/s. The probe of the
 connection waited behind the answer, so `PathSelector` replaced the connection, with the answer in it. Each received part of a response now restarts

@@ -56,6 +56,11 @@ final class KvDispatcher implements AutoCloseable {
   private final BatchInterval batchInterval;
   private final TransactionLimit transactionLimit;
   private final Map<NodeAddress, NodeConnection> connectionsByNode = new ConcurrentHashMap<>();
+
+  /** A heartbeat has its own stream, because it must not wait behind megabytes of prewrites. */
+  private final Map<NodeAddress, NodeConnection> heartbeatConnectionsByNode =
+      new ConcurrentHashMap<>();
+
   private final LateReads lateReads = new LateReads();
   private volatile boolean closed;
 
@@ -172,21 +177,15 @@ final class KvDispatcher implements AutoCloseable {
   /** Returns the connection to the leader of each group that holds one of {@code keys}. */
   List<NodeConnection> listConnections(List<Key> keys, Deadline deadline) {
     return routes.groupKeys(keys, deadline).keySet().stream()
-        .map(group -> getConnection(routes.findLeader(group, deadline)))
+        .map(group -> getConnection(connectionsByNode, routes.findLeader(group, deadline)))
         .toList();
-  }
-
-  static Optional<String> describeFirstError(List<KvResult> results) {
-    return results.stream()
-        .filter(KvResult::hasError)
-        .findFirst()
-        .map(result -> result.getError().getCode() + " " + result.getError().getMessage());
   }
 
   @Override
   public void close() {
     closed = true;
     connectionsByNode.values().forEach(NodeConnection::close);
+    heartbeatConnectionsByNode.values().forEach(NodeConnection::close);
   }
 
   /**
@@ -208,7 +207,9 @@ final class KvDispatcher implements AutoCloseable {
   private Call startCall(KvOperation.Builder operation, Deadline deadline) {
     var group = new GroupId(operation.getGroup());
     NodeAddress node = routes.findLeader(group, deadline);
-    NodeConnection connection = getConnection(node);
+    NodeConnection connection =
+        getConnection(
+            operation.hasHeartbeat() ? heartbeatConnectionsByNode : connectionsByNode, node);
     LateReads.ReadId readId = LateReads.createReadId(node, operation);
     return new Call(
         group,
@@ -218,9 +219,10 @@ final class KvDispatcher implements AutoCloseable {
         lateReads.takeResult(readId).orElseGet(() -> connection.submitOperation(operation)));
   }
 
-  private NodeConnection getConnection(NodeAddress node) {
+  private NodeConnection getConnection(
+      Map<NodeAddress, NodeConnection> connections, NodeAddress node) {
     NodeConnection connection =
-        connectionsByNode.computeIfAbsent(
+        connections.computeIfAbsent(
             node, _ -> new NodeConnection(channels.getChannel(node), batchInterval));
     if (closed) {
       connection.close();
@@ -270,7 +272,7 @@ final class KvDispatcher implements AutoCloseable {
         if (result.isPresent()) {
           return result.get();
         }
-        if (!call.connection().hasAnsweredWithin(config.attemptTimeout())) {
+        if (!hasNodeAnswered(call)) {
           // A silent node frees no slot, and its waiters must look for another leader too.
           call.connection().getAdmissionQueue().admitAllTransactions();
           return createErrorResult(call, KvError.Code.UNAVAILABLE, "no response");
@@ -282,6 +284,12 @@ final class KvDispatcher implements AutoCloseable {
     } catch (UnavailableException e) {
       return createErrorResult(call, KvError.Code.UNAVAILABLE, e.getMessage());
     }
+  }
+
+  /** The answers to other operations also count for a heartbeat, but not the reverse. */
+  private boolean hasNodeAnswered(Call call) {
+    return call.connection().hasAnsweredWithin(config.attemptTimeout())
+        || getConnection(connectionsByNode, call.node()).hasAnsweredWithin(config.attemptTimeout());
   }
 
   private static KvResult createErrorResult(Call call, KvError.Code code, @Nullable String reason) {

@@ -75,7 +75,7 @@ final class RangeReader {
     var backoff = RetryPolicy.ROUTING.startLoop(deadline);
     Key firstUnreadKey = findFirstUnreadKey();
     List<ScanResponse> responses = new ArrayList<>();
-    List<KvResult> failedResults = List.of();
+    var failures = new FailureDescriber(deadline);
     // Retries ask only the first group, so that responses do not accumulate while it is down.
     for (int groupCount = maxGroupCount; ; groupCount = 1) {
       if (!firstUnreadKey.equals(findFirstAssignedKey())) {
@@ -89,18 +89,9 @@ final class RangeReader {
       if (!findFirstUnreadKey().equals(firstUnreadKey)) {
         return responses;
       }
-      // An attempt that the deadline has cut short must not hide the lock that took the time.
-      if (!deadline.isExpired() || !isLocked(failedResults)) {
-        failedResults = results;
-      }
       backoff.awaitRetry(
-          KvDispatcher.describeFirstError(failedResults)
-              .orElse("no group serves key '" + firstUnreadKey + "'"));
+          failures.describeAttempt(results).orElse("no group serves key '" + firstUnreadKey + "'"));
     }
-  }
-
-  private static boolean isLocked(List<KvResult> results) {
-    return results.stream().anyMatch(result -> result.getError().getLocksCount() > 0);
   }
 
   private void assignRanges(Deadline deadline) {

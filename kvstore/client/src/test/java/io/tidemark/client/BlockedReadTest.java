@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.KvError;
 import io.tidemark.api.proto.KvOperation;
@@ -18,9 +20,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads keys that another transaction has locked. */
 class BlockedReadTest {
@@ -62,6 +67,27 @@ class BlockedReadTest {
         cluster.connectClient(
             Map.of("client.attempt_timeout", "30s", "client.operation_timeout", "5s"))) {
       assertThatThrownBy(() -> client.openSnapshot().get(Key.ofUtf8("b")))
+          .isInstanceOf(UnavailableException.class)
+          .hasMessageContaining("LOCKED");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void timeoutNamesTheLockBeforeTheLastAttempt(boolean isScan) {
+    Predicate<KvOperation> isRead = operation -> operation.hasGet() || operation.hasScan();
+    cluster.handler =
+        (_, operation) -> isRead.test(operation) ? null : FakeCluster.createSuccess(operation);
+    cluster.scriptResults(isRead, LOCKED);
+
+    try (var client =
+        cluster.connectClient(
+            Map.of("client.attempt_timeout", "30s", "client.operation_timeout", "5s"))) {
+      Snapshot snapshot = client.openSnapshot();
+      assertThatThrownBy(
+              isScan
+                  ? () -> snapshot.scan(KeyRanges.of(KeyRange.ofUtf8("b", "c"))).toList()
+                  : () -> snapshot.get(Key.ofUtf8("b")))
           .isInstanceOf(UnavailableException.class)
           .hasMessageContaining("LOCKED");
     }

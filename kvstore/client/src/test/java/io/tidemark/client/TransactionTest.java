@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.tidemark.api.GroupId;
@@ -33,6 +34,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -100,6 +102,28 @@ class TransactionTest {
           .isInstanceOf(CommitResult.Committed.class);
     } finally {
       redirectCount.release(Short.MAX_VALUE);
+    }
+  }
+
+  @Test
+  void heartbeatDoesNotWaitBehindAPrewrite() {
+    var heartbeat = new CountDownLatch(1);
+    cluster.handler =
+        (node, operation) -> {
+          if (node.equals("first") && operation.hasHeartbeat()) {
+            heartbeat.countDown();
+          }
+          // As on a slow link, nothing else arrives on the stream of the prewrite meanwhile.
+          return operation.hasPrewrite()
+                  && !Uninterruptibles.awaitUninterruptibly(heartbeat, Duration.ofSeconds(20))
+              ? FakeCluster.createStatus(TransactionStatus.State.ROLLED_BACK, 0)
+              : FakeCluster.createSuccess(operation);
+        };
+
+    try (var client = cluster.connectClient(NO_RESENDS);
+        Transaction transaction = client.beginTransaction()) {
+      transaction.put(PRIMARY, VALUE);
+      assertThat(transaction.commit()).isInstanceOf(CommitResult.Committed.class);
     }
   }
 
