@@ -9,8 +9,8 @@ the line's thread. The command exited 1, but the line had no outcome.
 ## Fix
 Such a line is `aborted`, with the error. That is true, because a failure after the first commit request is returned as a result and not thrown.
 
-A related suspicion was that the client inherits its caller's gRPC context, and fails once that is cancelled. Transactions do not: their calls
-start on the client's own threads. `TransactionTest.commitsInsideACancelledGrpcContext` passes without a change.
+A related suspicion was that the client inherits its caller's gRPC context, and fails once that is cancelled. `TransactionTest.commitsInsideACancelledGrpcContext` passed
+without a change, so it was dismissed. That was wrong: it [holds for hot keys](bug-cancelled-rpc-blocks-hot-key.md).
 
 ## Cost
 None.

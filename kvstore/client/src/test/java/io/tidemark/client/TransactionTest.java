@@ -16,6 +16,7 @@ import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
+import io.grpc.Deadline;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
@@ -23,6 +24,7 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.Limits;
 import io.tidemark.api.Route;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.CommitRequest;
 import io.tidemark.api.proto.KvError;
 import io.tidemark.api.proto.KvOperation;
@@ -30,6 +32,9 @@ import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.LockInfo;
 import io.tidemark.api.proto.ResolveLocksRequest;
 import io.tidemark.api.proto.TransactionStatus;
+import io.tidemark.client.routing.PlacementClient;
+import io.tidemark.runtime.concurrent.Deadlines;
+import io.tidemark.runtime.rpc.ChannelPool;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -77,6 +82,36 @@ class TransactionTest {
             });
 
     assertThat(result).isInstanceOf(CommitResult.Committed.class);
+  }
+
+  @Test
+  void urgentTimestampIgnoresACancelledGrpcContext() throws Exception {
+    Context.CancellableContext callerContext = Context.current().withCancellation();
+    callerContext.close();
+
+    try (var channels = new ChannelPool(cluster.getConfig());
+        var timestamps =
+            new TimestampClient(
+                new PlacementClient(cluster.getConfig(), channels), cluster.getConfig().client())) {
+      Deadline deadline = Deadlines.createDeadline(Duration.ofSeconds(20));
+      assertThat(
+              callerContext.call(() -> timestamps.fetchTimestamp(deadline, /* isUrgent= */ true)))
+          .isPositive();
+    }
+  }
+
+  @Test
+  void administrationStopsInACancelledGrpcContext() {
+    Context.CancellableContext callerContext = Context.current().withCancellation();
+    callerContext.close();
+
+    try (var client = cluster.connectClient(Map.of())) {
+      assertThat(client.openSnapshot().get(PRIMARY)).isEmpty();
+      assertThatThrownBy(
+              () -> callerContext.call(() -> client.getAdmin().describeGroup(new GroupId(1))))
+          .isInstanceOf(UnavailableException.class)
+          .hasMessageNotContaining("timed out");
+    }
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.tidemark.client.routing;
 
 import io.grpc.Channel;
+import io.grpc.Context;
 import io.grpc.Deadline;
 import io.grpc.stub.AbstractStub;
 import io.tidemark.api.GroupId;
@@ -81,6 +82,9 @@ public record LeaderCaller(RouteCache routes, ChannelPool channels) {
           leaderHint = Optional.of(redirect.getLeader());
         }
       } catch (UnavailableException e) {
+        if (Context.current().isCancelled()) {
+          throw e; // The caller's own RPC has ended, and the leader has not failed.
+        }
         failure = e.getMessage();
       }
       routes.reportLeaderFailure(group, node, leaderHint);

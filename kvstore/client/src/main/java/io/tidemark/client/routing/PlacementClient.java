@@ -94,7 +94,9 @@ public final class PlacementClient {
     var stub =
         PlacementGrpc.newBlockingStub(channels.getChannel(address))
             .withDeadline(deadline.minimum(Deadlines.createDeadline(ATTEMPT_TIMEOUT)));
-    Context.CancellableContext call = Context.current().withCancellation();
+    // The caller may be an application's gRPC handler. Its cancellation must not fail the call,
+    // which would be retried while the transaction holds its locks.
+    Context.CancellableContext call = Context.ROOT.withCancellation();
     long intervalNanos = SEARCH_INTERVAL.toNanos();
     Future<?> search =
         ForkJoinPool.commonPool()
