@@ -1,17 +1,42 @@
-# A rollback of etcd is missed if the last revision repeats
+# A rollback of etcd was missed if the last revision repeated
 
-**Open.** Found by a model that reviewed the detection of a restored etcd.
+Found by a model that reviewed the detection of a restored etcd.
 
-**How it shows.** All members' disks are rolled back, or one snapshot is restored a second time. Before the backup reconnects, etcd reaches the last
-mapped revision again, with identical events. The task continues, and later restores mix the two histories.
+## How it showed
 
-**Cause.** The cluster ID, the Raft offset and the fingerprint of one revision are all the same in both histories.
+All members' disks were rolled back, or one snapshot was restored a second time. Before the backup reconnected, etcd reached the last
+mapped revision again, with identical events. The task continued, and later restores mixed the two histories. Release 0.5.0 did so with three real members.
 
-**Considered.** The histories can differ at any earlier revision, so only a hash of the whole state is exact.
-[`HashKV`, a key count and a window of revisions](other-stores.md) each miss some forks, and would only hide this test. The Raft term repeats too.
-Failing the task whenever no connection has survived would fail it at each reboot.
+## Cause
 
-**Left to try.** After each new connection, compare a scan of etcd at the cursor's revision with the backup's checksum at that time. That is exact, but
-reads all of etcd and of the backup before the first flush, and the sidecar would need the restore's code and memory.
+The cluster ID, the Raft offset and the fingerprint of one revision are all the same in both histories. They can differ at any earlier revision, so
+only a hash of the whole state is exact.
 
-**Test.** `EtcdSourceTest.knownIssueDetectsSecondRestoreOfOneSnapshot`.
+## Fix
+
+The active sidecar keeps the checksum of all keys and values, and stores it on the metadata servers before it returns a batch for upload. When all
+members may have restarted, it scans etcd at that revision before it closes a timestamp or reads on. Another checksum ends the timeline's history,
+which fails the tasks. A restart, a compaction and a defragmentation do not change a state.
+
+A new connection needs no scan while an earlier one to another member still answers. Otherwise a move to a slow member would first read all of etcd from it.
+
+## Rejected
+
+- [`HashKV`, the Raft term, a key count and a window of revisions](other-stores.md) each miss some forks. A marker key or lease would write to the source.
+- Previous values in the watch, instead of a table of hashes. They double the backlog in etcd's memory, and a range delete would send every value.
+- Comparing etcd with a restore of the backup. That reads the whole backup too.
+- A checksum in each watermark. Every coordinator would have to read every revision.
+
+## Cost
+
+One scan of etcd when a sidecar takes over or loses all connections: 2 to 8 s for 500,000 keys of 200 bytes, on four shared cores. Up to 43 bytes
+of heap for each key, and a stall if that exceeds a quarter of the heap. Three metadata reads and one write for each flush.
+
+## Remaining
+
+One state is compared, that of the highest revision read. If both histories have the same keys and values there, a task that is further behind, such as
+a paused one, can still mix them. A proxy that keeps the sidecar's connection while etcd restarts hides the restart. A sidecar of 0.5.0 stores no checksum.
+
+## Test
+
+`SidecarRecoveryTest.failsTheTaskAfterASecondRestoreOfOneSnapshot` and `continuesAfterRestartsCompactionsAndDefragmentation`.

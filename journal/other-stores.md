@@ -27,7 +27,7 @@
 | Separate hashes of the puts and the deletes | Kept. The puts survive a compaction at the revision; they are then read by a scan, because a watch cannot show that there are none. |
 | The Raft index minus the revision | Kept. It never falls in one history, and a restore lowers it by about the snapshot's revision. It shows nothing after a rollback of the disks. |
 | The Raft term | Not built. A young cluster and a restored one both have term 2. |
-| A checksum of the whole state | Not built. It is exact, but needs previous values in the watch, and a full scan at each failover. |
+| A checksum of the whole state | [Added later](bug-etcd-repeated-restore.md). It is exact, but needs a hash of each key, and a full scan at each failover. |
 | `HashKV` at the last revision | Not built. The hash must be stored before the fork, so each watermark would need one, and one took 0.4 to 0.6 s with 136,000 keys. A compaction 100 revisions earlier changed the hash of the same revision, and one at the revision made the call fail. It would show nothing after any compaction. |
 | The key count at the last revision | Not built. It took 0.09 to 0.17 s for the same keys, again for each watermark, and misses a fork that only changes values. |
 | A hash of the last N revisions | Not built. Each watermark would read N revisions, and N repeated heartbeats would still hide the fork. |

@@ -101,7 +101,16 @@ final class EtcdClient implements AutoCloseable {
 
   /** Returns a client of only the member that answered last. The caller must not close it. */
   EtcdClient pinMember() {
-    return new EtcdClient(List.of(members.get(memberIndex.get())), rangeTimeout, watchTimeout);
+    return pinMember(members.get(memberIndex.get()));
+  }
+
+  /** Returns a client of each member. The caller must not close them. */
+  List<EtcdClient> pinEachMember() {
+    return members.stream().map(this::pinMember).toList();
+  }
+
+  private EtcdClient pinMember(MemberChannel member) {
+    return new EtcdClient(List.of(member), rangeTimeout, watchTimeout);
   }
 
   /** Moves on from the member of {@code pinned}. Returns false if there is no other. */
@@ -187,6 +196,15 @@ final class EtcdClient implements AutoCloseable {
             MaintenanceGrpc.newBlockingStub(stub.getChannel())
                 .withDeadlineAfter(SHORT_TIMEOUT)
                 .status(StatusRequest.getDefaultInstance()));
+  }
+
+  boolean isAnswering() {
+    try {
+      var _ = readStatus();
+      return true;
+    } catch (UnavailableException _) {
+      return false;
+    }
   }
 
   /** Returns the number of the latest connection to the member that answered last. */

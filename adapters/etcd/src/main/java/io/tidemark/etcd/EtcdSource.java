@@ -21,12 +21,14 @@ import java.util.List;
  * <p>A cluster that is restored from a snapshot keeps its ID and reuses revisions, so a position
  * has two signs of its history. One is a fingerprint of the revision. The other is the Raft index
  * minus the revision. That offset never falls within a history, because a Raft entry creates at
- * most one revision, but a restored cluster counts its Raft index from zero again.
+ * most one revision, but a restored cluster counts its Raft index from zero again. If neither shows
+ * the restore, the sidecar finds it by a scan in the next {@link ConnectionEpoch}.
  */
 final class EtcdSource implements ChangeSource {
   private final EtcdClient client;
   private final Fingerprints fingerprints;
   private final LargeRevisions largeRevisions;
+  private final ConnectionEpoch connectionEpoch;
   private final GrowingTimeout pacePeriod = new GrowingTimeout(EtcdClient.LONG_TIMEOUT);
 
   EtcdSource(EtcdClient client) {
@@ -38,6 +40,7 @@ final class EtcdSource implements ChangeSource {
     largeRevisions = new LargeRevisions(maxRevisionBytes);
     this.client = client;
     fingerprints = new Fingerprints(client);
+    connectionEpoch = new ConnectionEpoch(client);
   }
 
   @Override
@@ -84,6 +87,11 @@ final class EtcdSource implements ChangeSource {
       // Only a watch that is already open, and so of the same history, can continue from there.
       return true;
     }
+  }
+
+  @Override
+  public long getConnectionEpoch() {
+    return connectionEpoch.getEpoch();
   }
 
   @Override

@@ -141,6 +141,10 @@ final class EtcdCluster implements AutoCloseable {
     }
   }
 
+  void defragmentMembers() {
+    runEtcdctl(String.join(",", clientAddresses), "defrag");
+  }
+
   Path saveSnapshot() {
     Path file = directory.resolve("snapshot.db");
     runEtcdctl(clientAddresses.getFirst(), "snapshot", "save", file.toString());

@@ -74,28 +74,6 @@ class EtcdSourceTest {
     assertThat(source.isContinuation(earlier, readWatermark())).isFalse();
   }
 
-  /** Expected to fail: both restores count their Raft index alike, and repeat the last revision. */
-  @Test
-  void knownIssueDetectsSecondRestoreOfOneSnapshot() throws IOException {
-    Path snapshot = etcd.saveSnapshot();
-    etcd.restoreSnapshot(snapshot);
-    writeKeys("undone", "heartbeat");
-    SourceWatermark earlier = readWatermark();
-
-    etcd.restoreSnapshot(snapshot);
-    writeKeys("diverged", "heartbeat");
-    // Raft entries without a revision, so that an additional election cannot reveal the restore.
-    for (int index = 0; index < 20; index++) {
-      etcd.commitWrites(Map.of(Key.ofUtf8("absent"), Optional.empty()));
-    }
-    boolean isContinuation = source.isContinuation(earlier, readWatermark());
-
-    assertThatThrownBy(
-            () -> assertThat(isContinuation).as("the diverged history continues").isFalse())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("the diverged history continues");
-  }
-
   @ParameterizedTest
   @CsvSource({"true,false", "false,true", "true,true"})
   void continuesAfterRestartAndCompactionAtLastRevision(boolean hasPuts, boolean hasDelete) {

@@ -2,9 +2,11 @@ package io.tidemark.etcd;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.IncarnationId;
@@ -12,6 +14,7 @@ import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.source.ChangeSource;
@@ -42,9 +45,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.Callable;
 import org.apache.curator.test.InstanceSpec;
 import org.apache.curator.test.TestingServer;
 import org.junit.jupiter.api.AfterEach;
@@ -52,9 +58,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A sidecar whose metadata is behind the task's storage. */
+/** A sidecar whose metadata is behind the task's storage, or whose etcd has restarted. */
 class SidecarRecoveryTest {
   private static final GroupId GROUP = new GroupId(1);
   private static final TaskName TASK = new TaskName("task");
@@ -243,6 +250,119 @@ class SidecarRecoveryTest {
     await()
         .atMost(Duration.ofSeconds(30))
         .until(() -> TaskRegistry.of(metadata).readState().findTask(INCARNATION).isPresent());
+  }
+
+  /** Both restores count their Raft index alike, and repeat the last revision. */
+  @ParameterizedTest
+  @CsvSource({"false,false,false", "true,false,true", "false,true,true"})
+  void failsTheTaskAfterASecondRestoreOfOneSnapshot(
+      boolean isCompacted, boolean restartsSidecar, boolean hasSameKeys) throws IOException {
+    Path snapshot = etcd.saveSnapshot();
+    etcd.restoreSnapshot(snapshot);
+    etcd.readRevision();
+    startPage = awaitAvailable(timeline::advanceTimeline);
+    startTask();
+    readUntilNow(startPage.originTs());
+    putValue("balance", "undone");
+    putValue("heartbeat", "");
+    readUntilNow(startPage.originTs());
+
+    etcd.restoreSnapshot(snapshot);
+    etcd.readRevision();
+    putValue(hasSameKeys ? "balance" : "other", "diverged");
+    putValue("heartbeat", "");
+    // Raft entries without a revision, so that an additional election cannot reveal the restore.
+    for (int index = 0; index < 20; index++) {
+      etcd.commitWrites(Map.of(Key.ofUtf8("absent"), Optional.empty()));
+    }
+    if (isCompacted) {
+      etcd.compactHistory(etcd.readRevision());
+    }
+    if (restartsSidecar) {
+      restartFeed();
+    }
+    assertThat(awaitAvailable(timeline::advanceTimeline).originTs())
+        .as("the watermarks show no restore")
+        .isEqualTo(startPage.originTs());
+
+    assertThatThrownBy(() -> awaitAvailable(() -> feed.closeTimestamp(GROUP, startPage.originTs())))
+        .isInstanceOf(HistoryUnavailableException.class)
+        .hasMessageContaining("restored from a snapshot");
+    await()
+        .until(
+            () -> {
+              var _ = catchThrowable(feed::checkTasks);
+              return readTask().hasFailed();
+            });
+    long newOriginTs = timeline.advanceTimeline().originTs();
+    putValue("later", "");
+    assertThat(readUntilNow(newOriginTs)).isGreaterThan(newOriginTs);
+  }
+
+  @Test
+  void continuesAfterRestartsCompactionsAndDefragmentation() throws IOException {
+    startTask();
+    var random = new Random(1);
+    long offset = startPage.originTs();
+    for (int round = 0; round < 4; round++) {
+      long laggingOffset = offset;
+      for (int count = 0; count < 60; count++) {
+        Map<Key, Optional<ByteString>> writes = new HashMap<>();
+        for (int index = 0; index < 3; index++) {
+          writes.put(
+              Key.ofUtf8("key" + random.nextInt(20)),
+              Optional.of(ByteString.copyFromUtf8("v".repeat(random.nextInt(4))))
+                  .filter(_ -> random.nextInt(3) > 0));
+        }
+        etcd.commitWrites(writes);
+        if (count % 20 == 0) {
+          offset = readUntilNow(offset);
+        }
+      }
+      // The reader of a second task passes the first.
+      offset = readUntilNow(laggingOffset);
+      if (round % 2 == 1) {
+        etcd.compactHistory(etcd.readRevision());
+        etcd.defragmentMembers();
+      }
+      etcd.restartMembers();
+      etcd.readRevision();
+      if (round >= 2) {
+        restartFeed();
+      }
+
+      assertThat(readUntilNow(offset)).isEqualTo(offset);
+    }
+    assertThat(timeline.advanceTimeline().originTs()).isEqualTo(startPage.originTs());
+  }
+
+  private void restartFeed() {
+    ChangeSource newSource = new EtcdAdapter().openSource(etcd.getUrl());
+    resources.register(newSource::close);
+    feed.close();
+    feed = new SourceFeed(metadata, newSource, "restarted");
+    resources.register(feed::close);
+  }
+
+  private void putValue(String key, String value) {
+    etcd.commitWrites(Map.of(Key.ofUtf8(key), Optional.of(ByteString.copyFromUtf8(value))));
+  }
+
+  /** Reads the revisions after {@code offset}, and returns the offset of the last. */
+  @CanIgnoreReturnValue
+  private long readUntilNow(long offset) {
+    return awaitAvailable(
+        () -> {
+          var offsets = new OffsetRange(offset, feed.closeTimestamp(GROUP, offset).offset());
+          return feed.readChanges(GROUP, offsets, 1 << 20).nextOffset();
+        });
+  }
+
+  private static <T> T awaitAvailable(Callable<T> call) {
+    return await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptionsInstanceOf(UnavailableException.class)
+        .until(call, _ -> true);
   }
 
   private void startTask() throws IOException {

@@ -30,6 +30,7 @@ final class PartitionReader implements AutoCloseable {
 
   private final Timeline timeline;
   private final int partition;
+  private final long connectionEpoch;
   private final KeyRange range;
   private final CommitReader commits;
 
@@ -39,7 +40,13 @@ final class PartitionReader implements AutoCloseable {
   private long nextOffset;
   private boolean hasReturnedCommit;
 
-  PartitionReader(ChangeSource source, Timeline timeline, int partition, long firstOffset) {
+  PartitionReader(
+      ChangeSource source,
+      Timeline timeline,
+      int partition,
+      long firstOffset,
+      long connectionEpoch) {
+    this.connectionEpoch = connectionEpoch;
     this.timeline = timeline;
     this.partition = partition;
     range = source.listPartitions().get(partition);
@@ -50,8 +57,10 @@ final class PartitionReader implements AutoCloseable {
     commits = source.openReader(partition, start);
   }
 
-  boolean isAt(int expectedPartition, long offset) {
-    return partition == expectedPartition && nextOffset == offset;
+  boolean isAt(int expectedPartition, long offset, long expectedEpoch) {
+    return partition == expectedPartition
+        && nextOffset == offset
+        && connectionEpoch == expectedEpoch;
   }
 
   boolean shouldReopen() {

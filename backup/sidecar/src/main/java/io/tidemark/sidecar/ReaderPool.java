@@ -13,10 +13,12 @@ final class ReaderPool implements AutoCloseable {
 
   private final IdentityHashMap<PartitionReader, Stopwatch> idleTimes = new IdentityHashMap<>();
 
-  /** Removes and returns a reader that continues at {@code offset}. */
-  synchronized Optional<PartitionReader> takeReader(int partition, long offset) {
+  /**
+   * Removes and returns a reader that continues at {@code offset}, and was opened in {@code epoch}.
+   */
+  synchronized Optional<PartitionReader> takeReader(int partition, long offset, long epoch) {
     Optional<PartitionReader> reader =
-        idleTimes.keySet().stream().filter(idle -> idle.isAt(partition, offset)).findAny();
+        idleTimes.keySet().stream().filter(idle -> idle.isAt(partition, offset, epoch)).findAny();
     reader.ifPresent(idleTimes::remove);
     return reader;
   }

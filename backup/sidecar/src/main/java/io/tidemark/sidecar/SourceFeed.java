@@ -35,6 +35,7 @@ import java.util.function.Supplier;
 public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseable {
   private final ChangeSource source;
   private final Timeline timeline;
+  private final StateCheck stateCheck;
   private final SourceStreams streams;
   private final PartitionAssignment assignment;
   private final StoredStreamReader storedStreams = new StoredStreamReader();
@@ -50,6 +51,7 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
   public SourceFeed(MetadataClient metadata, ChangeSource source, String processName) {
     this.source = source;
     timeline = new Timeline(metadata, source);
+    stateCheck = new StateCheck(metadata, source, timeline);
     streams = new SourceStreams(metadata, source, timeline, storedStreams);
     assignment = new PartitionAssignment(metadata, processName, source.listPartitions().size());
   }
@@ -82,14 +84,25 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
 
   @Override
   public Watermark closeTimestamp(GroupId group) {
-    return createWatermark(group, timeline.advanceTimeline());
+    return createWatermark(group, advanceCheckedTimeline());
   }
 
   @Override
   public Watermark closeTimestamp(GroupId group, long floorTs) {
-    TimelinePage page = timeline.advanceTimeline();
+    TimelinePage page = advanceCheckedTimeline();
     Timeline.checkOrigin(page, floorTs);
     return createWatermark(group, page);
+  }
+
+  /** A restored source that is idle must not advance the checkpoint either. */
+  private TimelinePage advanceCheckedTimeline() {
+    while (true) {
+      long epoch = stateCheck.confirmState(/* minVersion= */ 0);
+      TimelinePage page = timeline.advanceTimeline();
+      if (source.getConnectionEpoch() == epoch) {
+        return page;
+      }
+    }
   }
 
   private Watermark createWatermark(GroupId group, TimelinePage page) {
@@ -119,12 +132,15 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
   }
 
   private ChangeBatch readBatch(int partition, OffsetRange offsets, int maxBytes) {
+    long epoch = stateCheck.confirmState(/* minVersion= */ 0);
     PartitionReader reader =
         readers
-            .takeReader(partition, offsets.first())
-            .orElseGet(() -> new PartitionReader(source, timeline, partition, offsets.first()));
+            .takeReader(partition, offsets.first(), epoch)
+            .orElseGet(
+                () -> new PartitionReader(source, timeline, partition, offsets.first(), epoch));
     try {
       ChangeBatch batch = reader.readBatch(offsets, maxBytes);
+      stateCheck.recordBatch(epoch, batch);
       if (reader.shouldReopen()) {
         reader.close();
       } else {
@@ -172,9 +188,11 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
           KeyRanges.of(VersionRecords.RANGE),
           List.of(VersionRecords.createRecord(version, snapshotTs)));
     }
+    long epoch = stateCheck.confirmState(version);
     List<Row> rows = source.scanSnapshot(version, range, maxBytes);
     // A store that was replaced meanwhile may have answered for its own version of that number.
     Timeline.checkOrigin(timeline.advanceTimeline(), snapshotTs);
+    stateCheck.checkEpoch(epoch);
     Key endKey = rows.isEmpty() ? range.endKey() : rows.getLast().key().getSuccessor();
     return new SnapshotPage(
         KeyRanges.of(new KeyRange(range.startKey(), endKey)),

@@ -163,6 +163,14 @@ public final class Timeline {
         });
   }
 
+  /** Begins a new history at the source's version, unless that of {@code originTs} has ended. */
+  public void endHistory(long originTs) {
+    SourceWatermark watermark = source.addFingerprint(source.readWatermark());
+    long nowTs = Timestamps.fromInstant(clock.instant());
+    newestPage.updateValue(
+        page -> page.originTs() == originTs ? page.startHistory(watermark, nowTs) : page);
+  }
+
   /** Returns a possibly stale page without I/O. */
   public TimelinePage getCachedPage() {
     return newestPage.getCachedValue();

@@ -16,6 +16,9 @@ import java.util.List;
  * returns within a few seconds, or throws {@link UnavailableException}.
  */
 public interface ChangeSource extends AutoCloseable {
+  /** The {@link #getConnectionEpoch} of a store whose watermarks show every restore. */
+  long NO_EPOCH = 0;
+
   /**
    * Returns the key range of each partition. The ranges are in order, cover all keys and never
    * change. Each partition has its own log, and one agent reads it. Does no I/O.
@@ -46,6 +49,16 @@ public interface ChangeSource extends AutoCloseable {
    */
   default boolean isContinuation(SourceWatermark earlier, SourceWatermark later) {
     return true;
+  }
+
+  /**
+   * Returns a positive number that rises if the store may have been restored between the responses
+   * that this object has received, for example because it has lost all connections. The sidecar
+   * then compares a scan with what it has read. Only for a store with one partition, which can scan
+   * at each version that it retains. It is called for each batch, and should rarely do I/O.
+   */
+  default long getConnectionEpoch() {
+    return NO_EPOCH;
   }
 
   /**
