@@ -16,7 +16,7 @@ Such a group also does not hold up the order of repairs. The repair still erases
 unrepaired override of its own, no move began again. And a group with one replica could not be skipped, because its node cannot be removed.
 
 **Second fix.** The record marks the group as skipped. It is then fenced, and no move or repair waits for it. The repair that skips it raises its own epochs to
-a fresh timestamp. If the skipped group gets a leader again, it repairs its regions like any other, and so erases the keys that have been served elsewhere since.
+a fresh timestamp. If the skipped group gets a leader again, it repairs its regions like any other, and so erases the keys that have been served elsewhere since. It now [saves their rows first](bug-skipped-group-erases-newer-rows.md).
 
 **Undone.** That fix also skipped a group whose only replica reported no term. A model that read it pointed out that an unmounted disk would then
 cost the group keys on its return, without any operator's command. A skip needs a forced removal again.

@@ -8,7 +8,7 @@ it sends the region again, which is then in two groups.
 **Cause.** The target's memory of the installed move was lost, and the repair looked only at the target's own regions.
 
 **Fix.** The repair finds each released move toward the group that another group's later claim overlaps, and records it as installed. The source then
-finishes without an import. Keys of the region that nobody else holds are treated as if the move had ended: they are created empty, or keep the group's older rows, and the log names them.
+finishes without an import. Keys of the region that nobody else held were created empty at first, which [lost their rows](bug-superseded-move-erases-rows.md).
 
 **Cost.** One field in `RepairRegions`, under protocol version 3.
 

@@ -51,6 +51,7 @@ final class GroupState {
   final Prewriter prewriter;
   final TransactionResolver resolver;
   final VersionReader reader;
+  final RegionData data;
   final OutgoingMoves outgoingMoves;
   final IncomingMoves incomingMoves;
   final RegionEditor regionEditor;
@@ -92,7 +93,7 @@ final class GroupState {
     resolver = new TransactionResolver(access, timestamps, locks, outcomes, this::commitWrite);
     reader = new VersionReader(storage, regions, access, versions, locks, watermarks);
 
-    var data = new RegionData(storage, versions, locks, outcomes);
+    data = new RegionData(storage, versions, locks, outcomes);
     outgoingMoves = new OutgoingMoves(regions, fences, changelog, watermarks, data, snapshot);
     incomingMoves = new IncomingMoves(regions, fences, watermarks, outgoingMoves, data, snapshot);
     regionRepairs = new RegionRepairs(regions, watermarks, outgoingMoves, incomingMoves, data);

@@ -2,6 +2,7 @@ package io.tidemark.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
@@ -29,6 +30,7 @@ import io.tidemark.store.move.MoveCommandIterator;
 import io.tidemark.store.move.OutgoingMoves;
 import io.tidemark.store.move.PageLimits;
 import io.tidemark.store.mvcc.ExpiringRows;
+import io.tidemark.store.mvcc.Version;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.CommandBatch;
 import io.tidemark.store.proto.CommandResult;
@@ -47,6 +49,7 @@ import io.tidemark.store.storage.PreparedRead;
 import io.tidemark.store.storage.Storage;
 import io.tidemark.store.storage.StorageReadView;
 import io.tidemark.store.storage.Table;
+import io.tidemark.store.transaction.Lock;
 import io.tidemark.store.transaction.LockTable;
 import io.tidemark.store.transaction.LockedTransaction;
 import io.tidemark.store.transaction.OutcomeStore;
@@ -64,6 +67,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -312,6 +316,16 @@ public final class GroupStateMachine implements AutoCloseable {
    */
   public List<IncomingMove> listIncompleteImports() {
     return readState(state -> state.incomingMoves.listIncompleteImports());
+  }
+
+  /**
+   * Reads the latest versions and the locks in {@code ranges}, also of released regions, and
+   * returns their count.
+   */
+  @CanIgnoreReturnValue
+  public long forEachRow(
+      KeyRanges ranges, BiConsumer<Key, Version> versionConsumer, Consumer<Lock> lockConsumer) {
+    return readInBulk(state -> state.data.prepareRowRead(ranges, versionConsumer, lockConsumer));
   }
 
   /** Returns the highest group ID to which a move has begun under protocol version 3, or 0. */

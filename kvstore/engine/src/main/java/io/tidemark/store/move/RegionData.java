@@ -10,6 +10,7 @@ import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.store.changelog.Changelog;
 import io.tidemark.store.changelog.ChangelogIterator;
 import io.tidemark.store.mvcc.ExpiringRows;
+import io.tidemark.store.mvcc.Version;
 import io.tidemark.store.mvcc.VersionStore;
 import io.tidemark.store.proto.ChangelogRecord;
 import io.tidemark.store.proto.LockState;
@@ -29,6 +30,8 @@ import io.tidemark.store.transaction.OutcomeStore;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Everything that a group stores about a key range, as rows that a move can copy. */
 public final class RegionData {
@@ -69,6 +72,24 @@ public final class RegionData {
         page.offerRow(MoveStage.LOCKS, lock.key(), () -> lock.toMessage().toByteArray());
       }
       return page.buildReleasedPage(move.getHandoff());
+    };
+  }
+
+  /** Prepares to read the latest versions in {@code ranges}, and then their locks. Counts both. */
+  public PreparedRead<Long> prepareRowRead(
+      KeyRanges ranges, BiConsumer<Key, Version> versionConsumer, Consumer<Lock> lockConsumer) {
+    List<Lock> rangeLocks =
+        ranges.ranges().stream().flatMap(range -> locks.findLocks(range).stream()).toList();
+    return snapshot -> {
+      long rowCount = rangeLocks.size();
+      try (RowIterator rows = snapshot.openIterator(Table.LATEST, ranges.ranges())) {
+        while (rows.advanceRow()) {
+          versionConsumer.accept(rows.getKey(), VersionStore.decodeLatest(rows.getValue()));
+          rowCount++;
+        }
+      }
+      rangeLocks.forEach(lockConsumer);
+      return rowCount;
     };
   }
 

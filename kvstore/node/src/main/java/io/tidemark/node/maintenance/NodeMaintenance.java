@@ -13,6 +13,7 @@ import io.tidemark.node.feed.TimestampCloser;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
 import io.tidemark.node.group.PeerProbe;
+import io.tidemark.node.move.ConflictFiles;
 import io.tidemark.node.move.RegionRepairer;
 import io.tidemark.node.peer.PeerLeaderCaller;
 import io.tidemark.placement.metadata.StoreMetadata;
@@ -60,7 +61,14 @@ public final class NodeMaintenance implements AutoCloseable {
     StoreMetadata storeMetadata = StoreMetadata.of(metadata);
     var caller =
         new PeerLeaderCaller(storeMetadata.getGroupTable(), node -> getChannel(context, node));
-    var repairer = new RegionRepairer(groups, storeMetadata, caller, probe, client::fetchTimestamp);
+    var repairer =
+        new RegionRepairer(
+            groups,
+            storeMetadata,
+            caller,
+            probe,
+            client::fetchTimestamp,
+            new ConflictFiles(context.getDataDirectory()));
     PeriodicTask repairTask =
         PeriodicTask.start("region-repair", SHORT_INTERVAL, repairer::repairNextGroup);
     storeMetadata.getLossyOverrides().addListener(repairTask::requestRun);

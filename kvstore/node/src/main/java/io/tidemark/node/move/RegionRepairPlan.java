@@ -16,8 +16,10 @@ import io.tidemark.store.proto.RegionClaim;
 import io.tidemark.store.proto.RegionClaims;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -31,12 +33,16 @@ import java.util.stream.Stream;
  * @param revertedRanges keys that the group keeps, although they had left it and returned
  * @param supersededMoves moves that their sources have not finished, although the group had
  *     installed them in the lost entries and moved keys on. A second install would duplicate those.
+ * @param sourcesToRepair other groups that have the only copy of released keys, and would erase it
+ *     because the target acknowledges the move without an import. Their repair holds the keys
+ *     again.
  */
 record RegionRepairPlan(
     KeyRanges staleRanges,
     KeyRanges missingRanges,
     KeyRanges revertedRanges,
-    List<InstalledMove> supersededMoves) {
+    List<InstalledMove> supersededMoves,
+    Set<GroupId> sourcesToRepair) {
   private static final Comparator<RegionClaim> CLAIM_ORDER =
       comparingLong((RegionClaim claim) -> claim.getRegion().getEpoch())
           .thenComparing(RegionClaim::getPhase);
@@ -50,39 +56,45 @@ record RegionRepairPlan(
     own.getClaimsList().forEach(claim -> ownClaims.put(toRange(claim), claim));
     List<KeyRange> claimedRanges = new ArrayList<>();
     List<KeyRange> staleRanges = new ArrayList<>();
-    List<KeyRange> revertedRanges = new ArrayList<>();
     List<InstalledMove> supersededMoves = new ArrayList<>();
+    Set<GroupId> sourcesToRepair = new HashSet<>();
     claimsByGroup.forEach(
         (source, claims) -> {
           for (RegionClaim claim : claims.getClaimsList()) {
-            List<KeyRange> olderRanges = listOlderRanges(ownClaims, claim);
-            if (claim.getPhase() == RegionClaim.Phase.RELEASED
-                && claim.getTargetGroup() == group.value()
-                && !hasInstalled(own, source, claim.getMoveSequence())
-                && hasLaterClaim(claim, claimsByGroup)) {
+            claimedRanges.add(toKeyRange(claim));
+            staleRanges.addAll(listOlderRanges(ownClaims, claim));
+            if (claim.getPhase() != RegionClaim.Phase.RELEASED || source.equals(group)) {
+              continue;
+            }
+            KeyRanges laterRanges = findLaterRanges(claim, claimsByGroup);
+            boolean isInstalled = isInstalled(source, claim, claimsByGroup);
+            boolean isSuperseded =
+                claim.getTargetGroup() == group.value() && !isInstalled && !laterRanges.isEmpty();
+            if (isSuperseded) {
               supersededMoves.add(
                   InstalledMove.newBuilder()
                       .setSourceGroup(source.value())
                       .setSequence(claim.getMoveSequence())
                       .build());
-              revertedRanges.addAll(olderRanges);
-            } else {
-              claimedRanges.add(toKeyRange(claim));
-              staleRanges.addAll(olderRanges);
+            }
+            if ((isInstalled || isSuperseded) && !laterRanges.encloses(toKeyRange(claim))) {
+              sourcesToRepair.add(source);
             }
           }
         });
-    streamInstalledClaims(group, claimsByGroup)
-        .forEach(claim -> revertedRanges.add(toKeyRange(claim)));
+    List<KeyRange> revertedRanges =
+        streamInstalledClaims(group, claimsByGroup).map(RegionRepairPlan::toKeyRange).toList();
     return new RegionRepairPlan(
         new KeyRanges(staleRanges),
         new KeyRanges(claimedRanges).complement(),
         new KeyRanges(revertedRanges).subtract(new KeyRanges(staleRanges)),
-        supersededMoves);
+        supersededMoves,
+        sourcesToRepair);
   }
 
   RegionRepairPlan withoutMissingRanges() {
-    return new RegionRepairPlan(staleRanges, KeyRanges.of(), revertedRanges, supersededMoves);
+    return new RegionRepairPlan(
+        staleRanges, KeyRanges.of(), revertedRanges, supersededMoves, sourcesToRepair);
   }
 
   /** Returns whether a region has moved toward a group that {@code claimsByGroup} lacks. */
@@ -116,11 +128,13 @@ record RegionRepairPlan(
       GroupId group, Map<GroupId, RegionClaims> claimsByGroup) {
     return requireNonNull(claimsByGroup.get(group)).getClaimsList().stream()
         .filter(claim -> claim.getPhase() == RegionClaim.Phase.RELEASED)
-        .filter(
-            claim -> {
-              RegionClaims target = claimsByGroup.get(new GroupId(claim.getTargetGroup()));
-              return target != null && hasInstalled(target, group, claim.getMoveSequence());
-            });
+        .filter(claim -> isInstalled(group, claim, claimsByGroup));
+  }
+
+  private static boolean isInstalled(
+      GroupId source, RegionClaim released, Map<GroupId, RegionClaims> claimsByGroup) {
+    RegionClaims target = claimsByGroup.get(new GroupId(released.getTargetGroup()));
+    return target != null && hasInstalled(target, source, released.getMoveSequence());
   }
 
   /** Returns the keys of {@code claim} for which {@code ownClaims} has an earlier claim. */
@@ -134,14 +148,16 @@ record RegionRepairPlan(
         .toList();
   }
 
-  private static boolean hasLaterClaim(
+  /** Returns the keys of {@code claim} for which any group has a later claim. */
+  private static KeyRanges findLaterRanges(
       RegionClaim claim, Map<GroupId, RegionClaims> claimsByGroup) {
-    return claimsByGroup.values().stream()
-        .flatMap(claims -> claims.getClaimsList().stream())
-        .anyMatch(
-            other ->
-                CLAIM_ORDER.compare(claim, other) < 0
-                    && toKeyRange(claim).overlaps(toKeyRange(other)));
+    KeyRange range = toKeyRange(claim);
+    return new KeyRanges(
+        claimsByGroup.values().stream()
+            .flatMap(claims -> claims.getClaimsList().stream())
+            .filter(other -> CLAIM_ORDER.compare(claim, other) < 0)
+            .flatMap(other -> range.intersect(toKeyRange(other)).stream())
+            .toList());
   }
 
   private static boolean hasInstalled(RegionClaims target, GroupId source, long sequence) {

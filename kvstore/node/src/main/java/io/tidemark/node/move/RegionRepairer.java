@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Channel;
 import io.tidemark.api.GroupId;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.GroupAdminResponse;
+import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
 import io.tidemark.node.group.PeerProbe;
@@ -24,11 +26,13 @@ import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.RegionClaims;
 import io.tidemark.store.proto.RepairRegions;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +46,8 @@ public record RegionRepairer(
     StoreMetadata metadata,
     PeerLeaderCaller caller,
     PeerProbe probe,
-    LongSupplier timestampSource) {
+    LongSupplier timestampSource,
+    ConflictFiles conflictFiles) {
   private static final Logger logger = LoggerFactory.getLogger(RegionRepairer.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
@@ -125,16 +130,19 @@ public record RegionRepairer(
           plan.missingRanges());
       plan = plan.withoutMissingRanges();
     }
+    long moveSequence = requireNonNull(claims.get(group.getId())).getNextMoveSequence();
+    if (override.wasSkipped() && !plan.staleRanges().isEmpty()) {
+      saveConflictingRows(group, plan.staleRanges(), moveSequence);
+    }
     var repair =
         RepairRegions.newBuilder()
-            .setExpectedNextMoveSequence(
-                requireNonNull(claims.get(group.getId())).getNextMoveSequence())
+            .setExpectedNextMoveSequence(moveSequence)
             .setTimestamp(timestampSource.getAsLong())
             .addAllInstalledSequences(
                 RegionRepairPlan.listInstalledSequences(group.getId(), claims))
             .addAllSupersededMoves(plan.supersededMoves())
             // The regions that now serve must win against the later copies that the plan ignores.
-            .setRaisesEpochs(!skippedGroups.isEmpty() || !plan.supersededMoves().isEmpty())
+            .setRaisesEpochs(!skippedGroups.isEmpty())
             .addAllStaleRanges(plan.staleRanges().toMessages())
             .addAllMissingRanges(plan.missingRanges().toMessages());
     group.executeRepairCommand(Command.newBuilder().setRepairRegions(repair));
@@ -156,10 +164,33 @@ public record RegionRepairer(
           plan.missingRanges(),
           group.getId());
     }
-    metadata
-        .getLossyOverrides()
-        .updateValue(current -> current.withState(override, RepairState.REPAIRED));
-    logger.info("Group {} has repaired its regions", group.getId());
+    finishRepair(override, plan.sourcesToRepair());
+  }
+
+  private void saveConflictingRows(HostedGroup group, KeyRanges ranges, long moveSequence) {
+    // Another node may have answered for this group, so apply everything up to that answer.
+    group.executeRepairCommand(Command.newBuilder().setListRegionClaims(true));
+    Path file = conflictFiles.saveRows(group, ranges, moveSequence);
+    logger.error(
+        "Other groups have served {} while group {} was skipped, and may lack its writes. It saved its conflicting rows in {}; merge them and delete the file",
+        ranges,
+        group.getId(),
+        file);
+  }
+
+  /** While the group is fenced, no source can finish a move toward it and erase the region. */
+  private void finishRepair(LossyOverride override, Set<GroupId> sourcesToRepair) {
+    Document<LossyOverrides> record = metadata.getLossyOverrides();
+    if (sourcesToRepair.isEmpty()) {
+      record.updateValue(current -> current.withState(override, RepairState.REPAIRED));
+      logger.info("Group {} has repaired its regions", override.group());
+    } else {
+      record.updateValue(current -> current.withEarlierRepairs(override, sourcesToRepair));
+      logger.warn(
+          "Group {} waits until the groups {} hold their released regions again",
+          override.group(),
+          sourcesToRepair);
+    }
   }
 
   /** Returns the claims of every group in {@code table} that has not lost all replicas. */
@@ -182,7 +213,8 @@ public record RegionRepairer(
   /**
    * Returns whether an operator has removed a node of the group by force, and every remaining node
    * reports an empty replica. A node that does not answer may still hold regions, and so may an
-   * unmounted disk. A skipped group can lose keys when it returns, so that needs the operator.
+   * unmounted disk. Other groups can serve older rows of a skipped group, so that needs the
+   * operator.
    */
   private boolean hasLostAllReplicas(GroupAssignment assignment) {
     return !assignment.getLostNodes().isEmpty()

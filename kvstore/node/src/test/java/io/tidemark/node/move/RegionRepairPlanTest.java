@@ -15,6 +15,7 @@ import io.tidemark.store.proto.RegionClaims;
 import io.tidemark.store.region.Region;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -113,8 +114,24 @@ class RegionRepairPlanTest {
     var move =
         InstalledMove.newBuilder().setSourceGroup(OTHER_GROUP.value()).setSequence(7).build();
     assertThat(plan.supersededMoves()).isEqualTo(isSuperseded ? List.of(move) : List.of());
-    assertThat(plan.missingRanges())
-        .isEqualTo(isSuperseded ? KeyRanges.of(createRange("", "c")) : KeyRanges.of());
+    assertThat(plan.missingRanges()).isEqualTo(KeyRanges.of());
+    assertThat(plan.sourcesToRepair()).isEqualTo(isSuperseded ? Set.of(OTHER_GROUP) : Set.of());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"c, true", "m, false"})
+  void repairsTheSourceOfAnInstalledMoveOnlyIfItHasTheOnlyCopyOfAKey(
+      String endKey, boolean hasOnlyCopy) {
+    RegionClaims target =
+        createClaims(1, createClaim("", endKey, 2, HELD)).toBuilder()
+            .putFirstActiveSequences(OTHER_GROUP.value(), 8)
+            .build();
+
+    RegionRepairPlan plan =
+        RegionRepairPlan.createPlan(
+            GROUP, Map.of(GROUP, target, OTHER_GROUP, createClaims(8, createRelease(GROUP))));
+
+    assertThat(plan.sourcesToRepair()).isEqualTo(hasOnlyCopy ? Set.of(OTHER_GROUP) : Set.of());
   }
 
   @ParameterizedTest

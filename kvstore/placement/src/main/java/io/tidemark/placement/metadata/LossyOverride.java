@@ -7,13 +7,20 @@ import java.util.List;
  * The last override of a group that may have discarded committed entries.
  *
  * @param number greater than that of every earlier override of the group. It is 0 if the group has
- *     had none, and was only skipped by the repair of another.
+ *     had none, and was only skipped or enqueued by the repair of another.
  * @param survivors the nodes whose replicas continue the group. A replica that any other node
  *     stored before the override can hold discarded entries.
  * @param revision counts the changes of {@code state}, so that the newer of two copies is known
+ * @param wasSkipped whether the group has been skipped since its last repair. Other groups may then
+ *     have served its keys from older copies.
  */
 public record LossyOverride(
-    GroupId group, long number, List<String> survivors, RepairState state, int revision) {
+    GroupId group,
+    long number,
+    List<String> survivors,
+    RepairState state,
+    int revision,
+    boolean wasSkipped) {
   /** A group serves only once it is repaired, because the discarded entries can include moves. */
   public enum RepairState {
     /** The group has yet to compare its regions with those of the other groups. */
@@ -37,7 +44,13 @@ public record LossyOverride(
   }
 
   LossyOverride withState(RepairState newState) {
-    return new LossyOverride(group, number, survivors, newState, revision + 1);
+    return new LossyOverride(
+        group,
+        number,
+        survivors,
+        newState,
+        revision + 1,
+        newState == RepairState.SKIPPED || (wasSkipped && newState == RepairState.PENDING));
   }
 
   boolean isNewerThan(LossyOverride other) {

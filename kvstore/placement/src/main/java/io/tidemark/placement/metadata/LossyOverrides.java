@@ -5,6 +5,7 @@ import io.tidemark.placement.metadata.LossyOverride.RepairState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * At most one {@link LossyOverride} for each group. It is written only under protocol version 3.
@@ -37,9 +38,10 @@ public record LossyOverrides(List<LossyOverride> overrides) {
    * @param nowMillis a lower bound of its number, which must also rise after a loss of metadata
    */
   public LossyOverrides withOverride(GroupId group, List<String> survivors, long nowMillis) {
-    long number =
-        Math.max(nowMillis, findOverride(group).map(LossyOverride::number).orElse(0L) + 1);
-    return withEntry(new LossyOverride(group, number, survivors, RepairState.PENDING, 0));
+    LossyOverride previous = getEntry(group);
+    long number = Math.max(nowMillis, previous.number() + 1);
+    return withEntry(
+        new LossyOverride(group, number, survivors, RepairState.PENDING, 0, previous.wasSkipped()));
   }
 
   /** Changes the state of {@code expected}, unless its entry has changed since it was read. */
@@ -49,11 +51,26 @@ public record LossyOverrides(List<LossyOverride> overrides) {
 
   /** Records that repairs and moves continue without {@code group}. */
   public LossyOverrides withSkippedGroup(GroupId group) {
-    LossyOverride override =
-        findOverride(group).orElse(new LossyOverride(group, 0, List.of(), RepairState.REPAIRED, 0));
+    LossyOverride override = getEntry(group);
     return override.state() == RepairState.SKIPPED
         ? this
         : withEntry(override.withState(RepairState.SKIPPED));
+  }
+
+  /**
+   * Lets {@code groups} repair their regions before the pending {@code expected} does, unless its
+   * entry has changed since it was read.
+   */
+  public LossyOverrides withEarlierRepairs(LossyOverride expected, Set<GroupId> groups) {
+    if (!overrides.contains(expected)) {
+      return this;
+    }
+    var updated =
+        new LossyOverrides(overrides.stream().filter(entry -> !entry.equals(expected)).toList());
+    for (GroupId group : groups) {
+      updated = updated.withEntry(getEntry(group).withState(RepairState.PENDING));
+    }
+    return updated.withEntry(expected.withState(RepairState.PENDING));
   }
 
   /** Returns the newer entry of each group from this record and {@code copy}. */
@@ -65,6 +82,13 @@ public record LossyOverrides(List<LossyOverride> overrides) {
       }
     }
     return merged;
+  }
+
+  private LossyOverride getEntry(GroupId group) {
+    return findOverride(group)
+        .orElse(
+            new LossyOverride(
+                group, 0, List.of(), RepairState.REPAIRED, 0, /* wasSkipped= */ false));
   }
 
   private List<GroupId> listGroups(RepairState state) {

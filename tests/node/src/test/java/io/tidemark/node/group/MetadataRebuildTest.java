@@ -73,7 +73,13 @@ class MetadataRebuildTest {
         Files.createFile(cluster.getDataDirectory("node-1").resolve("raft/group-1/marker"));
     // No node hosts group 99, so its repair stays pending.
     var repaired =
-        new LossyOverride(GROUP, 5, List.of("node-2", "node-3"), RepairState.REPAIRED, 1);
+        new LossyOverride(
+            GROUP,
+            5,
+            List.of("node-2", "node-3"),
+            RepairState.REPAIRED,
+            1,
+            /* wasSkipped= */ false);
     LossyOverrides overrides =
         new LossyOverrides(List.of(repaired)).withOverride(new GroupId(99), NODE_NAMES, 7);
     record.updateValue(_ -> overrides);

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
@@ -24,6 +25,7 @@ import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.node.InProcessCluster;
+import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.GroupTable;
 import io.tidemark.placement.metadata.LossyOverride;
@@ -31,14 +33,19 @@ import io.tidemark.placement.metadata.LossyOverride.RepairState;
 import io.tidemark.placement.metadata.LossyOverrides;
 import io.tidemark.placement.metadata.ReplicaProgress;
 import io.tidemark.placement.metadata.StoreMetadata;
+import io.tidemark.store.proto.BeginMove;
 import io.tidemark.store.proto.Command;
 import io.tidemark.store.proto.RegionClaims;
 import io.tidemark.store.proto.RepairRegions;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -133,8 +140,14 @@ class PendingRepairTest {
 
   @Test
   @Order(1)
-  void repairsASkippedGroupOnceItHasALeader() {
+  void repairsASkippedGroupOnceItHasALeaderAndSavesTheRowsThatItErases() throws IOException {
     var group = new GroupId(3);
+    cluster.putValues(
+        Map.of(Key.ofUtf8("y"), ByteString.EMPTY, Key.ofUtf8("z1"), ByteString.copyFromUtf8("v")));
+    Transaction transaction = cluster.getClient().beginTransaction();
+    transaction.put(Key.ofUtf8("a"), ByteString.EMPTY);
+    transaction.put(Key.ofUtf8("z2"), ByteString.copyFromUtf8("w"));
+    transaction.prepare();
     Document<LossyOverrides> record = StoreMetadata.of(cluster.getMetadata()).getLossyOverrides();
     // Group 1 takes a copy of a range of group 3 at a later epoch, as after a repair without it.
     applyRepair(
@@ -155,6 +168,68 @@ class PendingRepairTest {
         .filteredOn(holder -> holdsKey(holder, Key.ofUtf8("z")))
         .containsExactly(new GroupId(1));
     assertThat(holdsKey(group, Key.ofUtf8("y"))).isTrue();
+    transaction.close();
+    assertThat(readConflictLines())
+        .hasSize(3)
+        .contains("{\"format_version\":1,\"ranges\":[\"7a..7b\"]}")
+        .anyMatch(line -> line.startsWith("{\"key\":\"7a31\",\"value\":\"76\",\"commit_ts\":"))
+        .anyMatch(line -> line.startsWith("{\"key\":\"7a32\",\"value\":\"77\",\"start_ts\":"));
+  }
+
+  /** Returns the distinct lines, because each leader that attempts a repair writes a file. */
+  private static Set<String> readConflictLines() throws IOException {
+    Set<String> lines = new HashSet<>();
+    for (String node : NODE_NAMES) {
+      Path directory = cluster.getDataDirectory(node).resolve("conflicts");
+      if (Files.exists(directory)) {
+        for (Path file : MoreFiles.listFiles(directory)) {
+          lines.addAll(Files.readAllLines(file));
+        }
+      }
+    }
+    return lines;
+  }
+
+  @Test
+  @Order(3) // Before other tests add groups that slow each repair.
+  void sourceOfASupersededMoveKeepsTheRowsThatNoOtherGroupHas() {
+    var source = new GroupId(1);
+    var target = new GroupId(2);
+    Map<Key, ByteString> values = createValues("e/", 10, 10);
+    cluster.putValues(values);
+    cluster.getAdmin().splitRegion(Key.ofUtf8("e"));
+    updateOverrides(
+        current ->
+            current
+                .withOverride(new GroupId(99), NODE_NAMES, 1)
+                .withOverride(target, NODE_NAMES, 1));
+    var begin =
+        BeginMove.newBuilder()
+            .setKey(Key.ofUtf8("e").toByteString())
+            .setTargetGroup(target.value())
+            .setReleaseTs(cluster.getClient().fetchTimestamp());
+    cluster
+        .awaitLeaderReplica(source)
+        .executeCommand(Command.newBuilder().setBeginMove(begin), ProposalPriority.IMMEDIATE);
+    // As if the target had installed the region in lost entries, and moved prefix g to group 3.
+    applyRepair(
+        new GroupId(3),
+        RepairRegions.newBuilder()
+            .setTimestamp(cluster.getClient().fetchTimestamp())
+            .addMissingRanges(KeyRange.ofPrefix(Key.ofUtf8("g")).toMessage()));
+
+    Document<LossyOverrides> record = StoreMetadata.of(cluster.getMetadata()).getLossyOverrides();
+    record.updateValue(
+        current ->
+            current.withState(
+                current.findOverride(new GroupId(99)).orElseThrow(), RepairState.REPAIRED));
+    waitUpToTimeout().until(() -> record.readValue().listUnrepairedGroups().isEmpty());
+
+    assertThat(cluster.scanPrefix("e/")).isEqualTo(values);
+    assertThat(GROUPS).filteredOn(group -> holdsKey(group, Key.ofUtf8("e"))).hasSize(1);
+    assertThat(GROUPS)
+        .filteredOn(group -> holdsKey(group, Key.ofUtf8("g")))
+        .containsExactly(new GroupId(3));
   }
 
   @Test
