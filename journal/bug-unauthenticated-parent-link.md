@@ -26,5 +26,4 @@ If it has no base manifest yet, the owner [checks the link against the registry]
 so the edited backup equals an honest one that was restored to the other time, and a reader must accept both or neither. Sealing the link later does not help: the same writer can delete the seal, and
 the result is again an honest backup of 0.5.0. Only refusing every such child would close it, and their backups must stay restorable. A truncation past the child's own snapshot ends the dependence.
 
-A child also takes its retention from the parent's cleartext checkpoint. An edit there makes history expire, but changes no restored state, and whoever can make it can also overwrite the data.
-Authenticating it was not attempted. `ChildRetentionTest` shows it.
+A child also took its [retention from cleartext](bug-cleartext-retention.md).

@@ -1,5 +1,7 @@
 package io.tidemark.compactor;
 
+import io.tidemark.archive.encryption.KeysetException;
+import io.tidemark.archive.keys.SealedRetention;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.api.DamagedBackupException;
@@ -164,7 +166,8 @@ public record BackupCopier(
     Backup copy = Backup.open(destination, layout, encryption);
     // Between a round's two writes, retention could pass the checkpoint.
     if (copy.getCompactedTs() <= copy.getCheckpointTs()) {
-      var _ = schedule.runDeletionStep(schedule.runThinningStep(schedule.applyRetention(copy)));
+      MaintenanceSchedule limited = schedule.withMinRetention(retention.or(copy::readMinRetention));
+      var _ = limited.runDeletionStep(limited.runThinningStep(limited.applyRetention(copy)));
     }
   }
 
@@ -187,9 +190,7 @@ public record BackupCopier(
     Checkpoint previous =
         CheckpointCodec.decodeCheckpoint(layout.getCheckpointName(), stored.content());
     Checkpoint next = CopyTransitions.advanceCheckpoint(previous, source.checkpoint(), retention);
-    if (previous.getState() != CheckpointState.REMOVED) {
-      source.encryption().findKeyset().ifPresent(keyset -> copyKeys(source, keyset));
-    }
+    source.encryption().findKeyset().ifPresent(keyset -> copyKeyRecord(source, previous, keyset));
     Optional<Window> current = readAlignedWindow(source, previous);
     Window window =
         current
@@ -215,13 +216,22 @@ public record BackupCopier(
   }
 
   /** The copy encrypts the logs that it compacts itself, so it has to follow a key rotation. */
-  private void copyKeys(Backup source, Keyset keyset) {
+  private void copyKeyRecord(Backup source, Checkpoint previous, Keyset keyset) {
+    BackupLayout layout = source.layout();
+    var sealed = new SealedRetention(destination, layout, keyset);
     try {
-      new KeyRecordStore(destination, source.layout())
-          .copyKeys(new KeyRecordStore(source.store(), source.layout()), keyset);
-    } catch (DamagedObjectException e) {
+      if (previous.getState() != CheckpointState.REMOVED) {
+        new KeyRecordStore(destination, layout)
+            .copyKeys(new KeyRecordStore(source.store(), layout), keyset);
+      }
+      if (retention.isPresent()) {
+        sealed.writeRetention(retention);
+      } else {
+        sealed.copyRetention(new SealedRetention(source.store(), layout, keyset));
+      }
+    } catch (DamagedObjectException | KeysetException e) {
       // No restore reads the record, and most rounds encrypt nothing.
-      logger.warn("The copy keeps its permitted keys: {}", e.getMessage());
+      logger.warn("The copy keeps its key record: {}", e.getMessage());
     }
   }
 

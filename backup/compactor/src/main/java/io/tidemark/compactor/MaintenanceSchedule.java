@@ -1,5 +1,11 @@
 package io.tidemark.compactor;
 
+import com.google.common.util.concurrent.RateLimiter;
+import io.tidemark.metadata.task.TaskSpec;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import io.tidemark.runtime.text.Durations;
+import io.tidemark.archive.keys.SealedRetention;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
@@ -36,6 +42,7 @@ import java.util.function.UnaryOperator;
  * step returns the resulting backup, and may run concurrently with the others.
  *
  * @param flushInterval the task's, or zero if it is unknown
+ * @param minRetention overrides a shorter retention of the checkpoint; empty to keep everything
  * @param clockSteps returns the forward steps of {@code clock} that this process has seen
  * @param catchUpTimes when each incarnation was last compacted up to its checkpoint, by {@code
  *     clock}
@@ -45,23 +52,43 @@ public record MaintenanceSchedule(
     MaintenanceConfig config,
     InstantSource clock,
     Duration flushInterval,
+    Optional<Duration> minRetention,
     Supplier<List<ClockStep>> clockSteps,
     Map<IncarnationId, Instant> catchUpTimes) {
+  private static final Logger logger = LoggerFactory.getLogger(MaintenanceSchedule.class);
+
+  /** A copy applies its retention in every round. */
+  private static final RateLimiter WARNING_LIMITER = RateLimiter.create(1.0 / 60);
+
   public MaintenanceSchedule(
       BackupMaintainer maintainer, MaintenanceConfig config, InstantSource clock) {
-    this(maintainer, config, clock, Duration.ZERO, List::of, new ConcurrentHashMap<>());
+    this(maintainer, config, clock, Duration.ZERO, Optional.of(Duration.ZERO), List::of, new ConcurrentHashMap<>());
   }
 
   MaintenanceSchedule withFlushInterval(Duration newFlushInterval) {
     return new MaintenanceSchedule(
-        maintainer, config, clock, newFlushInterval, clockSteps, catchUpTimes);
+        maintainer, config, clock, newFlushInterval, minRetention, clockSteps, catchUpTimes);
+  }
+
+  MaintenanceSchedule withMinRetention(Optional<Duration> newMinRetention) {
+    return new MaintenanceSchedule(
+        maintainer, config, clock, flushInterval, newMinRetention, clockSteps, catchUpTimes);
+  }
+
+  /** The checkpoint is in clear, so it cannot shorten the registry's retention of an encrypted task. */
+  MaintenanceSchedule withTask(TaskSpec spec) {
+    return withFlushInterval(spec.flushInterval())
+        .withMinRetention(
+            spec.findKeysetFile().isPresent()
+                ? Optional.ofNullable(spec.retention())
+                : Optional.of(Duration.ZERO));
   }
 
   /** Returns a schedule that compares {@code clock} with {@code ticker} from now on. */
   MaintenanceSchedule withMonotonicClock(Ticker ticker) {
     var detector = new ClockStepDetector(clock, ticker);
     return new MaintenanceSchedule(
-        maintainer, config, clock, flushInterval, detector::detectSteps, catchUpTimes);
+        maintainer, config, clock, flushInterval, minRetention, detector::detectSteps, catchUpTimes);
   }
 
   /** Returns whether a compaction interval with a publish has passed since the compacted time. */
@@ -206,6 +233,14 @@ public record MaintenanceSchedule(
    */
   Backup applyRetention(Backup backup) {
     Optional<Duration> retention = findRetention(backup);
+    Optional<Duration> stated = backup.checkpoint().task().retention();
+    if (!retention.equals(stated) && WARNING_LIMITER.tryAcquire()) {
+      logger.warn(
+          "The cleartext checkpoint of task {} states a retention of {}, but the trusted retention is {}, which applies. Set it with 'tidemark task update', or for a copy with 'tidemark backup copy --retention'",
+          backup.layout().task(),
+          Durations.formatDuration(stated.orElseThrow()),
+          retention.map(Durations::formatDuration).orElse("unlimited"));
+    }
     long limitTs =
         retention
             .map(
@@ -256,7 +291,7 @@ public record MaintenanceSchedule(
     return agedTs;
   }
 
-  private static Optional<Duration> findRetention(Backup backup) {
-    return backup.checkpoint().task().retention();
+  private Optional<Duration> findRetention(Backup backup) {
+    return SealedRetention.selectLonger(backup.checkpoint().task().retention(), minRetention);
   }
 }

@@ -31,7 +31,7 @@ final class TaskBackups {
           .map(
               _ ->
                   step.runAndReport(
-                      schedule.withFlushInterval(spec.flushInterval()),
+                      schedule.withTask(spec),
                       () -> openBackup(store, spec),
                       new DamageReports(store, getLayout(spec)),
                       spec.findKeysetFile().isPresent()));

@@ -126,6 +126,10 @@ class ContinuationIT {
             .assertFailure(ExitCode.FAILURE, "continues this backup");
       }
       runOnCluster(cluster, "task update payments --retention=2s");
+      assertThat(
+              Backup.open(store, generations.getLast().layout(), Encryption.load(getKeysetFile()))
+                  .readMinRetention())
+          .contains(Duration.ofSeconds(2));
       cluster.startProcess("compactor-1");
       BackupLayout parentLayout = generations.get(1).layout();
       waitUntil(

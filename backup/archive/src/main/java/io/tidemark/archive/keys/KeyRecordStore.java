@@ -200,6 +200,15 @@ public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
     return streamPermittedKeys(record).map(KeyRecordStore::getKeyId).toList();
   }
 
+  /** Returns the permitted keys that {@code keyset} has. */
+  List<KeyId> listPermittedKeyIds(KeyRecord record, Keyset keyset) {
+    return streamPermittedKeys(record)
+        .filter(key -> containsKey(keyset, key))
+        .map(KeyRecordStore::getKeyId)
+        .filter(keyset.listKeyIds()::contains)
+        .toList();
+  }
+
   private static Stream<RecordedKey> streamPermittedKeys(KeyRecord record) {
     return record.getKeysList().stream().filter(key -> !key.getRetired());
   }
@@ -242,7 +251,7 @@ public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
   }
 
   /** After a rejection or an unknown outcome, reads the object back and decides again. */
-  private void updateRecord(UnaryOperator<KeyRecord> transition) {
+  void updateRecord(UnaryOperator<KeyRecord> transition) {
     RETRY_POLICY.runWithRetries(() -> compareAndSetRecord(transition));
   }
 

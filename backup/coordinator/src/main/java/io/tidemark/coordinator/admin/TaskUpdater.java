@@ -23,6 +23,9 @@ record TaskUpdater(CoordinatorContext context) {
     TaskSpec spec = audit.runRequest(() -> updateRegistry(incarnation, request));
     // Maintenance takes the retention from storage, so an outdated registry cannot shorten it.
     TaskStorage storage = context.storages().getStorage(spec);
+    if (request.hasRetentionMillis()) {
+      storage.sealRetention();
+    }
     Optional<Duration> retention =
         storage
             .openCheckpointStore()

@@ -8,10 +8,12 @@ import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.FinalCheckpoint;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.keys.KeyRecordStore;
+import io.tidemark.archive.keys.SealedRetention;
 import io.tidemark.archive.keys.WriteKeySelector;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.window.StoredWindow;
 import io.tidemark.metadata.task.TaskSpec;
+import java.util.Optional;
 
 /** The objects of one incarnation. */
 public record TaskStorage(TaskSpec spec, ObjectStore store) {
@@ -47,9 +49,23 @@ public record TaskStorage(TaskSpec spec, ObjectStore store) {
     return new WriteKeySelector(this::store, getLayout(), loadEncryption());
   }
 
-  /** Creates the key record of an encrypted task if it is absent. */
+  /** Creates the key record of an encrypted task if it is absent, and its sealed retention. */
   public void restoreKeyRecord() {
     loadEncryption().findKeyset().ifPresent(new KeyRecordStore(store, getLayout())::restoreRecord);
+    openSealedRetention()
+        .ifPresent(seal -> seal.restoreRetention(Optional.ofNullable(spec.retention())));
+  }
+
+  /** Records the retention of {@code spec} with the keyset, if the task is encrypted. */
+  public void sealRetention() {
+    openSealedRetention()
+        .ifPresent(seal -> seal.writeRetention(Optional.ofNullable(spec.retention())));
+  }
+
+  private Optional<SealedRetention> openSealedRetention() {
+    return loadEncryption()
+        .findKeyset()
+        .map(keyset -> new SealedRetention(store, getLayout(), keyset));
   }
 
   /** Returns whether an object exists. {@code relativeName} omits the incarnation's prefix. */

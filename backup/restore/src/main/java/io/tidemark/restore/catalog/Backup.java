@@ -1,5 +1,7 @@
 package io.tidemark.restore.catalog;
 
+import java.time.Duration;
+import io.tidemark.archive.keys.SealedRetention;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -281,6 +283,17 @@ public record Backup(
                   Timestamps.format(link.restoredTs()),
                   window.getSnapshots(0).getManifestName()));
     }
+  }
+
+  /**
+   * Returns the retention that no edit of the checkpoint can shorten: zero without encryption, and
+   * empty if it is unlimited or the keyset authenticates none.
+   */
+  public Optional<Duration> readMinRetention() {
+    return encryption
+        .findKeyset()
+        .map(keyset -> new SealedRetention(store, layout, keyset).readRetention())
+        .orElse(Optional.of(Duration.ZERO));
   }
 
   /** Reads the task's ranges from the newest intact snapshot manifest. */

@@ -1,5 +1,10 @@
 package io.tidemark.restore.driver;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import io.tidemark.runtime.text.Durations;
+import io.tidemark.archive.encryption.Keyset;
+import io.tidemark.archive.keys.SealedRetention;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
@@ -42,9 +47,10 @@ record Continuation(
     TaskName task,
     @Nullable Duration retention,
     @Nullable String keysetPath) {
+  private static final Logger logger = LoggerFactory.getLogger(Continuation.class);
+
   /** Chooses the settings of a new child of {@code parent}. */
   static Continuation planChild(IncarnationId child, Backup parent, BackupLocation location) {
-    TaskDescriptor task = parent.checkpoint().task();
     // Anyone who can write to the storage can clear the checkpoint's flag, so the keyset decides.
     Path keysetFile = location.keysetFile();
     if (keysetFile == null) {
@@ -57,8 +63,21 @@ record Continuation(
         child,
         location.storageUrl(),
         location.layout().task(),
-        task.retention().orElse(null),
+        chooseRetention(parent).orElse(null),
         keysetFile == null ? null : keysetFile.toString());
+  }
+
+  private static Optional<Duration> chooseRetention(Backup parent) {
+    Optional<Duration> stated = parent.checkpoint().task().retention();
+    Optional<Duration> retention = SealedRetention.selectLonger(stated, parent.readMinRetention());
+    if (!retention.equals(stated)) {
+      logger.warn(
+          "The checkpoint of incarnation {} states a retention of {}, which the keyset does not authenticate. The new task's retention is {}; change it with 'tidemark task update'",
+          parent.layout().incarnation(),
+          Durations.formatDuration(stated.orElseThrow()),
+          retention.map(Durations::formatDuration).orElse("unlimited"));
+    }
+    return retention;
   }
 
   /**
@@ -98,8 +117,9 @@ record Continuation(
             restore.restoredTs(),
             restore.ranges().equals(parent.readTaskRanges()));
     if (keysetPath != null) {
-      new KeyRecordStore(store, layout)
-          .createRecord(parent.encryption().findKeyset().orElseThrow(), link);
+      Keyset keyset = parent.encryption().findKeyset().orElseThrow();
+      new KeyRecordStore(store, layout).createRecord(keyset, link);
+      new SealedRetention(store, layout, keyset).restoreRetention(Optional.ofNullable(retention));
     }
     Checkpoint checkpoint =
         new CheckpointStore(store, layout)

@@ -1,5 +1,11 @@
 package io.tidemark.restore.driver;
 
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.AfterEach;
+import io.tidemark.archive.encryption.KeyId;
+import io.tidemark.archive.encryption.Keyset;
+import io.tidemark.archive.keys.KeyRecordStore;
+import io.tidemark.archive.keys.SealedRetention;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,30 +31,84 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ChildRetentionTest {
+  private static final Duration RETENTION = Duration.ofDays(30);
+
   private final BackupLayout layout =
       new BackupLayout(new TaskName("payments"), IncarnationId.generate());
 
-  /** Expected to fail: no encrypted object records the retention of a task. */
+  @TempDir Path directory;
+  private ObjectStore store;
+  private Keyset keyset;
+
+  @BeforeEach
+  void createParent() {
+    Keysets.createKeyset(directory.resolve("keyset.json"));
+    keyset = loadKeyset(directory.resolve("keyset.json"));
+    store = ObjectStores.open("file://" + directory);
+    new KeyRecordStore(store, layout).createRecord(keyset);
+    new SealedRetention(store, layout, keyset).writeRetention(Optional.of(RETENTION));
+    writeCheckpoint(store, RETENTION);
+  }
+
+  @AfterEach
+  void closeStore() {
+    store.close();
+  }
+
   @Test
-  void knownIssueChildOfAnEncryptedParentTakesAnEditedRetention(@TempDir Path directory) {
-    Path keysetFile = directory.resolve("keyset.json");
-    Keysets.createKeyset(keysetFile);
-    Duration original = Duration.ofDays(30);
-    var location = new BackupLocation("file://" + directory, layout, keysetFile);
-    try (ObjectStore store = ObjectStores.open(location.storageUrl())) {
-      writeCheckpoint(store, original);
-      writeCheckpoint(store, Duration.ofSeconds(1));
+  void editedCheckpointCannotShortenTheRetention() {
+    assertThat(planChild().retention()).isEqualTo(RETENTION);
 
-      Continuation child =
-          Continuation.planChild(
-              IncarnationId.generate(),
-              Backup.open(store, layout, Encryption.load(keysetFile)),
-              location);
+    writeCheckpoint(store, Duration.ofSeconds(1));
 
-      assertThatThrownBy(() -> assertThat(child.retention()).isEqualTo(original))
-          .isInstanceOf(AssertionError.class)
-          .hasMessageContaining("but was: 1S");
-    }
+    assertThat(planChild().retention()).isEqualTo(RETENTION);
+  }
+
+  /** A coordinator of release 0.5.0 updates only the checkpoint. */
+  @Test
+  void longerRetentionOfTheCheckpointApplies() {
+    writeCheckpoint(store, Duration.ofDays(90));
+
+    assertThat(planChild().retention()).isEqualTo(Duration.ofDays(90));
+  }
+
+  @Test
+  void childKeepsEverythingIfTheKeyRecordIsMissingOrDamaged() {
+    store.deleteObjects(List.of(layout.getKeyRecordName()));
+    assertThat(planChild().retention()).isNull();
+
+    store.putImmutable(layout.getKeyRecordName(), new byte[100]);
+    assertThat(planChild().retention()).isNull();
+  }
+
+  @Test
+  void ownerMovesTheSealedRetentionOffARetiredKey() {
+    KeyId retiredKeyId = keyset.getPrimaryKeyId();
+    Keysets.rotateKeyset(keyset.getFile());
+    Path rotatedFile = directory.resolve("rotated.json");
+    assertThat(keyset.getFile().toFile().renameTo(rotatedFile.toFile())).isTrue();
+    keyset = loadKeyset(rotatedFile);
+    var records = new KeyRecordStore(store, layout);
+    records.addKey(keyset);
+    records.retireKey(retiredKeyId);
+
+    new SealedRetention(store, layout, keyset).restoreRetention(Optional.of(Duration.ofDays(1)));
+
+    assertThat(KeyId.findInCiphertext(records.readRecord().orElseThrow().getRetention().toByteArray()))
+        .contains(keyset.getPrimaryKeyId());
+    writeCheckpoint(store, Duration.ofSeconds(1));
+    assertThat(planChild().retention()).isEqualTo(RETENTION);
+  }
+
+  private static Keyset loadKeyset(Path file) {
+    return Encryption.load(file).findKeyset().orElseThrow();
+  }
+
+  private Continuation planChild() {
+    return Continuation.planChild(
+        IncarnationId.generate(),
+        Backup.open(store, layout, keyset),
+        new BackupLocation("file://" + directory, layout, keyset.getFile()));
   }
 
   /** It needs no key. */

@@ -1,0 +1,127 @@
+package io.tidemark.compactor;
+
+import io.tidemark.restore.window.WindowTransitions;
+import io.tidemark.archive.window.StoredWindow;
+import io.tidemark.archive.proto.Window;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static io.tidemark.compactor.AgentWrittenBackup.START_TS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.KeyRanges;
+import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.checkpoint.CheckpointTransitions;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.Keyset;
+import io.tidemark.archive.encryption.Keysets;
+import io.tidemark.archive.keys.KeyRecordStore;
+import io.tidemark.archive.keys.SealedRetention;
+import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.restore.catalog.Backup;
+import io.tidemark.restore.sort.SortResources;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The cleartext checkpoint of an encrypted backup states 1 s, and the task's retention is 10 s. */
+class EditedRetentionTest extends MaintenanceFixture {
+  private static final Duration RETENTION = Duration.ofSeconds(10);
+  private static final Optional<Duration> EDITED_RETENTION = Optional.of(Duration.ofSeconds(1));
+
+  private final InMemoryObjectStore destination = new InMemoryObjectStore();
+  private Keyset keyset;
+
+  @BeforeEach
+  void startTask() {
+    Path keysetFile = directory.resolve("keyset.json");
+    Keysets.createKeyset(keysetFile);
+    keyset = Encryption.load(keysetFile).findKeyset().orElseThrow();
+    source = new AgentWrittenBackup(store, keyset, EDITED_RETENTION);
+    new KeyRecordStore(store, source.layout).createRecord(keyset);
+    new SealedRetention(store, source.layout, keyset).writeRetention(Optional.of(RETENTION));
+    store.clock = source::getNow;
+    destination.clock = source::getNow;
+  }
+
+  @Test
+  void compactorKeepsTheRetentionOfTheRegistry() {
+    var spec =
+        new TaskSpec(
+            source.layout.task(),
+            source.layout.incarnation(),
+            "file://" + directory,
+            START_TS,
+            KeyRanges.ALL,
+            Duration.ofSeconds(1),
+            RETENTION,
+            keyset.getFile().toString());
+    MaintenanceSchedule schedule = createSchedule(Duration.ZERO).withTask(spec);
+
+    for (int round = 0; round < 6; round++) {
+      source.runWorkload(5, 1);
+      var _ = schedule.runSnapshotStep(schedule.runLogStep(source.openBackup()));
+    }
+
+    assertEarliestSecond(source.openBackup(), 20);
+  }
+
+  @Test
+  void copyKeepsTheSealedRetentionOfItsSource() {
+    assertEarliestSecond(runCopyRounds(Optional.empty()), 20);
+  }
+
+  @Test
+  void copyKeepsItsOwnSealedRetention() {
+    assertEarliestSecond(runCopyRounds(Optional.of(Duration.ofSeconds(5))), 25);
+  }
+
+  /** Expected to fail: nothing authenticates the window, from which maintenance deletes. */
+  @Test
+  void knownIssueEditedWindowExpiresHistory() {
+    source.runWorkload(5, 1);
+    BackupMaintainer maintainer = createMaintainer();
+    Backup backup = maintainer.addSnapshot(maintainer.compactLog(source.openBackup()));
+    Window edited = WindowTransitions.raiseEarliestTs(backup.window(), backup.getCompactedTs());
+    overwriteObject(
+        source.layout.getWindowName(),
+        StoredWindow.encodeWindow(source.layout.incarnation(), edited));
+
+    maintainer.collectGarbage(source.openBackup());
+
+    assertThatThrownBy(
+            () ->
+                assertThat(source.listNames(source.layout.getSnapshotDirectory(START_TS)))
+                    .as("the base snapshot")
+                    .isNotEmpty())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("the base snapshot");
+  }
+
+  /** Passes {@code initialRetention} to the first round, and edits the copy after each round. */
+  private Backup runCopyRounds(Optional<Duration> initialRetention) {
+    BackupMaintainer maintainer = createMaintainer();
+    for (int round = 0; round < 6; round++) {
+      source.runWorkload(5, 1);
+      var _ = maintainer.addSnapshot(maintainer.compactLog(source.openBackup()));
+      var copier =
+          new BackupCopier(
+              destination,
+              round == 0 ? initialRetention : Optional.empty(),
+              createSchedule(Duration.ZERO),
+              new SortResources(directory, 1 << 20, 1));
+      var _ = copier.copyBackup(store, source.layout, keyset);
+      new CheckpointStore(destination, source.layout)
+          .updateCheckpoint(
+              current -> CheckpointTransitions.changeRetention(current, EDITED_RETENTION));
+      copier.maintainCopy(source.layout, keyset);
+    }
+    return Backup.open(destination, source.layout, keyset);
+  }
+
+  private void assertEarliestSecond(Backup backup, int second) {
+    assertThat(backup.getEarliestTs())
+        .isBetween(getTimestamp(second), getTimestamp(second + 1) - 1);
+    source.assertWindowIsExact(backup);
+  }
+}
