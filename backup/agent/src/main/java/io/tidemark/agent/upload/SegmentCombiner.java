@@ -90,10 +90,12 @@ public final class SegmentCombiner implements AutoCloseable {
 
   /** As {@link #storeSegment}, for a sender that may have no access to storage. */
   public RelaySegmentResponse answerRelay(RelaySegmentRequest segment) {
-    return RelaySegmentResponse.newBuilder()
-        .addAllRetiredKeyIds(uploader.listRetiredKeyIds())
-        .setObjectName(storeSegment(segment))
-        .build();
+    List<Integer> retiredKeyIds = uploader.listRetiredKeyIds();
+    var response = RelaySegmentResponse.newBuilder().addAllRetiredKeyIds(retiredKeyIds);
+    return segment.getAcceptsRefusal()
+            && RetiredKeys.usesAnyKey(segment.getContent(), retiredKeyIds)
+        ? response.build()
+        : response.setObjectName(storeSegment(segment)).build();
   }
 
   /** Blocks until an object in storage holds the segment, and returns its relative name. */

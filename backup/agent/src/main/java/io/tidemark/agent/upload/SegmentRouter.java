@@ -93,7 +93,10 @@ public final class SegmentRouter {
     return !listTeam().isEmpty();
   }
 
-  /** Blocks until an object in storage holds the segment, and returns its relative name. */
+  /**
+   * Blocks until an object in storage holds the segment, and returns its relative name. Throws if
+   * its key has been retired; a new run then seals its records again.
+   */
   public String storeSegment(Upload upload) {
     return uploader.retryUntilSuccess(() -> raceRoutes(upload));
   }
@@ -128,6 +131,8 @@ public final class SegmentRouter {
         }
         recordWinner(attempts);
         return result.resultNow();
+      } else if (result.exceptionNow() instanceof RetiredKeyException retired) {
+        throw retired;
       } else {
         failedCount++;
       }
@@ -138,6 +143,9 @@ public final class SegmentRouter {
 
   private String sendSegment(Route route, Upload upload) {
     Member relay = route.relay();
+    if (relay == null || relay.name().equals(node)) {
+      uploader.checkObjectKey(upload.directName(), upload.content());
+    }
     if (relay == null) {
       uploader.attemptUpload(upload.directName(), upload.content().toByteArray(), upload.mode());
       return uploader.getLayout().toRelativeName(upload.directName());
@@ -149,6 +157,7 @@ public final class SegmentRouter {
             .setRunId(upload.runId())
             .setClosedTs(upload.closedTs())
             .setTick(upload.tick())
+            .setAcceptsRefusal(true)
             .setContent(upload.content())
             .setChecksum(SegmentCombiner.computeChecksum(upload.content()))
             .build();
@@ -164,6 +173,9 @@ public final class SegmentRouter {
                     .relaySegment(request));
     if (response.getRetiredKeyIdsCount() > 0) {
       uploader.recordRetiredKeys(response.getRetiredKeyIdsList());
+    }
+    if (response.getObjectName().isEmpty()) {
+      throw new RetiredKeyException(upload.directName());
     }
     return response.getObjectName();
   }

@@ -1,7 +1,10 @@
 package io.tidemark.agent.upload;
 
 import com.google.common.base.Suppliers;
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.RateLimiter;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.agent.metrics.AgentCounters;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
@@ -12,7 +15,6 @@ import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.keys.WriteKeySelector;
-import io.tidemark.archive.proto.RecordedKey;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.RequestHedger;
 import io.tidemark.metadata.task.TaskSpec;
@@ -33,12 +35,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Writes the objects of one incarnation. Every failure is retried until the calling thread is
- * interrupted, because an operator can repair a permission or a keyset as well. Thread-safe.
+ * interrupted, because an operator can repair a permission or a keyset as well. Only an object with
+ * a retired key is discarded. Thread-safe.
  */
 public final class Uploader implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(Uploader.class);
   private static final double FAILURE_LOGS_PER_SECOND = 0.1;
-  private static final double KEY_READS_PER_SECOND = 1.0 / 30;
   private static final RetryPolicy RETRY_POLICY = createRetryPolicy(Duration.ofSeconds(1));
 
   /** Storage that throttles gets fewer snapshot files, and so has room for logs and checkpoints. */
@@ -66,14 +68,22 @@ public final class Uploader implements AutoCloseable {
   private final RequestHedger hedger = new RequestHedger();
   private final Set<PendingOperation> pendingOperations = ConcurrentHashMap.newKeySet();
   private final RateLimiter failureLogLimiter = RateLimiter.create(FAILURE_LOGS_PER_SECOND);
-  private final RateLimiter keyReadLimiter = RateLimiter.create(KEY_READS_PER_SECOND);
-  private volatile List<Integer> retiredKeyIds = List.of();
+  private final RetiredKeys retiredKeys;
   private @Nullable ObjectStore store;
   private boolean closed;
 
   /** Does no I/O. {@code storeFactory} opens a storage URL on first use. */
   public Uploader(TaskSpec spec, BackupConfig config, Function<String, ObjectStore> storeFactory) {
+    this(spec, config, storeFactory, Ticker.systemTicker());
+  }
+
+  Uploader(
+      TaskSpec spec,
+      BackupConfig config,
+      Function<String, ObjectStore> storeFactory,
+      Ticker ticker) {
     this.spec = spec;
+    retiredKeys = new RetiredKeys(() -> new KeyRecordStore(openStore(), getLayout()), ticker);
     this.config = config;
     this.storeFactory = storeFactory;
     ownerLocation = new OwnerLocation(spec);
@@ -119,25 +129,17 @@ public final class Uploader implements AutoCloseable {
     return keySelector.get().createWriter();
   }
 
-  /** Returns the last known IDs, and reads them again in the background. It needs no keyset. */
+  /** Throws unless the key record has been read within 45 s. It needs no keyset. */
   List<Integer> listRetiredKeyIds() {
-    if (spec.findKeysetFile().isPresent() && keyReadLimiter.tryAcquire()) {
-      Thread.startVirtualThread(this::readRetiredKeyIds);
-    }
-    return retiredKeyIds;
+    return spec.findKeysetFile().isPresent() ? retiredKeys.listKeyIds() : List.of();
   }
 
-  private void readRetiredKeyIds() {
-    try {
-      retiredKeyIds =
-          new KeyRecordStore(openStore(), getLayout())
-              .readRecord().stream()
-                  .flatMap(record -> record.getKeysList().stream())
-                  .filter(RecordedKey::getRetired)
-                  .map(RecordedKey::getKeyId)
-                  .toList();
-    } catch (TidemarkException e) {
-      logger.warn("Cannot read the retired keys of task {}: {}", spec.name(), e.getMessage());
+  /** Precedes each attempt, because an object can wait for storage while its key is retired. */
+  void checkObjectKey(String name, ByteString content) {
+    List<Integer> keyIds = listRetiredKeyIds();
+    if (RetiredKeys.usesAnyKey(content, keyIds)) {
+      recordRetiredKeys(keyIds);
+      throw new RetiredKeyException(name);
     }
   }
 
@@ -151,9 +153,14 @@ public final class Uploader implements AutoCloseable {
     retryOperation(() -> attemptUpload(name, content, mode));
   }
 
-  /** As {@link #uploadObject}, with longer delays after failures. */
+  /** As {@link #uploadObject}, with longer delays after failures. Throws if its key is retired. */
   public void uploadSnapshotFile(String name, byte[] content) {
-    retryOperation(SNAPSHOT_RETRY_POLICY, () -> attemptUpload(name, content, Mode.BULK));
+    retryOperation(
+        SNAPSHOT_RETRY_POLICY,
+        () -> {
+          checkObjectKey(name, UnsafeByteOperations.unsafeWrap(content));
+          attemptUpload(name, content, Mode.BULK);
+        });
   }
 
   /** Makes one attempt of {@link #uploadObject}, which does not count as a pending upload. */
@@ -231,7 +238,10 @@ public final class Uploader implements AutoCloseable {
   private static RetryPolicy createRetryPolicy(Duration maxDelay) {
     return RetryPolicy.ofBackoff(Duration.ofMillis(20), maxDelay)
         .withJitter(0.75, 1.25)
-        .withCondition((_, _) -> !Thread.currentThread().isInterrupted());
+        .withCondition(
+            (failure, _) ->
+                !(failure instanceof RetiredKeyException)
+                    && !Thread.currentThread().isInterrupted());
   }
 
   private void retryOperation(RetryPolicy.Action operation) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Ticker;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import io.grpc.Grpc;
@@ -18,6 +19,7 @@ import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TaskName;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.AgentGrpc;
 import io.tidemark.api.proto.RelaySegmentRequest;
@@ -50,7 +52,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -59,6 +63,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Four nodes relay over real gRPC connections to one directory. */
 @Timeout(120)
@@ -79,7 +85,7 @@ class SegmentRouterTest {
     Node(String name) throws IOException {
       this.name = name;
       var config = new BackupConfig(true, true, false, true, true, 1);
-      uploader = new Uploader(spec, config, _ -> createInterceptedStore());
+      uploader = new Uploader(spec, config, _ -> createInterceptedStore(), ticker);
       combiner = new SegmentCombiner(name, spec.flushInterval(), uploader, () -> 64 << 20);
       var peers =
           new RelayPeers(
@@ -107,7 +113,7 @@ class SegmentRouterTest {
           ObjectStore.class,
           (_, method, arguments) -> {
             if (isCutOff && method.getName().matches("putImmutable|getObject")) {
-              throw new UnavailableException("storage is unreachable");
+              throw new UnavailableException("storage is unreachable in " + method.getName());
             }
             if (method.getName().equals("putImmutable")) {
               beforePut.run();
@@ -127,6 +133,14 @@ class SegmentRouterTest {
   private BackupLayout layout;
   private ObjectStore store;
   private long tick;
+  private final AtomicLong offsetNanos = new AtomicLong();
+  private final Ticker ticker =
+      new Ticker() {
+        @Override
+        public long read() {
+          return System.nanoTime() + offsetNanos.get();
+        }
+      };
 
   @BeforeEach
   void startNodes(@TempDir Path directory) throws IOException {
@@ -182,33 +196,10 @@ class SegmentRouterTest {
   @Test
   void nodeThatCannotReachStorageLearnsOfARetiredKeyFromItsUploader(@TempDir Path keyDirectory)
       throws IOException {
-    Path keysetFile = keyDirectory.resolve("keyset.json");
-    Keysets.createKeyset(keysetFile);
-    Path rotatedFile = Files.copy(keysetFile, keyDirectory.resolve("rotated.json"));
-    Keysets.rotateKeyset(rotatedFile);
-    Keyset original = Encryption.load(keysetFile).findKeyset().orElseThrow();
-    stopNodes();
-    spec =
-        new TaskSpec(
-            spec.name(),
-            spec.incarnation(),
-            spec.storageUrl(),
-            spec.startTs(),
-            spec.ranges(),
-            spec.flushInterval(),
-            /* retention= */ null,
-            keysetFile.toString());
-    store = ObjectStores.open(spec.storageUrl());
-    for (String name : List.copyOf(nodes.keySet())) {
-      nodes.put(name, new Node(name));
-    }
-    var records = new KeyRecordStore(store, layout);
-    records.createRecord(original);
+    Keyset original = restartEncrypted(keyDirectory);
     Node sender = nodes.get("node-4");
-    var _ = sender.uploader.createWriter();
     sender.isCutOff = true;
-    records.addKey(Encryption.load(rotatedFile).findKeyset().orElseThrow());
-    records.retireKey(original.getPrimaryKeyId());
+    retireKey(original);
 
     await()
         .atMost(Duration.ofMinutes(1))
@@ -218,6 +209,43 @@ class SegmentRouterTest {
               assertThatThrownBy(sender.uploader::createWriter)
                   .hasMessageContaining("storage is unreachable");
             });
+  }
+
+  /**
+   * The outage ends for the sender itself, for an uploader, or for an uploader that is the sender.
+   */
+  @ParameterizedTest
+  @CsvSource({"node-4, node-4", "node-4, node-1", "node-1, node-1"})
+  void segmentOfAnOutageIsDiscardedIfItsKeyWasRetiredMeanwhile(
+      String senderName, String recoveredName, @TempDir Path keyDirectory) throws IOException {
+    Keyset original = restartEncrypted(keyDirectory);
+    var _ = flushNodes();
+    long objectCount = store.listObjects(layout.getLogDirectory()).count();
+    Node sender = nodes.get(senderName);
+    byte[] content =
+        sender.uploader.createWriter().sealSegment(SegmentFooter.getDefaultInstance()).content();
+    var upload =
+        new SegmentRouter.Upload(
+            layout.getSegmentName(Instant.EPOCH, senderName, 2, 0),
+            ByteString.copyFrom(content),
+            2,
+            tick,
+            tick,
+            Uploader.Mode.BULK);
+    nodes.values().forEach(node -> node.isCutOff = true);
+    var result = new FutureTask<>(() -> sender.router.storeSegment(upload));
+    Thread.startVirtualThread(result);
+    await().until(() -> sender.uploader.describeUploads().hasUploadError());
+
+    retireKey(original);
+    offsetNanos.addAndGet(Duration.ofMinutes(1).toNanos());
+    // The attempt that began before the simulated minute must end, as it does in a real one.
+    await().until(() -> sender.uploader.describeUploads().getUploadError().endsWith("getObject"));
+    nodes.get(recoveredName).isCutOff = false;
+
+    assertThatThrownBy(result::get).hasMessageContaining("its encryption key has been retired");
+    assertThat(store.listObjects(layout.getLogDirectory()).count()).isEqualTo(objectCount);
+    assertThatThrownBy(sender.uploader::createWriter).isInstanceOf(TidemarkException.class);
   }
 
   @Test
@@ -243,6 +271,39 @@ class SegmentRouterTest {
             .build();
     assertThatThrownBy(() -> nodes.get("node-1").combiner.storeSegment(request))
         .hasMessageContaining("damaged in transit");
+  }
+
+  private Keyset restartEncrypted(Path keyDirectory) throws IOException {
+    Path keysetFile = keyDirectory.resolve("keyset.json");
+    Keysets.createKeyset(keysetFile);
+    Keyset original = Encryption.load(keysetFile).findKeyset().orElseThrow();
+    stopNodes();
+    spec =
+        new TaskSpec(
+            spec.name(),
+            spec.incarnation(),
+            spec.storageUrl(),
+            spec.startTs(),
+            spec.ranges(),
+            spec.flushInterval(),
+            /* retention= */ null,
+            keysetFile.toString());
+    store = ObjectStores.open(spec.storageUrl());
+    for (String name : List.copyOf(nodes.keySet())) {
+      nodes.put(name, new Node(name));
+    }
+    new KeyRecordStore(store, layout).createRecord(original);
+    nodes.values().forEach(node -> node.uploader.awaitDestination());
+    return original;
+  }
+
+  private void retireKey(Keyset original) throws IOException {
+    Path rotatedFile =
+        Files.copy(original.getFile(), original.getFile().resolveSibling("rotated.json"));
+    Keysets.rotateKeyset(rotatedFile);
+    var records = new KeyRecordStore(store, layout);
+    records.addKey(Encryption.load(rotatedFile).findKeyset().orElseThrow());
+    records.retireKey(original.getPrimaryKeyId());
   }
 
   private static void refusePuts(Node node) {
