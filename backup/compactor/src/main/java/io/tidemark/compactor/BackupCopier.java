@@ -1,7 +1,5 @@
 package io.tidemark.compactor;
 
-import io.tidemark.archive.encryption.KeysetException;
-import io.tidemark.archive.keys.SealedRetention;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.api.DamagedBackupException;
@@ -17,8 +15,10 @@ import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.Keyset;
+import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.keys.KeyRecordStore;
+import io.tidemark.archive.keys.SealedRetention;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.Window;
 import io.tidemark.archive.storage.ObjectStore;

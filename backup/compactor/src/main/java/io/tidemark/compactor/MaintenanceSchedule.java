@@ -1,28 +1,26 @@
 package io.tidemark.compactor;
 
-import com.google.common.util.concurrent.RateLimiter;
-import io.tidemark.metadata.task.TaskSpec;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import io.tidemark.runtime.text.Durations;
-import io.tidemark.archive.keys.SealedRetention;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Timestamps;
+import io.tidemark.archive.keys.SealedRetention;
 import io.tidemark.archive.proto.ClockStep;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.Pin;
 import io.tidemark.archive.proto.Retirement;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
+import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.verify.ContinuousVerification;
 import io.tidemark.restore.window.BackupWrites;
 import io.tidemark.restore.window.Pins;
 import io.tidemark.restore.window.WindowTransitions;
 import io.tidemark.runtime.config.MaintenanceConfig;
+import io.tidemark.runtime.text.Durations;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -36,6 +34,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides which operations of a {@link BackupMaintainer} are due, from the state in storage. Each
@@ -62,7 +62,14 @@ public record MaintenanceSchedule(
 
   public MaintenanceSchedule(
       BackupMaintainer maintainer, MaintenanceConfig config, InstantSource clock) {
-    this(maintainer, config, clock, Duration.ZERO, Optional.of(Duration.ZERO), List::of, new ConcurrentHashMap<>());
+    this(
+        maintainer,
+        config,
+        clock,
+        Duration.ZERO,
+        Optional.of(Duration.ZERO),
+        List::of,
+        new ConcurrentHashMap<>());
   }
 
   MaintenanceSchedule withFlushInterval(Duration newFlushInterval) {
@@ -75,7 +82,9 @@ public record MaintenanceSchedule(
         maintainer, config, clock, flushInterval, newMinRetention, clockSteps, catchUpTimes);
   }
 
-  /** The checkpoint is in clear, so it cannot shorten the registry's retention of an encrypted task. */
+  /**
+   * The checkpoint is in clear, so it cannot shorten the registry's retention of an encrypted task.
+   */
   MaintenanceSchedule withTask(TaskSpec spec) {
     return withFlushInterval(spec.flushInterval())
         .withMinRetention(
@@ -88,7 +97,13 @@ public record MaintenanceSchedule(
   MaintenanceSchedule withMonotonicClock(Ticker ticker) {
     var detector = new ClockStepDetector(clock, ticker);
     return new MaintenanceSchedule(
-        maintainer, config, clock, flushInterval, minRetention, detector::detectSteps, catchUpTimes);
+        maintainer,
+        config,
+        clock,
+        flushInterval,
+        minRetention,
+        detector::detectSteps,
+        catchUpTimes);
   }
 
   /** Returns whether a compaction interval with a publish has passed since the compacted time. */

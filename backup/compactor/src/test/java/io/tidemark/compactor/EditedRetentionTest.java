@@ -1,11 +1,8 @@
 package io.tidemark.compactor;
 
-import io.tidemark.restore.window.WindowTransitions;
-import io.tidemark.archive.window.StoredWindow;
-import io.tidemark.archive.proto.Window;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.tidemark.compactor.AgentWrittenBackup.START_TS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.checkpoint.CheckpointStore;
@@ -15,9 +12,12 @@ import io.tidemark.archive.encryption.Keyset;
 import io.tidemark.archive.encryption.Keysets;
 import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.keys.SealedRetention;
+import io.tidemark.archive.proto.Window;
+import io.tidemark.archive.window.StoredWindow;
 import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.sort.SortResources;
+import io.tidemark.restore.window.WindowTransitions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;

@@ -17,6 +17,9 @@ public sealed interface TaskEffect {
   /** Tests whether an object exists. {@code objectName} is relative to the incarnation. */
   record FindObject(String objectName) implements TaskEffect {}
 
+  /** Reads the footers of the segments from {@code floorTs} on, unless an earlier scan has. */
+  record ScanLog(long floorTs) implements TaskEffect {}
+
   /**
    * Reads a barrier, and then the lineages of the segments after {@code floorTs}.
    *

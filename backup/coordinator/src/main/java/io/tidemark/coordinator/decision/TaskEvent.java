@@ -4,6 +4,7 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.feed.Lineage;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.Owner;
+import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.coverage.RunUploads;
 import io.tidemark.metadata.task.TaskRecord;
 import java.util.List;
@@ -23,6 +24,12 @@ public sealed interface TaskEvent {
 
   /** Storage has not answered a {@link TaskEffect.FindObject}. */
   record ObjectCheckFailed(String objectName, String error) implements TaskEvent {}
+
+  /** The result of {@link TaskEffect.ScanLog}. */
+  record LogScanned(List<SegmentFooter> footers) implements TaskEvent {}
+
+  /** An attempt at {@link TaskEffect.ScanLog} has failed. */
+  record LogScanFailed(String error) implements TaskEvent {}
 
   /**
    * Storage holds {@code checkpoint}, which reflects the pending write or a new claim, or is

@@ -1,6 +1,7 @@
 package io.tidemark.coordinator.decision;
 
 import com.google.common.collect.ImmutableSortedMap;
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.Lifecycle;
@@ -49,7 +50,8 @@ public final class TaskStateMachine {
   private final boolean isSuspended;
   private final TaskCoverage coverage;
   private final ObjectChecks objectChecks = new ObjectChecks();
-  private final UploadVerifier verifier = new UploadVerifier(objectChecks);
+  private final LogScans logScans = new LogScans();
+  private final UploadVerifier verifier;
   private final WriteActivity activity = new WriteActivity();
   private final PublishPacer pacer;
   private final SerialOperation write = new SerialOperation();
@@ -87,6 +89,9 @@ public final class TaskStateMachine {
     this.clusterId = clusterId;
     this.isSuspended = isSuspended;
     spec = task.spec();
+    verifier =
+        new UploadVerifier(
+            objectChecks, logScans, new BackupLayout(spec.name(), spec.incarnation()));
     coverage = new TaskCoverage(spec);
     pacer = new PublishPacer(spec.flushInterval());
     lastWriteNanos = nowNanos;
@@ -101,6 +106,9 @@ public final class TaskStateMachine {
     if (checkpoint != null) {
       coverage.mergeReports(
           verifier.releaseReports(checkpoint.getFloorTs(), coverage::recordTruncatedStream));
+      if (logScans.startScan(nowNanos)) {
+        effects.add(new TaskEffect.ScanLog(checkpoint.getFloorTs()));
+      }
       decideRegistryUpdate(checkpoint, nowNanos, effects);
       decideSnapshot(checkpoint, effects);
       decideRecovery(checkpoint, nowNanos, effects);
@@ -136,6 +144,7 @@ public final class TaskStateMachine {
     return write
         .findError()
         .or(recovery::findError)
+        .or(logScans::findError)
         .or(() -> objectChecks.findStall(STORAGE_STALL_TIMEOUT, nowNanos));
   }
 
@@ -168,6 +177,11 @@ public final class TaskStateMachine {
           objectChecks.recordResult(objectName, isFound, nowNanos);
       case TaskEvent.ObjectCheckFailed(String objectName, String error) ->
           objectChecks.recordFailure(objectName, error, nowNanos);
+      case TaskEvent.LogScanned scanned -> {
+        logScans.recordCompletion();
+        verifier.addScannedFooters(scanned.footers());
+      }
+      case TaskEvent.LogScanFailed(String error) -> logScans.recordFailure(error, nowNanos);
       case TaskEvent.WriteCompleted(Checkpoint checkpoint) -> recordStoredCheckpoint(checkpoint);
       case TaskEvent.WriteFailed(String error) -> write.recordFailure(error, nowNanos);
       case TaskEvent.HigherEpochFound(Owner storedOwner) -> {

@@ -1,13 +1,18 @@
 package io.tidemark.coordinator.decision;
 
 import io.tidemark.api.GroupId;
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.feed.StreamFlush;
 import io.tidemark.api.proto.SegmentReference;
+import io.tidemark.api.proto.StreamOffsetsMessage;
 import io.tidemark.api.proto.UploadFeedback;
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.Publication.SequenceRange;
+import io.tidemark.archive.proto.SegmentFooter;
+import io.tidemark.archive.proto.StreamInterval;
 import io.tidemark.coverage.GroupReport;
 import io.tidemark.coverage.RunUploads;
 import java.util.ArrayDeque;
@@ -42,9 +47,14 @@ final class UploadVerifier {
     final String name;
     final long runId;
     final boolean hasUncheckedCursors;
+    final boolean namesObjects;
     final Set<GroupId> groups = new HashSet<>();
     final NavigableSet<Long> uncheckedSequences = new TreeSet<>();
     final Deque<FlushReport> pendingReports = new ArrayDeque<>();
+
+    /** By sequence, the first scan of the log that starts after a pending report has arrived. */
+    final Map<Long, Long> scanNumbers = new HashMap<>();
+
     long firstListedSequence;
     long nextSequence;
     boolean isRejected;
@@ -54,6 +64,7 @@ final class UploadVerifier {
       runId = uploads.runId();
       name = uploads.node() + "-" + HexFormat.of().toHexDigits(runId);
       hasUncheckedCursors = uploads.hasUncheckedCursors();
+      namesObjects = !uploads.segments().isEmpty();
     }
 
     boolean hasCheckedReport() {
@@ -63,15 +74,18 @@ final class UploadVerifier {
   }
 
   private final ObjectChecks checks;
+  private final LogScans scans;
+  private final BackupLayout layout;
   private final FoundOffsets foundOffsets = new FoundOffsets();
   private final Map<String, Run> runsByNode = new HashMap<>();
   private final Set<Run> changedRuns = new LinkedHashSet<>();
-  private Set<GroupId> recordedGroups = Set.of();
   private Map<String, SequenceRange> inheritedSegments = Map.of();
   private int rejectionCount;
 
-  UploadVerifier(ObjectChecks checks) {
+  UploadVerifier(ObjectChecks checks, LogScans scans, BackupLayout layout) {
     this.checks = checks;
+    this.scans = scans;
+    this.layout = layout;
   }
 
   void addUploads(RunUploads uploads) {
@@ -90,7 +104,25 @@ final class UploadVerifier {
     uploads
         .report()
         .filter(report -> report.sequence() >= firstSequence)
-        .ifPresent(report -> addReport(run, report, /* isTrusted= */ uploads.segments().isEmpty()));
+        .ifPresent(report -> addReport(run, report));
+  }
+
+  /** Adds what a completed scan of the log has found. */
+  void addScannedFooters(List<SegmentFooter> footers) {
+    for (SegmentFooter footer : footers) {
+      for (StreamInterval interval : footer.getIntervalsList()) {
+        foundOffsets.addInterval(
+            StreamOffsetsMessage.newBuilder()
+                .setGroup(interval.getGroup())
+                .setFirstOffset(interval.getFirstOffset())
+                .setLastOffset(interval.getLastOffset())
+                .build());
+      }
+      if (footer.hasReport()) {
+        scans.addStoredReport(footer.getReport());
+      }
+    }
+    changedRuns.addAll(runsByNode.values());
   }
 
   /** Accepts without a check the segments that the checkpoint object lists as found. */
@@ -114,7 +146,6 @@ final class UploadVerifier {
   /** Adds the offsets that the checkpoint object lists, which an owner has found before. */
   void addRecordedStreams(Map<GroupId, OffsetRange> streams) {
     streams.forEach(foundOffsets::addPrefix);
-    recordedGroups = streams.keySet();
   }
 
   /**
@@ -127,10 +158,11 @@ final class UploadVerifier {
   List<FlushReport> releaseReports(long floorTs, Consumer<GroupReport> truncationListener) {
     List<FlushReport> reports = new ArrayList<>();
     for (Run run : changedRuns) {
-      while (!run.isRejected && run.hasCheckedReport()) {
+      while (!run.isRejected && run.hasCheckedReport() && !awaitsScan(run)) {
         FlushReport report = run.pendingReports.remove();
-        if (run.hasUncheckedCursors) {
-          trustUnrecordedStreams(report);
+        run.scanNumbers.remove(report.sequence());
+        if (!confirmFooters(run, report, floorTs)) {
+          continue;
         }
         if (report.streams().stream().allMatch(foundOffsets::containsStream)) {
           reports.add(report);
@@ -213,32 +245,67 @@ final class UploadVerifier {
         });
   }
 
-  /** An agent of release 0.4.0 names no objects, so its report is trusted during an upgrade. */
-  private void addReport(Run run, FlushReport report, boolean isTrusted) {
+  private void addReport(Run run, FlushReport report) {
     for (StreamFlush stream : report.streams()) {
       run.groups.add(stream.getGroup());
-      long lastOffset = isTrusted ? stream.watermark().offset() : stream.firstOffset();
-      foundOffsets.addPrefix(stream.getGroup(), new OffsetRange(stream.firstOffset(), lastOffset));
+      foundOffsets.addPrefix(
+          stream.getGroup(), new OffsetRange(stream.firstOffset(), stream.firstOffset()));
     }
     if (run.pendingReports.size() == MAX_PENDING_REPORT_COUNT) {
-      run.pendingReports.removeLast();
+      run.scanNumbers.remove(run.pendingReports.removeLast().sequence());
     }
     run.pendingReports.add(report);
+    if (run.hasUncheckedCursors) {
+      run.scanNumbers.put(report.sequence(), scans.getNextScanNumber());
+    }
     changedRuns.add(run);
   }
 
   /**
-   * Release 0.4.0 records no offsets during the base snapshot, and its cursors let the store
-   * truncate the start of a stream meanwhile. That part cannot be uploaded again.
+   * Requests a scan if the oldest pending report may rely on uploads of release 0.4.0. No run names
+   * those, and the store may have truncated their records, so only the log can fill such a hole.
    */
-  private void trustUnrecordedStreams(FlushReport report) {
-    report.streams().stream()
-        .filter(stream -> !recordedGroups.contains(stream.getGroup()))
-        .forEach(stream -> foundOffsets.addPrefix(stream.getGroup(), stream.getOffsets()));
+  private boolean awaitsScan(Run run) {
+    FlushReport report = run.pendingReports.element();
+    Long scanNumber = run.scanNumbers.get(report.sequence());
+    if (scanNumber == null) {
+      return false;
+    }
+    boolean isFound =
+        (run.namesObjects || scans.containsReport(report))
+            && report.streams().stream().allMatch(foundOffsets::containsStream);
+    return !isFound && !scans.requestScan(scanNumber);
   }
 
+  /** Returns whether storage has the footers that encode {@code report}. */
+  private boolean confirmFooters(Run run, FlushReport report, long floorTs) {
+    if (run.namesObjects || scans.containsReport(report)) {
+      run.missingObject = Optional.empty();
+      scans.discardEarlierReports(report);
+      return true;
+    }
+    long closedTs =
+        report.streams().stream()
+            .mapToLong(stream -> stream.watermark().closedTs())
+            .max()
+            .orElse(0);
+    // A scan starts at the floor.
+    if (closedTs > floorTs) {
+      run.missingObject =
+          Optional.of(
+              layout.toRelativeName(
+                  layout.getSegmentName(
+                      Timestamps.toInstant(closedTs),
+                      report.node(),
+                      run.runId,
+                      report.sequence())));
+    }
+    return false;
+  }
+
+  /** An agent of release 0.4.0 would never start another run. */
   private void rejectRun(Run run) {
-    if (!run.isRejected) {
+    if (!run.isRejected && run.namesObjects) {
       run.isRejected = true;
       run.pendingReports.clear();
       rejectionCount++;

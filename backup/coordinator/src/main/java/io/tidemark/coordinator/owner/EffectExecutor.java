@@ -65,6 +65,7 @@ final class EffectExecutor implements AutoCloseable {
   private final Consumer<TaskEvent> eventConsumer;
   private final Supplier<TaskStorage> storage;
   private final CheckpointWriter writer;
+  private final LogScanner logScanner = new LogScanner();
   private final RequestHedger checkHedger = new RequestHedger();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final RateLimiter failureLogLimiter = RateLimiter.create(FAILURE_LOGS_PER_SECOND);
@@ -97,6 +98,10 @@ final class EffectExecutor implements AutoCloseable {
           runAsync(() -> writeCheckpoint(write), TaskEvent.WriteFailed::new);
       case TaskEffect.FindObject(String name) ->
           runAsync(() -> findObject(name), error -> new TaskEvent.ObjectCheckFailed(name, error));
+      case TaskEffect.ScanLog(long floorTs) ->
+          runAsync(
+              () -> new TaskEvent.LogScanned(logScanner.readNewFooters(storage.get(), floorTs)),
+              TaskEvent.LogScanFailed::new);
       case TaskEffect.RecoverLineages recovery ->
           runAsync(() -> recoverLineages(recovery), TaskEvent.RecoveryFailed::new);
       case TaskEffect.RegistryUpdate update ->

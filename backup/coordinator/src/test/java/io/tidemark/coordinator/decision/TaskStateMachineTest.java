@@ -29,6 +29,7 @@ import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.checkpoint.Transition;
+import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.coordinator.decision.TaskEffect.FindObject;
 import io.tidemark.coordinator.decision.TaskEffect.RecoverLineages;
 import io.tidemark.coordinator.decision.TaskEffect.SendFeedback;
@@ -302,39 +303,70 @@ class TaskStateMachineTest {
   }
 
   @Test
-  void trustsTheReportOfAnAgentOfRelease040() {
+  void publishesTheReportOfRelease040OnceAScanFindsItsSegments() {
     startRunning(NO_BARRIER);
+    assertThat(reportAsRelease040(1, 9)).containsExactly(new TaskEffect.ScanLog(START_TS));
 
-    var _ = completeWrite(handleEvents(createUploads(List.of(), 9, Lineage.UNTRACKED, true)));
+    var _ = completeWrite(completeScan(createFooter(0, 0, 4), createFooter(1, 4, 9)));
 
     assertThat(stored.findCheckpointTs()).hasValue(FLUSH_TS);
   }
 
   @Test
-  void trustsTheCursorOfRelease040InAStreamThatWasNeverRecorded() {
+  void withholdsTheReportOfRelease040UntilItsUploadsAreInStorage() {
+    startRunning(NO_BARRIER);
+    var _ = reportAsRelease040(1, 9);
+    assertThat(completeScan(createFooter(0, 0, 4))).isEmpty();
+    assertThat(machine.listMissingObjects()).containsOnlyKeys(NODE);
+
+    // The offsets are complete, but the footer is a delta of the missing one.
+    var _ = reportAsRelease040(2, 9);
+    assertThat(completeScan(createFooter(2, 4, 9))).isEmpty();
+
+    var _ = reportAsRelease040(3, 9);
+    var _ = completeWrite(completeScan(createFooter(1, 4, 9), createFooter(3, 9, 9)));
+    assertThat(stored.findCheckpointTs()).hasValue(FLUSH_TS);
+    assertThat(machine.listMissingObjects()).isEmpty();
+  }
+
+  @Test
+  void scanThatStartedBeforeAReportDoesNotDecideIt() {
+    startRunning(NO_BARRIER);
+    var _ = reportAsRelease040(0, 4);
+    assertThat(reportAsRelease040(1, 9)).isEmpty();
+
+    assertThat(completeScan()).containsExactly(new TaskEffect.ScanLog(START_TS));
+    assertThat(handleEvents(new TaskEvent.LogScanFailed("timeout"))).isEmpty();
+    assertThat(advanceTime(SerialOperation.RETRY_DELAY)).contains(new TaskEffect.ScanLog(START_TS));
+    var _ = completeWrite(completeScan(createFooter(0, 0, 4), createFooter(1, 4, 9)));
+
+    assertThat(stored.streams()).containsEntry(GROUP, new OffsetRange(0, 9));
+  }
+
+  @Test
+  void scanFindsTheUploadsBelowACursorOfRelease040() {
     startRunning(NO_BARRIER);
     var _ =
         handleEvents(createUploads(List.of(createSegment(0, 4, 9)), 9, Lineage.UNTRACKED, true));
+    assertThat(findObject("log/0")).containsExactly(new TaskEffect.ScanLog(START_TS));
 
-    var _ = completeWrite(findObject("log/0"));
+    var _ = completeWrite(completeScan(createFooter(0, 0, 4)));
 
     assertThat(stored.findCheckpointTs()).hasValue(FLUSH_TS);
   }
 
-  /** Expected to fail: the owner publishes offsets whose objects it has never found. */
   @Test
-  void knownIssuePublishesUncheckedUploadsOfRelease040() {
+  void rejectsARunIfTheUploadsBelowACursorOfRelease040AreMissing() {
     startRunning(NO_BARRIER);
-
-    // Storage lacks the segments of offsets 0 to 4, which release 0.4.0 uploaded elsewhere.
     var _ =
         handleEvents(createUploads(List.of(createSegment(0, 4, 9)), 9, Lineage.UNTRACKED, true));
-    var _ = completeWrite(findObject("log/0"));
+    var _ = findObject("log/0");
 
-    assertThatThrownBy(() -> assertThat(stored.streams().get(GROUP)).isNull())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining(new OffsetRange(0, 9).toString());
-    assertThat(stored.findCheckpointTs()).hasValue(FLUSH_TS);
+    var _ = completeWrite(completeScan());
+
+    assertThat(stored.publication()).isEmpty();
+    assertThat(advanceTime(Duration.ofSeconds(3)))
+        .contains(new SendFeedback(NODE, createFeedback(0).setRejectedRunId(RUN_ID).build()));
   }
 
   @Test
@@ -445,6 +477,33 @@ class TaskStateMachineTest {
 
   private List<TaskEffect> findObject(String name) {
     return handleEvents(new ObjectChecked(name, true));
+  }
+
+  private List<TaskEffect> reportAsRelease040(long sequence, long offset) {
+    FlushReport first =
+        createUploads(List.of(), offset, Lineage.UNTRACKED, true).uploads().report().orElseThrow();
+    var report = new FlushReport(INCARNATION, NODE, RUN_ID, sequence, first.streams());
+    return handleEvents(
+        new UploadsReported(new RunUploads(NODE, RUN_ID, List.of(), Optional.of(report), true)));
+  }
+
+  private List<TaskEffect> completeScan(SegmentFooter... footers) {
+    return handleEvents(new TaskEvent.LogScanned(List.of(footers)));
+  }
+
+  /** Every report but the first is a delta of the previous one. */
+  private static SegmentFooter createFooter(long sequence, long firstOffset, long lastOffset) {
+    var footer = SegmentFooter.newBuilder();
+    footer
+        .addIntervalsBuilder()
+        .setGroup(GROUP.value())
+        .setFirstOffset(firstOffset)
+        .setLastOffset(lastOffset);
+    footer.getReportBuilder().setRunId(RUN_ID).setSequence(sequence);
+    if (sequence > 0) {
+      footer.getReportBuilder().setParentSequence(sequence - 1);
+    }
+    return footer.build();
   }
 
   /** Applies the only write of {@code effects} to the stored checkpoint. */

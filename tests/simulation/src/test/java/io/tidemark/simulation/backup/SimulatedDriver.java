@@ -141,6 +141,7 @@ final class SimulatedDriver {
       case TaskEffect.WriteCheckpoint(Transition transition, _) ->
           scheduleResult(() -> writeCheckpoint(transition));
       case TaskEffect.FindObject(String name) -> scheduleResult(() -> findObject(name));
+      case TaskEffect.ScanLog _ -> throw new AssertionError("no run has unchecked cursors");
       case TaskEffect.RecoverLineages _ ->
           scheduleResult(
               () ->
