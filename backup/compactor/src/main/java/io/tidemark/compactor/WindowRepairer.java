@@ -8,6 +8,7 @@ import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.StoredObject;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.Descendants;
+import io.tidemark.restore.catalog.Inventory;
 import io.tidemark.restore.catalog.WindowRepair;
 import io.tidemark.restore.window.BackupWrites;
 import java.util.ArrayList;
@@ -69,16 +70,29 @@ public final class WindowRepairer {
     } catch (DamagedObjectException _) {
       return Optional.of(isStored ? "damaged" : "missing");
     }
-    if (WindowRepair.hasEvidenceOfLaterWindow(backup)) {
+    boolean isCopy = store.containsObject(layout.getCopyMarkerName());
+    // A round of a copy stores snapshots and logs before the window that names them.
+    if (WindowRepair.hasEvidenceOfLaterWindow(backup) && !(isCopy && hasEveryObject(backup))) {
       return Optional.of("outdated");
     }
     // A copy stores its window before its first checkpoint, and cannot continue without it.
-    if (!isStored && store.containsObject(layout.getCopyMarkerName())) {
+    if (!isStored && isCopy) {
       return Optional.of("missing");
     }
     return WindowRepair.listGaps(backup.window()).isEmpty()
         ? Optional.empty()
         : Optional.of("incomplete");
+  }
+
+  /** Returns whether storage still has what the window needs, up to the checkpoint. */
+  private static boolean hasEveryObject(Backup backup) {
+    try {
+      backup.window().getSnapshotsList().forEach(entry -> Inventory.checkSnapshot(backup, entry));
+      backup.window().getCompactedLogsList().forEach(entry -> Inventory.checkLog(backup, entry));
+      return OmittedObjects.inspectWindow(backup).unprovenEnd().isEmpty();
+    } catch (DamagedObjectException _) {
+      return false;
+    }
   }
 
   /** Throws {@link DamagedBackupException} if {@code plan} has omissions. */

@@ -55,6 +55,7 @@ class BackupCopierTest extends MaintenanceFixture {
       } catch (ProcessKilledException _) {
         if (isCopyPublished()) {
           source.assertWindowIsExact(openCopy());
+          assertThat(WindowRepairer.planRepair(destination, source.layout, encryption)).isEmpty();
         }
       }
       assertCopyCatchesUp();
@@ -272,6 +273,27 @@ class BackupCopierTest extends MaintenanceFixture {
     WindowRepairer.applyRepair(
         WindowRepairer.planRepair(destination, source.layout, encryption).orElseThrow());
 
+    assertCopyCatchesUp();
+  }
+
+  @Test
+  void repairReplacesARevertedWindowOfACopy() {
+    source.runWorkload(3, 2);
+    assertCopyCatchesUp();
+    String windowName = source.layout.getWindowName();
+    byte[] oldWindow = destination.getObject(windowName).orElseThrow().content();
+    source.runWorkload(3, 2);
+    compactWithSnapshot();
+    source.runWorkload(2, 2);
+    assertCopyCatchesUp();
+    destination.deleteObjects(List.of(windowName));
+    var _ = destination.createObject(windowName, oldWindow);
+
+    WindowRepairer.Plan plan =
+        WindowRepairer.planRepair(destination, source.layout, encryption).orElseThrow();
+    WindowRepairer.applyRepair(plan);
+
+    assertThat(plan.defect()).isEqualTo("outdated");
     assertCopyCatchesUp();
   }
 
