@@ -3,6 +3,7 @@ package io.tidemark.metadata.timeline;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.store.ClockStep;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -11,9 +12,11 @@ import java.util.List;
  * @param gaps times without a reading: an outage or a step ahead, which look alike
  * @param backwardSteps times that were closed before the clock reached them for the last time. The
  *     commits of those times have later timestamps.
+ * @param forwardSteps times that the clock skipped while a process ran, and has not returned from
  */
-record ClockHistory(List<ClockStep> gaps, List<ClockStep> backwardSteps) {
-  static final ClockHistory EMPTY = new ClockHistory(List.of(), List.of());
+record ClockHistory(
+    List<ClockStep> gaps, List<ClockStep> backwardSteps, List<ClockStep> forwardSteps) {
+  static final ClockHistory EMPTY = new ClockHistory(List.of(), List.of(), List.of());
 
   /** A slow source delays timestamps by as much. */
   private static final Duration TOLERANCE = Duration.ofSeconds(3);
@@ -26,11 +29,23 @@ record ClockHistory(List<ClockStep> gaps, List<ClockStep> backwardSteps) {
         || nowTs < Timestamps.minus(closedTs, TOLERANCE);
   }
 
-  /** Adds an irregular reading {@code nowTs}, which was taken after {@code closedTs} was closed. */
-  ClockHistory addReading(long closedTs, long nowTs) {
+  /**
+   * Adds an irregular reading {@code nowTs}, which was taken after {@code closedTs} was closed.
+   *
+   * @param measuredStep how much further the clock has moved than the reader's monotonic clock
+   */
+  ClockHistory addReading(long closedTs, long nowTs, Duration measuredStep) {
     if (nowTs > closedTs) {
+      long skippedTs = Timestamps.plus(closedTs, measuredStep.abs());
+      // A step that is longer than the gap corrects a clock that was behind the closed timestamp.
+      boolean isStepAhead =
+          measuredStep.compareTo(TOLERANCE) > 0 && skippedTs <= Timestamps.plus(nowTs, TOLERANCE);
       return new ClockHistory(
-          ClockStep.mergeSteps(gaps, List.of(new ClockStep(closedTs, nowTs))), backwardSteps);
+          ClockStep.mergeSteps(gaps, List.of(new ClockStep(closedTs, nowTs))),
+          backwardSteps,
+          isStepAhead
+              ? ClockStep.mergeSteps(forwardSteps, List.of(new ClockStep(closedTs, skippedTs)))
+              : forwardSteps);
     }
     // The clock may be behind only briefly, so the step has just the times that it passes again.
     // Rounding spares most writes, also because each commit raises closedTs by one.
@@ -45,6 +60,19 @@ record ClockHistory(List<ClockStep> gaps, List<ClockStep> backwardSteps) {
         step = new ClockStep(gap.afterTs(), untilTs);
       }
     }
-    return new ClockHistory(gaps, ClockStep.mergeSteps(backwardSteps, List.of(step)));
+    List<ClockStep> steps = new ArrayList<>(List.of(step));
+    List<ClockStep> remainingSteps = new ArrayList<>(forwardSteps);
+    // A step back by the length of a step ahead shows that the clock has been ahead since then.
+    for (ClockStep forwardStep : forwardSteps.reversed()) {
+      if (measuredStep.negated().compareTo(TOLERANCE) > 0
+          && !isIrregular(
+              forwardStep.untilTs(), Timestamps.plus(forwardStep.afterTs(), measuredStep.abs()))) {
+        steps.add(new ClockStep(forwardStep.afterTs(), closedEndTs));
+        remainingSteps.remove(forwardStep);
+        break;
+      }
+    }
+    return new ClockHistory(
+        gaps, ClockStep.mergeSteps(backwardSteps, steps), List.copyOf(remainingSteps));
   }
 }

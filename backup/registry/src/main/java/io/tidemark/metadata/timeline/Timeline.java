@@ -1,6 +1,7 @@
 package io.tidemark.metadata.timeline;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
@@ -18,9 +19,11 @@ import io.tidemark.metadata.timeline.TimelinePage.Interval;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.metadata.zookeeper.DocumentDirectory;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one mapping between the versions of a source and timestamps. Thread-safe.
@@ -49,6 +52,9 @@ public final class Timeline {
 
   private final Cache<Long, TimelinePage> pageCache =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_PAGE_COUNT).build();
+
+  /** The clock minus the ticker, at the last reading that this process has recorded. */
+  private volatile @Nullable Instant tickerOrigin;
 
   /** Takes its times from the metadata servers, so that the clock of no other process matters. */
   public Timeline(MetadataClient metadata, ChangeSource source) {
@@ -115,7 +121,9 @@ public final class Timeline {
       TimelinePage before = newestPage.readValue();
       var stopwatch = Stopwatch.createStarted(ticker);
       SourceWatermark watermark = source.readWatermark();
-      long nowTs = Timestamps.fromInstant(clock.instant());
+      Instant now = clock.instant();
+      Instant currentOrigin = now.minusNanos(ticker.read());
+      long nowTs = Timestamps.fromInstant(now);
       Duration age = stopwatch.elapsed();
       if (age.compareTo(MAX_WATERMARK_AGE) > 0) {
         if (++slowReadCount == MAX_SLOW_READ_COUNT) {
@@ -126,8 +134,11 @@ public final class Timeline {
         continue;
       }
       if (!before.entries().isEmpty() && ClockHistory.isIrregular(before.closedTs(), nowTs)) {
-        clockHistory.updateValue(history -> history.addReading(before.closedTs(), nowTs));
+        Duration step =
+            Duration.between(requireNonNullElse(tickerOrigin, currentOrigin), currentOrigin);
+        clockHistory.updateValue(history -> history.addReading(before.closedTs(), nowTs, step));
       }
+      tickerOrigin = currentOrigin;
       TimelinePage after = appendWatermark(before, source.addFingerprint(watermark), nowTs);
       // Another process's entry suffices if it has the first version read here, so no caller
       // starves.

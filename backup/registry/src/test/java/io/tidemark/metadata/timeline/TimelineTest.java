@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Timestamps;
@@ -108,17 +109,57 @@ class TimelineTest {
                 Timestamps.fromInstant(behindTime.plusSeconds(50))));
   }
 
-  /** Expected to fail: only the times that the clock passes again are recorded. */
   @Test
-  void knownIssueRecordsTheTimesOfAClockThatStayedAhead() {
+  void recordsTheTimesOfAClockThatStayedAhead() {
+    long correctTs = appendEntries(1);
+    now = now.plusSeconds(15);
+    long aheadTs = appendEachSecond(30);
+    now = now.minusSeconds(15);
+    appendEachSecond(1);
+
+    var expected = new ClockStep(correctTs, Timestamps.plus(aheadTs, Duration.ofMillis(1)));
+    assertThat(timeline.readClockSteps()).containsExactly(expected);
+
+    long laterTs = appendEachSecond(60);
+    now = now.minusSeconds(15);
+    appendEachSecond(1);
+    assertThat(timeline.readClockSteps())
+        .as("a step ahead explains one step back")
+        .containsExactly(
+            expected,
+            new ClockStep(
+                Timestamps.fromInstant(now), timeline.readClockSteps().getLast().untilTs()))
+        .allMatch(step -> step.untilTs() <= Timestamps.plus(laterTs, Duration.ofMillis(1)));
+  }
+
+  @Test
+  void matchesAStepBackWithNeitherAnOutageNorACorrection() {
+    appendEntries(1);
+    passTime(Duration.ofSeconds(15));
+    appendEachSecond(30);
+    now = now.minusSeconds(15);
+    appendEachSecond(5);
+    now = now.plusSeconds(15);
+    appendEachSecond(30);
+    long exactTs = Timestamps.fromInstant(now.minusSeconds(20));
+    now = now.minusSeconds(15);
+    appendEachSecond(1);
+
+    assertThat(timeline.readClockSteps())
+        .hasSize(2)
+        .noneMatch(step -> step.containsTimestamp(exactTs))
+        .allMatch(step -> step.afterTs() > Timestamps.minus(exactTs, Duration.ofSeconds(30)));
+  }
+
+  /** Expected to fail: a step ahead that no running process has measured looks like an outage. */
+  @Test
+  void knownIssueRecordsTheTimesOfAClockThatWasAheadFromAReboot() {
     Instant correctTime = now;
-    appendEntries(1);
-    for (int seconds = 1; seconds <= 30; seconds++) {
-      now = correctTime.plusSeconds(seconds + 15);
-      appendEntries(1);
-    }
-    now = correctTime.plusSeconds(31);
-    appendEntries(1);
+    otherTimeline.advanceTimeline();
+    now = now.plusSeconds(15);
+    appendEachSecond(30);
+    now = now.minusSeconds(15);
+    appendEachSecond(1);
     long lackingTs = Timestamps.fromInstant(correctTime.plusSeconds(10));
     boolean isRecorded =
         timeline.readClockSteps().stream().anyMatch(step -> step.containsTimestamp(lackingTs));
@@ -262,6 +303,21 @@ class TimelineTest {
       timeline.advanceTimeline();
     }
     return timeline.readClosedTs();
+  }
+
+  /** Returns the closed timestamp. */
+  @CanIgnoreReturnValue
+  private long appendEachSecond(int secondCount) {
+    for (int count = 0; count < secondCount; count++) {
+      passTime(Duration.ofSeconds(1));
+      appendEntries(1);
+    }
+    return timeline.readClosedTs();
+  }
+
+  private void passTime(Duration duration) {
+    now = now.plus(duration);
+    tickerNanos += duration.toNanos();
   }
 
   private long readVersion(long timestamp) {
