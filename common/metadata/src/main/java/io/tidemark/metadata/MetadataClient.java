@@ -118,9 +118,16 @@ public final class MetadataClient implements AutoCloseable {
               (failure, _) ->
                   failure instanceof UnavailableException
                       && !Thread.currentThread().isInterrupted())
-          .runWithRetries(() -> checkIdentity(identityLoader.apply(identity), clusterId));
-      session.requireIdentity(
-          IDENTITY_PATH, ClusterIdentity.class, actual -> checkIdentity(actual, clusterId));
+          .runWithRetries(
+              () -> {
+                checkIdentity(identityLoader.apply(identity), clusterId);
+                session.requireIdentity(
+                    IDENTITY_PATH,
+                    ClusterIdentity.class,
+                    actual -> checkIdentity(actual, clusterId));
+                // An unchecked session may have replaced the first one meanwhile.
+                checkIdentity(identity.readValue(), clusterId);
+              });
       return new MetadataClient(session, clusterId, identity);
     } catch (RuntimeException e) {
       session.close();

@@ -3,6 +3,7 @@ package io.tidemark.metadata;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
@@ -141,6 +142,37 @@ class IdentityTest {
         .atMost(TIMEOUT)
         .ignoreException(UnavailableException.class)
         .untilAsserted(() -> assertThat(writeDocument(survivor)).isEqualTo("written"));
+  }
+
+  @Test
+  void newSessionIsNotOpenedInAClusterThatTakesTheAddressAfterTheCheck() throws Exception {
+    try (TestingServer otherServer = startZooKeeper("other", -1);
+        MetadataClient other = connectTo("other", otherServer.getConnectString());
+        var proxy = new SyncDroppingProxy(zooKeeper.getPort());
+        MetadataClient survivor = connectTo("payments", proxy.getAddress())) {
+      proxy.redirectLaterConnections(otherServer.getPort());
+      survivor
+          .getSession()
+          .runOperation(
+              "expire the session", curator -> curator.getZookeeperClient().getZooKeeper())
+          .getTestable()
+          .injectSessionExpiration();
+
+      Throwable failure = catchThrowable(() -> writeDocument(survivor));
+
+      assertThat(other.openDocument("name", String.class, "").readValue()).isEmpty();
+      assertThat(failure).isInstanceOf(UnavailableException.class);
+      proxy.redirectLaterConnections(zooKeeper.getPort());
+      await()
+          .atMost(TIMEOUT)
+          .ignoreException(UnavailableException.class)
+          .untilAsserted(() -> assertThat(writeDocument(survivor)).isEqualTo("written"));
+    }
+  }
+
+  private static MetadataClient connectTo(String clusterId, String address) {
+    return MetadataClient.connect(
+        ClusterConfig.create(clusterId, List.of(address), List.of(), List.of()), TIMEOUT, TIMEOUT);
   }
 
   private static String writeDocument(MetadataClient client) {

@@ -14,7 +14,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.zookeeper.ZooDefs.OpCode;
 
-/** A loopback proxy for ZooKeeper that can close a connection instead of forwarding a sync. */
+/**
+ * A loopback proxy for ZooKeeper that can close a connection instead of forwarding a sync, or
+ * change its server.
+ */
 final class SyncDroppingProxy implements AutoCloseable {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
@@ -23,12 +26,18 @@ final class SyncDroppingProxy implements AutoCloseable {
   private final AtomicInteger remainingDropCount = new AtomicInteger();
   private final List<Integer> forwardedOpCodes = new CopyOnWriteArrayList<>();
 
+  private final AtomicInteger nextPort;
+  private volatile int laterPort;
+
   SyncDroppingProxy(int serverPort) throws IOException {
+    nextPort = new AtomicInteger(serverPort);
+    laterPort = serverPort;
     executor.submit(
         () -> {
           while (true) {
             Socket client = listener.accept();
-            executor.execute(() -> forwardConnection(client, serverPort));
+            int port = nextPort.getAndSet(laterPort);
+            executor.execute(() -> forwardConnection(client, port));
           }
         });
   }
@@ -41,6 +50,11 @@ final class SyncDroppingProxy implements AutoCloseable {
   void dropSyncs(int count) {
     forwardedOpCodes.clear();
     remainingDropCount.set(count);
+  }
+
+  /** Forwards the connections after the next one to {@code serverPort}. */
+  void redirectLaterConnections(int serverPort) {
+    laterPort = serverPort;
   }
 
   List<Integer> getForwardedOpCodes() {

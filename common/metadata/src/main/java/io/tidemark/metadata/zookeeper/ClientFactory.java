@@ -2,6 +2,7 @@ package io.tidemark.metadata.zookeeper;
 
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.runtime.concurrent.Futures;
@@ -14,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.apache.curator.utils.ZookeeperFactory;
 import org.apache.zookeeper.KeeperException;
@@ -30,9 +32,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Creates the ZooKeeper client of each session, and keeps it from the servers of another cluster.
  *
- * <p>A session resumes only on the ensemble that created it, so only new sessions need a check. A
- * client sends its queued writes as soon as it connects, so the check uses a session of its own,
- * before the client is given the server's address.
+ * <p>A session resumes only on the ensemble that created it, and a client sends its queued writes
+ * as soon as it connects. So a client without a session never connects. It opens and checks a
+ * session with a separate client, and then expires, so that Curator creates one that resumes that
+ * session.
  */
 final class ClientFactory implements ZookeeperFactory {
   private static final Logger logger = LoggerFactory.getLogger(ClientFactory.class);
@@ -43,6 +46,11 @@ final class ClientFactory implements ZookeeperFactory {
 
   /** A znode that identifies the cluster; {@code check} throws unless its content is expected. */
   record IdentityZnode(String path, Consumer<byte[]> check) {}
+
+  private record CheckedSession(InetSocketAddress server, long id, ByteString password) {}
+
+  /** The session that the next client resumes. */
+  private final AtomicReference<@Nullable CheckedSession> checkedSession = new AtomicReference<>();
 
   private final @Nullable TlsConfig tls;
   private final ZKClientConfig clientConfig = new ZKClientConfig();
@@ -68,20 +76,37 @@ final class ClientFactory implements ZookeeperFactory {
       String connectString, int sessionTimeoutMillis, Watcher watcher, boolean canBeReadOnly)
       throws IOException {
     List<InetSocketAddress> addresses = new ConnectStringParser(connectString).getServerAddresses();
+    CheckedSession session = checkedSession.getAndSet(null);
     var hosts =
         new CheckedHostProvider(
             tls == null
                 ? new StaticHostProvider(addresses)
                 : new StaticHostProvider(addresses, ZooKeeperTls::resolveKeepingName),
-            sessionTimeoutMillis / addresses.size());
+            sessionTimeoutMillis,
+            session);
     if (tls != null) {
       ZooKeeperTls.selectCredentials(tls);
     }
-    return new ZooKeeper(
-        connectString, sessionTimeoutMillis, watcher, canBeReadOnly, hosts, clientConfig);
+    ZooKeeper client =
+        session == null
+            ? new ZooKeeper(
+                connectString, sessionTimeoutMillis, watcher, canBeReadOnly, hosts, clientConfig)
+            : new ZooKeeper(
+                connectString,
+                sessionTimeoutMillis,
+                watcher,
+                session.id(),
+                session.password().toByteArray(),
+                canBeReadOnly,
+                hosts,
+                clientConfig);
+    hosts.client.complete(client);
+    return client;
   }
 
-  private byte[] readZnode(InetSocketAddress server, String path, int timeoutMillis)
+  /** Opens a session on {@code server}, and leaves it open only if it passes the check. */
+  private CheckedSession openCheckedSession(
+      InetSocketAddress server, IdentityZnode znode, int sessionTimeoutMillis, int timeoutMillis)
       throws IOException {
     InetAddress address = server.getAddress();
     if (address == null) {
@@ -89,27 +114,38 @@ final class ClientFactory implements ZookeeperFactory {
     }
     var hosts = new StaticHostProvider(List.of(server), _ -> new InetAddress[] {address});
     var client =
-        new ZooKeeper(server.getHostString(), timeoutMillis, _ -> {}, false, hosts, clientConfig);
+        new ZooKeeper(
+            server.getHostString(), sessionTimeoutMillis, _ -> {}, false, hosts, clientConfig);
     try {
-      var content = new CompletableFuture<byte[]>();
-      client.getData(
-          path,
-          /* watch= */ false,
-          (code, _, _, bytes, _) -> {
-            if (code == KeeperException.Code.OK.intValue()) {
-              content.complete(bytes);
-            } else {
-              content.completeExceptionally(
-                  new UnavailableException(
-                      "cannot read %s: %s".formatted(path, KeeperException.Code.get(code))));
-            }
-          },
-          null);
-      return Futures.awaitResult(content, Duration.ofMillis(timeoutMillis), "reading " + path);
+      znode.check().accept(readZnode(client, znode.path(), timeoutMillis));
+      var session =
+          new CheckedSession(
+              server, client.getSessionId(), ByteString.copyFrom(client.getSessionPasswd()));
+      // Stops the client without a request that closes its session.
+      client.getTestable().injectSessionExpiration();
+      return session;
     } finally {
       // Closing waits for the server, which may be the one that does not answer.
       Thread.startVirtualThread(() -> closeClient(client));
     }
+  }
+
+  private static byte[] readZnode(ZooKeeper client, String path, int timeoutMillis) {
+    var content = new CompletableFuture<byte[]>();
+    client.getData(
+        path,
+        /* watch= */ false,
+        (code, _, _, bytes, _) -> {
+          if (code == KeeperException.Code.OK.intValue()) {
+            content.complete(bytes);
+          } else {
+            content.completeExceptionally(
+                new UnavailableException(
+                    "cannot read %s: %s".formatted(path, KeeperException.Code.get(code))));
+          }
+        },
+        null);
+    return Futures.awaitResult(content, Duration.ofMillis(timeoutMillis), "reading " + path);
   }
 
   private static void closeClient(ZooKeeper client) {
@@ -123,13 +159,19 @@ final class ClientFactory implements ZookeeperFactory {
   /** Used by the one thread of a client, which treats an exception as a failed connection. */
   private final class CheckedHostProvider implements HostProvider {
     private final HostProvider hosts;
+    private final CompletableFuture<ZooKeeper> client = new CompletableFuture<>();
+    private final int sessionTimeoutMillis;
     private final int timeoutMillis;
+    private final @Nullable CheckedSession resumedSession;
     private boolean hasSession;
     private int attemptCount;
 
-    CheckedHostProvider(HostProvider hosts, int timeoutMillis) {
+    CheckedHostProvider(
+        HostProvider hosts, int sessionTimeoutMillis, @Nullable CheckedSession resumedSession) {
       this.hosts = hosts;
-      this.timeoutMillis = timeoutMillis;
+      this.sessionTimeoutMillis = sessionTimeoutMillis;
+      this.resumedSession = resumedSession;
+      timeoutMillis = sessionTimeoutMillis / hosts.size();
     }
 
     @Override
@@ -137,14 +179,16 @@ final class ClientFactory implements ZookeeperFactory {
       if (hasSession && ++attemptCount <= MAX_FAST_ATTEMPTS) {
         return selectServerWithoutDelay();
       }
+      if (!hasSession && resumedSession != null && ++attemptCount == 1) {
+        return resumedSession.server();
+      }
       InetSocketAddress server = hosts.next(spinDelayMillis);
       IdentityZnode znode = identityZnode;
-      if (hasSession || znode == null) {
+      if (hasSession || resumedSession != null || znode == null) {
         return server;
       }
       try {
-        znode.check().accept(readZnode(server, znode.path(), timeoutMillis));
-        return server;
+        checkedSession.set(openCheckedSession(server, znode, sessionTimeoutMillis, timeoutMillis));
       } catch (IOException | TidemarkException e) {
         if (refusalLogLimiter.tryAcquire()) {
           logger.warn(
@@ -152,6 +196,8 @@ final class ClientFactory implements ZookeeperFactory {
         }
         throw new UnavailableException("cannot confirm the cluster of " + server, e);
       }
+      client.join().getTestable().injectSessionExpiration();
+      throw new UnavailableException("the next client resumes the session on " + server);
     }
 
     /**
