@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
 
 /**
  * Decides whether this process is the one at the configured address of its server ID. ZooKeeper
@@ -35,6 +36,7 @@ final class AddressCheck {
   private final CompletableFuture<Boolean> confirmation = new CompletableFuture<>();
   private final CompletableFuture<String> duplicateAddress = new CompletableFuture<>();
   private volatile int requiredPeerCount;
+  private volatile IntConsumer supersessionListener = _ -> {};
 
   AddressCheck(Ensemble ensemble, PeerCaller peers, UUID runId, VoteRule rule) {
     this.ensemble = ensemble;
@@ -50,6 +52,11 @@ final class AddressCheck {
 
   void addDuplicateListener(Runnable listener) {
     var _ = duplicateAddress.thenRun(listener);
+  }
+
+  /** {@code listener} gets the ID of a server when this one first reaches a later run of it. */
+  void setSupersessionListener(IntConsumer listener) {
+    supersessionListener = listener;
   }
 
   /** Lets the peers of one quorum suffice, because no earlier run of this server can return. */
@@ -139,6 +146,7 @@ final class AddressCheck {
             return last;
           }
           supersededRunIds.add(last);
+          supersessionListener.accept(serverId);
           return found;
         });
   }

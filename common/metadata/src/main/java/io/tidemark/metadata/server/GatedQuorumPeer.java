@@ -10,9 +10,11 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.security.sasl.SaslException;
+import org.apache.zookeeper.common.IOUtils;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.FastLeaderElection;
+import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
@@ -52,6 +54,32 @@ final class GatedQuorumPeer extends QuorumPeer {
     this.gate = gate;
     gate.setFloorListener(this::interruptRound);
     gate.setLeaderStartCheck(this::isStartingToLead);
+    gate.getAddressCheck().setSupersessionListener(this::disconnectServer);
+  }
+
+  /**
+   * Ends the replication with an earlier run of {@code serverId}, whose acknowledgements would
+   * count as those of the new run. It learns of that run before it joins a leader again.
+   */
+  private void disconnectServer(int serverId) {
+    Leader currentLeader = leader;
+    if (currentLeader != null) {
+      currentLeader.getLearners().stream()
+          .filter(
+              handler -> Long.valueOf(serverId).equals(handler.getLearnerHandlerInfo().get("sid")))
+          .forEach(handler -> closeSocket(handler.getSocket()));
+    }
+    Follower currentFollower = follower;
+    if (currentFollower != null && getCurrentVote().getId() == serverId) {
+      closeSocket(currentFollower.getSocket());
+    }
+  }
+
+  /** Does not wait, because closing a TLS socket waits for a blocked write. */
+  private static void closeSocket(@Nullable Socket socket) {
+    if (socket != null) {
+      Thread.startVirtualThread(() -> IOUtils.closeStream(socket));
+    }
   }
 
   /** Returns whether {@code state}, read from the disk of this stopped peer, lacks nothing. */
