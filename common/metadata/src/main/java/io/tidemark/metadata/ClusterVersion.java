@@ -6,6 +6,7 @@ import io.tidemark.metadata.election.Election;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.Membership;
 import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.metadata.zookeeper.WriteFence;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -82,12 +83,20 @@ public final class ClusterVersion {
       return List.of();
     }
     List<String> outdatedProcesses = readOutdatedProcesses();
+    WriteFence fence = membership.getRegistrationFence();
+    if (outdatedProcesses.isEmpty()) {
+      // An outdated process may have checked the version, and not yet have registered.
+      fence.enableFence();
+      outdatedProcesses = readOutdatedProcesses();
+    }
     if (outdatedProcesses.isEmpty()) {
       int number = ProtocolVersion.LATEST.getNumber();
       identity.updateValue(
           current ->
               new ClusterIdentity(Math.max(current.formatVersion(), number), current.clusterId()));
       logger.info("Activated protocol version {}", number);
+    } else if (identity.readValue().formatVersion() < ProtocolVersion.LATEST.getNumber()) {
+      fence.disableFence();
     }
     return outdatedProcesses;
   }

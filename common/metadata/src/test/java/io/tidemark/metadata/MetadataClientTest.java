@@ -14,6 +14,7 @@ import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
 import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.metadata.zookeeper.DocumentCodec;
 import io.tidemark.metadata.zookeeper.DocumentDirectory;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import io.tidemark.runtime.config.ClusterConfig;
@@ -25,12 +26,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.RetryOneTime;
 import org.apache.curator.test.TestingServer;
+import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooDefs.OpCode;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MetadataClientTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -187,26 +194,68 @@ class MetadataClientTest {
     }
   }
 
-  /** Expected to fail: a process checks the version when it connects, not when it registers. */
-  @Test
-  void knownIssueProcessOfTheFirstVersionRegistersAfterTheActivation() {
+  /** A plain client stands for an earlier release, which has checked the version before. */
+  @ParameterizedTest
+  @ValueSource(strings = {"node-1", "new-node"})
+  void outdatedProcessCannotRegisterAfterTheActivation(String name) throws Exception {
     try (ZooKeeperSession session = openSession()) {
       writeProtocolNumber(session, 1);
     }
-    try (MetadataClient outdated = connectClient("test");
+    try (CuratorFramework outdated = connectEarlierRelease();
         MetadataClient upgraded = connectClient("test")) {
+      registerFirstVersion(outdated, "node-1");
+      var member = new Member("node-1", MemberRole.NODE, "127.0.0.1:1", Map.of());
+      upgraded.getMembership().registerMember(member).close();
       assertThat(upgraded.getClusterVersion().activateLatestVersion()).isEmpty();
 
-      // A member record without a protocol label is that of the first version.
-      var member = new Member("node-1", MemberRole.NODE, "127.0.0.1:1", Map.of());
-      assertThat(member.getProtocolNumber()).isEqualTo(1);
-      outdated.getMembership().registerMember(member).close();
+      assertThatThrownBy(() -> registerFirstVersion(outdated, name))
+          .isInstanceOf(KeeperException.NoAuthException.class);
 
-      var members = outdated.getMembership().readMembers();
-      assertThatThrownBy(() -> assertThat(members).isEmpty())
-          .isInstanceOf(AssertionError.class)
-          .hasMessageContaining("node-1");
+      assertThat(upgraded.getMembership().readMembers())
+          .containsExactly(member.withLatestProtocol());
+      upgraded.getMembership().removeMember("node-1");
+      upgraded.getMembership().registerMember(member).close();
     }
+  }
+
+  @Test
+  void interruptedActivationDoesNotKeepAnOutdatedMemberFromRestarting() throws Exception {
+    try (ZooKeeperSession session = openSession()) {
+      writeProtocolNumber(session, 1);
+    }
+    try (CuratorFramework outdated = connectEarlierRelease();
+        MetadataClient upgraded = connectClient("test")) {
+      registerFirstVersion(outdated, "node-1");
+      upgraded.getMembership().getRegistrationFence().enableFence();
+
+      assertThat(upgraded.getClusterVersion().activateLatestVersion()).containsExactly("node-1");
+
+      registerFirstVersion(outdated, "node-1");
+      registerFirstVersion(outdated, "node-2");
+      assertThat(upgraded.getMembership().readMembers()).hasSize(2);
+    }
+  }
+
+  private CuratorFramework connectEarlierRelease() {
+    CuratorFramework curator =
+        CuratorFrameworkFactory.builder()
+            .connectString(server.getConnectString())
+            .namespace("tidemark")
+            .retryPolicy(new RetryOneTime(100))
+            .build();
+    curator.start();
+    return curator;
+  }
+
+  /** A member record without a protocol label is that of the first version. */
+  private static void registerFirstVersion(CuratorFramework curator, String name) throws Exception {
+    String path = "/members/" + name;
+    var member = new Member(name, MemberRole.NODE, "127.0.0.1:1", Map.of());
+    curator
+        .create()
+        .orSetData()
+        .creatingParentsIfNeeded()
+        .forPath(path, DocumentCodec.encodeDocument(path, member));
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.tidemark.metadata.topology;
 import io.grpc.Channel;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.metadata.zookeeper.DocumentDirectory;
+import io.tidemark.metadata.zookeeper.WriteFence;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import io.tidemark.runtime.rpc.ChannelPool;
 import java.util.Collection;
@@ -21,6 +22,7 @@ import org.apache.zookeeper.CreateMode;
  * reachable by its peers. Liveness is a separate ephemeral znode, and is only a hint.
  */
 public final class Membership {
+  private static final String MEMBERS_PATH = "/members";
   private static final String LIVE_PATH = "/live";
   private static final String RUNS_PATH = "/runs";
 
@@ -38,7 +40,7 @@ public final class Membership {
 
   public Membership(ZooKeeperSession session) {
     this.session = session;
-    members = new DocumentDirectory<>(session, "/members", Member.class);
+    members = new DocumentDirectory<>(session, MEMBERS_PATH, Member.class);
   }
 
   /**
@@ -77,6 +79,11 @@ public final class Membership {
 
   List<MemberRun> readRuns() {
     return new DocumentDirectory<>(session, RUNS_PATH, MemberRun.class).readValues();
+  }
+
+  /** Returns the fence that keeps the processes of earlier releases from registering. */
+  public WriteFence getRegistrationFence() {
+    return new WriteFence(session, MEMBERS_PATH);
   }
 
   /** Deletes the record of a process that has left the cluster permanently. */

@@ -50,6 +50,7 @@ public final class ZooKeeperSession implements AutoCloseable {
         CuratorFrameworkFactory.builder()
             .connectString(connectString)
             .zookeeperFactory(clientFactory)
+            .authorization(List.of(WriteFence.createAuthInfo()))
             .namespace("tidemark")
             .sessionTimeoutMs(Math.toIntExact(sessionTimeout.toMillis()))
             .connectionTimeoutMs(CONNECTION_TIMEOUT_MILLIS)
