@@ -1,5 +1,6 @@
 package io.tidemark.etcd;
 
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.etcd.EtcdClient.TooLargeException;
@@ -85,10 +86,21 @@ final class RevisionWatch implements AutoCloseable {
   private long getFirstRevision() {
     long revision = getRevision(events.getFirst());
     if (revision != returnedRevision + 1) {
-      throw new HistoryUnavailableException(
+      throw createGapException(
           "etcd's watch sent revision %d after revision %d".formatted(revision, returnedRevision));
     }
     return revision;
+  }
+
+  /**
+   * A member that loads a Raft snapshot continues its watches from an old revision (etcd issue
+   * 15271), which may be compacted. So only a read shows that history is lost.
+   */
+  private TidemarkException createGapException(String lossMessage) {
+    return client.isCompacted(returnedRevision)
+        ? new HistoryUnavailableException(lossMessage)
+        : new UnavailableException(
+            "etcd's watch has not continued after revision " + returnedRevision);
   }
 
   /** Throws {@link UnavailableException} if the member may have restarted since the watch began. */
@@ -125,7 +137,7 @@ final class RevisionWatch implements AutoCloseable {
 
   private void addResponse(WatchResponse response) {
     if (response.getCompactRevision() > 0) {
-      throw new HistoryUnavailableException(
+      throw createGapException(
           "etcd has compacted revision %d, and keeps those from %d on"
               .formatted(returnedRevision + 1, response.getCompactRevision()));
     }
