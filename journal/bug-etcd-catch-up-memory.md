@@ -9,6 +9,9 @@ etcd by 2,553 MB. One `etcdctl watch` of that backlog added 522 MB.
 **Failed attempt.** With fragments at once for the fingerprint of an old revision, the case added 1,332 MB. That was [undone](bug-etcd-fixed-timeouts.md),
 because it stalled a backlog of small events.
 
+**Rejected.** Leaving a long backlog to the sidecar's [comparison of the state](bug-etcd-repeated-restore.md). The timeline would then continue across a restore
+of etcd above the last revision read, and give the new writes earlier times.
+
 **Left to try.** Take the fingerprint from the reader's own watch.
 
-**Test.** None. It needs several gigabytes and a measurement of the etcd process.
+**Test.** `EtcdConnectionTest.knownIssueCatchUpMakesEtcdSendTheBacklogOnce` counts the bytes that etcd builds for one process.

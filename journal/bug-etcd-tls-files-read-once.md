@@ -10,7 +10,7 @@ Each channel read its TLS files once.
 ## Fix
 
 After a failed call, the channel is rebuilt if the modification time of one of its files has changed. Files that cannot be parsed
-are logged and ignored.
+are logged and ignored. A call that etcd refuses for lack of permission counts as failed too; at first it did not.
 
 ## Rejected and remaining
 
@@ -22,4 +22,4 @@ One failed call after each renewal that needs a new connection.
 
 ## Test
 
-`EtcdConnectionTest.readsAChangedTlsFileAfterAFailedCall`.
+`EtcdConnectionTest.readsAChangedTlsFileAfterAFailedCall` and `readsAChangedCertificateAfterEtcdHasDeniedPermission`.

@@ -289,6 +289,12 @@ final class EtcdClient implements AutoCloseable {
                 .withDeadlineAfter(timeout));
       } catch (StatusRuntimeException e) {
         TidemarkException failure = convertStatus(e.getStatus(), index);
+        if (failure instanceof InvalidInputException) {
+          // A certificate that etcd refuses may have been replaced.
+          members.get(index).prepareReconnect();
+        } else if (String.valueOf(e.getStatus().getDescription()).contains("no leader")) {
+          members.get(index).leaveMember();
+        }
         if (!(failure instanceof UnavailableException) || Thread.currentThread().isInterrupted()) {
           throw failure;
         }

@@ -64,6 +64,13 @@ final class MemberChannel implements AutoCloseable {
     previous.shutdownNow();
   }
 
+  /** A URL's only endpoint may be a load balancer, whose next connection reaches another member. */
+  void leaveMember() {
+    if (url.endpoints().size() == 1) {
+      channel.enterIdle();
+    }
+  }
+
   @Override
   public synchronized void close() {
     channel.shutdownNow();

@@ -115,11 +115,15 @@ final class EtcdCluster implements AutoCloseable {
     for (int index : processes.keySet()) {
       Programs.Result status = runEtcdctl(clientAddresses.get(index), "endpoint", "status");
       if (status.getField("member_id").equals(status.getField("leader"))) {
-        processes.get(index).destroyForcibly().onExit().join();
+        killMember(index);
         return index;
       }
     }
     throw new AssertionError("no member of " + getUrl() + " leads");
+  }
+
+  void killMember(int index) {
+    processes.get(index).destroyForcibly().onExit().join();
   }
 
   void signalMembers(String signal) {
@@ -139,6 +143,14 @@ final class EtcdCluster implements AutoCloseable {
       Files.move(directory.resolve("member-" + index), directory.resolve("erased-" + index));
       startMember(index);
     }
+  }
+
+  /** Enables authentication, with the user "root" and the user "unprivileged", who has no role. */
+  void enableAuthentication() {
+    String address = clientAddresses.getFirst();
+    runEtcdctl(address, "user", "add", "root:password");
+    runEtcdctl(address, "user", "add", "unprivileged:password");
+    runEtcdctl(address, "auth", "enable");
   }
 
   void defragmentMembers() {

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -142,8 +143,94 @@ class EtcdConnectionTest {
     }
   }
 
+  @Test
+  void readsAChangedCertificateAfterEtcdHasDeniedPermission() throws Exception {
+    Path root = createCertificate("root");
+    Path unprivileged = createCertificate("unprivileged");
+    Path trustedFile =
+        Files.writeString(
+            directory.resolve("clients.pem"),
+            Files.readString(root) + Files.readString(unprivileged));
+    etcd.enableAuthentication();
+    Path server =
+        restartWithNewCertificate("--client-cert-auth", "--trusted-ca-file=" + trustedFile);
+    Path key = unprivileged.resolveSibling("key.pem");
+    Files.setLastModifiedTime(unprivileged, FileTime.fromMillis(1000));
+    String url = "%s?cacert=%s&cert=%s&key=%s".formatted(etcd.getUrl(), server, unprivileged, key);
+    try (var client = new EtcdClient(EtcdUrl.parse(url))) {
+      assertThatThrownBy(() -> awaitResponse(client)).hasMessageContaining("permission denied");
+
+      Files.copy(root, unprivileged, StandardCopyOption.REPLACE_EXISTING);
+      Files.copy(root.resolveSibling("key.pem"), key, StandardCopyOption.REPLACE_EXISTING);
+
+      assertThatThrownBy(() -> awaitResponse(client)).hasMessageContaining("permission denied");
+      awaitResponse(client);
+    }
+  }
+
+  @Test
+  void leavesAMemberWithoutALeaderBehindALoadBalancer() throws IOException {
+    try (var partitioned = new EtcdCluster(directory, 2);
+        var balancer = new FaultyProxy(partitioned.getUrl(), Double.MAX_VALUE);
+        var client = new EtcdClient(EtcdUrl.parse(balancer.getUrl()))) {
+      awaitResponse(client);
+      partitioned.killMember(1);
+      balancer.setTarget(etcd.getUrl());
+      long revision = etcd.commitWrites(Map.of(Key.ofUtf8("a"), Optional.of(ByteString.EMPTY)));
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptionsInstanceOf(UnavailableException.class)
+          .until(() -> client.readHeader(EtcdClient.CURRENT_REVISION).getRevision() == revision);
+    }
+  }
+
+  /** Expected to fail: for the fingerprint of one revision, etcd builds up to 1,000 in memory. */
+  @Test
+  void knownIssueCatchUpMakesEtcdSendTheBacklogOnce() throws IOException {
+    int revisionCount = 10;
+    var value = Optional.of(ByteString.copyFrom(new byte[1 << 20]));
+    etcd.commitWrites(Map.of(Key.ofUtf8("a"), Optional.of(ByteString.EMPTY)));
+    SourceWatermark start;
+    try (ChangeSource earlierRun = new EtcdAdapter().openSource(etcd.getUrl())) {
+      start = earlierRun.addFingerprint(earlierRun.readWatermark());
+    }
+    for (int index = 0; index < revisionCount; index++) {
+      etcd.commitWrites(Map.of(Key.ofUtf8("key"), value));
+    }
+    try (var proxy = new FaultyProxy(etcd.getUrl(), Double.MAX_VALUE);
+        ChangeSource source = new EtcdAdapter().openSource(proxy.getUrl())) {
+      SourceWatermark end = source.addFingerprint(source.readWatermark());
+      assertThat(source.isContinuation(start, end)).isTrue();
+      try (CommitReader reader = source.openReader(0, start)) {
+        assertThat(reader.readCommit(end.version())).isPresent();
+      }
+
+      assertThatThrownBy(
+              () ->
+                  assertThat(proxy.getForwardedBytes() >> 20)
+                      .as("the sent MiB")
+                      .isLessThan(revisionCount * 3L / 2))
+          .isInstanceOf(AssertionError.class)
+          .hasMessageContaining("the sent MiB");
+    }
+  }
+
   /** Returns the new, self-signed certificate. etcd also keeps serving plaintext. */
-  private Path restartWithNewCertificate() throws Exception {
+  private Path restartWithNewCertificate(String... options) throws Exception {
+    Path certificate = createCertificate("etcd");
+    HostAndPort address = EtcdUrl.parse(etcd.getUrl()).endpoints().getFirst();
+    Stream<String> tlsOptions =
+        Stream.of(
+            "--cert-file=" + certificate,
+            "--key-file=" + certificate.resolveSibling("key.pem"),
+            "--listen-client-urls=http://%s,https://%s".formatted(address, address));
+    etcd.restartMembers(Stream.concat(tlsOptions, Stream.of(options)).toArray(String[]::new));
+    return certificate;
+  }
+
+  /** Returns a self-signed certificate, beside which is its {@code key.pem}. */
+  private Path createCertificate(String commonName) throws Exception {
     Path tlsDirectory = Files.createTempDirectory(directory, "tls");
     Path storeFile = tlsDirectory.resolve("store.p12");
     List<String> command =
@@ -155,26 +242,17 @@ class EtcdConnectionTest {
     command.addAll(
         Splitter.on(' ')
             .splitToList(
-                "-genkeypair -alias etcd -keyalg RSA -dname CN=etcd -ext san=ip:127.0.0.1 -storepass "
-                    + STORE_PASSWORD));
+                "-genkeypair -alias etcd -keyalg RSA -dname CN=%s -ext san=ip:127.0.0.1 -ext bc=ca:true -storepass %s"
+                    .formatted(commonName, STORE_PASSWORD)));
     Programs.runCommand(command).checkSuccess();
     KeyStore store = KeyStore.getInstance(storeFile.toFile(), STORE_PASSWORD.toCharArray());
-    Path certificate =
-        writePem(
-            tlsDirectory.resolve("cert.pem"),
-            "CERTIFICATE",
-            store.getCertificate("etcd").getEncoded());
-    Path key =
+    var _ =
         writePem(
             tlsDirectory.resolve("key.pem"),
             "PRIVATE KEY",
             store.getKey("etcd", STORE_PASSWORD.toCharArray()).getEncoded());
-    HostAndPort address = EtcdUrl.parse(etcd.getUrl()).endpoints().getFirst();
-    etcd.restartMembers(
-        "--cert-file=" + certificate,
-        "--key-file=" + key,
-        "--listen-client-urls=http://%s,https://%s".formatted(address, address));
-    return certificate;
+    return writePem(
+        tlsDirectory.resolve("cert.pem"), "CERTIFICATE", store.getCertificate("etcd").getEncoded());
   }
 
   private static Path writePem(Path file, String label, byte[] content) throws IOException {

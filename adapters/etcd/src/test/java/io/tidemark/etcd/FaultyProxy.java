@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A loopback TCP proxy that can limit its rate, or silently stop forwarding open connections. */
 final class FaultyProxy implements AutoCloseable {
@@ -17,11 +18,22 @@ final class FaultyProxy implements AutoCloseable {
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final Set<Socket> droppedSockets = ConcurrentHashMap.newKeySet();
   private final RateLimiter byteLimiter;
+  private final AtomicLong forwardedBytes = new AtomicLong();
+  private volatile HostAndPort target;
 
   FaultyProxy(String targetUrl, double bytesPerSecond) throws IOException {
     byteLimiter = RateLimiter.create(bytesPerSecond);
-    HostAndPort target = EtcdUrl.parse(targetUrl).endpoints().getFirst();
-    Thread.startVirtualThread(() -> acceptConnections(target));
+    setTarget(targetUrl);
+    Thread.startVirtualThread(this::acceptConnections);
+  }
+
+  /** Applies to new connections. */
+  void setTarget(String targetUrl) {
+    target = EtcdUrl.parse(targetUrl).endpoints().getFirst();
+  }
+
+  long getForwardedBytes() {
+    return forwardedBytes.get();
   }
 
   String getUrl() {
@@ -40,7 +52,7 @@ final class FaultyProxy implements AutoCloseable {
     }
   }
 
-  private void acceptConnections(HostAndPort target) {
+  private void acceptConnections() {
     try {
       while (true) {
         Socket client = server.accept();
@@ -61,6 +73,7 @@ final class FaultyProxy implements AutoCloseable {
           count > 0 && !droppedSockets.contains(source);
           count = source.getInputStream().read(buffer)) {
         byteLimiter.acquire(count);
+        forwardedBytes.addAndGet(count);
         destination.getOutputStream().write(buffer, 0, count);
       }
     } catch (IOException _) {
