@@ -25,18 +25,20 @@ A new connection needs no scan while an earlier one to another member still answ
 - [`HashKV`, the Raft term, a key count and a window of revisions](other-stores.md) each miss some forks. A marker key or lease would write to the source.
 - Previous values in the watch, instead of a table of hashes. They double the backlog in etcd's memory, and a range delete would send every value.
 - Comparing etcd with a restore of the backup. That reads the whole backup too.
+- A stall once the hashes exceed a quarter of the heap. etcd would compact its history meanwhile, and end a backup that release 0.5.0 kept.
 - A checksum in each watermark. Every coordinator would have to read every revision.
 
 ## Cost
 
 One scan of etcd when a sidecar takes over or loses all connections: 2 to 8 s for 500,000 keys of 200 bytes, on four shared cores. Up to 43 bytes
-of heap for each key, and a stall if that exceeds a quarter of the heap. Three metadata reads and one write for each flush.
+of heap for each key. Three metadata reads and one write for each flush.
 
 ## Remaining
 
 One state is compared, that of the highest revision read. If both histories have the same keys and values there, a task that is further behind, such as
-a paused one, can still mix them. A proxy that keeps the sidecar's connection while etcd restarts hides the restart. A sidecar of 0.5.0 stores no checksum.
+a paused one, can still mix them. Past a quarter of the heap, the sidecar warns and compares nothing. A proxy that keeps the sidecar's connection while etcd restarts hides the restart. A sidecar of 0.5.0 stores no checksum.
 
 ## Test
 
-`SidecarRecoveryTest.failsTheTaskAfterASecondRestoreOfOneSnapshot` and `continuesAfterRestartsCompactionsAndDefragmentation`.
+`SidecarRecoveryTest.failsTheTaskAfterASecondRestoreOfOneSnapshot` and `continuesAfterRestartsCompactionsAndDefragmentation`. `knownIssueFailsALaggingTaskAfterARestoreThatReachesTheSameState`
+and `knownIssueDetectsASecondRestoreWithMoreKeysThanTheHeapHolds` show what remains.

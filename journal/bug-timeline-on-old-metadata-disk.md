@@ -50,3 +50,4 @@ records since the snapshot once more.
 
 `SidecarRecoveryTest.failsTheTaskIfStorageHasATimestampThatTheTimelineHasLost`, `openStreamReadsNothingFromALostTimestamp`,
 `failsTheTaskIfTheTimelineLosesAnOffsetThatAStandbyHasRead` and `damagedLastSegmentDoesNotHideALostTimestamp`; `VersionHistoryTest`.
+`SidecarRecoveryTest.knownIssueSegmentWithALostTimestampLandsAfterTheStreamHasOpened` shows that the late upload of a dead sidecar fails no task.

@@ -184,6 +184,83 @@ class SidecarRecoveryTest {
     assertThat(readTask().hasFailed()).isEqualTo(isLost);
   }
 
+  /**
+   * Expected to fail: the writer has died, and storage is checked only when the stream opens. A
+   * restore refuses the times of the repetition, which {@code VersionHistoryTest} shows.
+   */
+  @Test
+  void knownIssueSegmentWithALostTimestampLandsAfterTheStreamHasOpened() throws IOException {
+    startTask();
+    long lostOffset = commitRevisions();
+    revertTimeline();
+    long cursor = openStream().last();
+
+    uploadSegment(lostOffset);
+    var _ = feed.readChanges(GROUP, new OffsetRange(cursor, commitRevisions()), 1 << 20);
+    feed.checkTasks();
+
+    assertThatThrownBy(() -> assertThat(readTask().hasFailed()).as("the task has failed").isTrue())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("the task has failed");
+  }
+
+  /** Expected to fail: only the states at the highest revision that was read are compared. */
+  @Test
+  void knownIssueFailsALaggingTaskAfterARestoreThatReachesTheSameState() throws IOException {
+    Path snapshot = restoreEmptySnapshot();
+    putValue("undone", "");
+    long laggingOffset = readUntilNow(startPage.originTs());
+    etcd.commitWrites(Map.of(Key.ofUtf8("undone"), Optional.empty()));
+    putValue("heartbeat", "");
+    readUntilNow(laggingOffset);
+
+    etcd.restoreSnapshot(snapshot);
+    etcd.readRevision();
+    putValue("diverged", "");
+    etcd.commitWrites(Map.of(Key.ofUtf8("diverged"), Optional.empty()));
+    putValue("heartbeat", "");
+    raiseRaftIndex();
+    Throwable refusal = catchThrowable(() -> readUntilNow(laggingOffset));
+
+    assertThatThrownBy(() -> assertThat(refusal).as("the refusal of the lagging read").isNotNull())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("the refusal of the lagging read");
+  }
+
+  /** Expected to fail: past its limit of keys, the sidecar continues without the comparison. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void knownIssueDetectsASecondRestoreWithMoreKeysThanTheHeapHolds(boolean isFoundByScan)
+      throws IOException {
+    Path snapshot = restoreEmptySnapshot();
+    feed.close();
+    feed = new SourceFeed(metadata, source, "small", /* maxKeyCount= */ 1);
+    resources.register(feed::close);
+    long offset = readUntilNow(startPage.originTs());
+    putValue("balance", "undone");
+    putValue("heartbeat", "");
+    if (isFoundByScan) {
+      var other = new SourceFeed(metadata, source, "large");
+      resources.register(other::close);
+      var _ =
+          other.readChanges(
+              GROUP, new OffsetRange(offset, other.closeTimestamp(GROUP).offset()), 1 << 20);
+    }
+    long lastOffset = readUntilNow(offset);
+    assertThat(lastOffset).isGreaterThan(offset);
+
+    etcd.restoreSnapshot(snapshot);
+    etcd.readRevision();
+    putValue("balance", "diverged");
+    putValue("heartbeat", "");
+    raiseRaftIndex();
+    Throwable refusal = catchThrowable(() -> readUntilNow(lastOffset));
+
+    assertThatThrownBy(() -> assertThat(refusal).as("the refusal of the read").isNotNull())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("the refusal of the read");
+  }
+
   @Test
   void damagedLastSegmentDoesNotHideALostTimestamp() throws IOException {
     startTask();
@@ -257,12 +334,7 @@ class SidecarRecoveryTest {
   @CsvSource({"false,false,false", "true,false,true", "false,true,true"})
   void failsTheTaskAfterASecondRestoreOfOneSnapshot(
       boolean isCompacted, boolean restartsSidecar, boolean hasSameKeys) throws IOException {
-    Path snapshot = etcd.saveSnapshot();
-    etcd.restoreSnapshot(snapshot);
-    etcd.readRevision();
-    startPage = awaitAvailable(timeline::advanceTimeline);
-    startTask();
-    readUntilNow(startPage.originTs());
+    Path snapshot = restoreEmptySnapshot();
     putValue("balance", "undone");
     putValue("heartbeat", "");
     readUntilNow(startPage.originTs());
@@ -271,10 +343,7 @@ class SidecarRecoveryTest {
     etcd.readRevision();
     putValue(hasSameKeys ? "balance" : "other", "diverged");
     putValue("heartbeat", "");
-    // Raft entries without a revision, so that an additional election cannot reveal the restore.
-    for (int index = 0; index < 20; index++) {
-      etcd.commitWrites(Map.of(Key.ofUtf8("absent"), Optional.empty()));
-    }
+    raiseRaftIndex();
     if (isCompacted) {
       etcd.compactHistory(etcd.readRevision());
     }
@@ -334,6 +403,24 @@ class SidecarRecoveryTest {
       assertThat(readUntilNow(offset)).isEqualTo(offset);
     }
     assertThat(timeline.advanceTimeline().originTs()).isEqualTo(startPage.originTs());
+  }
+
+  /** Restores a snapshot for the first time, starts the task, and returns the snapshot. */
+  private Path restoreEmptySnapshot() throws IOException {
+    Path snapshot = etcd.saveSnapshot();
+    etcd.restoreSnapshot(snapshot);
+    etcd.readRevision();
+    startPage = awaitAvailable(timeline::advanceTimeline);
+    startTask();
+    readUntilNow(startPage.originTs());
+    return snapshot;
+  }
+
+  /** Adds entries without a revision, so that an additional election cannot reveal a restore. */
+  private void raiseRaftIndex() {
+    for (int index = 0; index < 20; index++) {
+      etcd.commitWrites(Map.of(Key.ofUtf8("absent"), Optional.empty()));
+    }
   }
 
   private void restartFeed() {

@@ -1,5 +1,6 @@
 package io.tidemark.sidecar;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Stopwatch;
 import io.tidemark.api.Change;
 import io.tidemark.api.GroupId;
@@ -49,9 +50,16 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
 
   /** Joins the election of each partition as {@code processName}. */
   public SourceFeed(MetadataClient metadata, ChangeSource source, String processName) {
+    this(metadata, source, processName, StateCheck.DEFAULT_MAX_KEY_COUNT);
+  }
+
+  /** Compares the source's state only while it has at most {@code maxKeyCount} keys. */
+  @VisibleForTesting
+  public SourceFeed(
+      MetadataClient metadata, ChangeSource source, String processName, long maxKeyCount) {
     this.source = source;
     timeline = new Timeline(metadata, source);
-    stateCheck = new StateCheck(metadata, source, timeline);
+    stateCheck = new StateCheck(metadata, source, timeline, maxKeyCount);
     streams = new SourceStreams(metadata, source, timeline, storedStreams);
     assignment = new PartitionAssignment(metadata, processName, source.listPartitions().size());
   }

@@ -29,15 +29,20 @@ final class StateCheck {
   private static final Logger logger = LoggerFactory.getLogger(StateCheck.class);
   private static final int PAGE_BYTES = 8 << 20;
 
+  static final long DEFAULT_MAX_KEY_COUNT =
+      Runtime.getRuntime().maxMemory() / 4 / RowHashes.MAX_ROW_BYTES;
+
   /** The checksum of all keys at {@code version}, which is that of {@code offset}. */
   record SourceState(long offset, long version, String checksum) {
     static final SourceState NONE = new SourceState(0, 0, "");
   }
 
+  private static final class TooManyKeysException extends RuntimeException {}
+
   private final ChangeSource source;
   private final Timeline timeline;
   private final Document<SourceState> storedState;
-  private final long maxKeyCount = Runtime.getRuntime().maxMemory() / 4 / RowHashes.MAX_ROW_BYTES;
+  private final long maxKeyCount;
 
   /** The rows of {@link #state}, which the source had in {@link #confirmedEpoch}. */
   private RowHashes rows = new RowHashes();
@@ -46,7 +51,9 @@ final class StateCheck {
   private long confirmedEpoch;
   private boolean hasTooManyKeys;
 
-  StateCheck(MetadataClient metadata, ChangeSource source, Timeline timeline) {
+  /** Ends its comparisons once the source has more than {@code maxKeyCount} keys. */
+  StateCheck(MetadataClient metadata, ChangeSource source, Timeline timeline, long maxKeyCount) {
+    this.maxKeyCount = maxKeyCount;
     this.source = source;
     this.timeline = timeline;
     storedState = metadata.openDocument("source-state", SourceState.class, SourceState.NONE);
@@ -58,19 +65,27 @@ final class StateCheck {
    */
   synchronized long confirmState(long minVersion) {
     long epoch = source.getConnectionEpoch();
-    if (epoch == ChangeSource.NO_EPOCH) {
+    if (epoch == ChangeSource.NO_EPOCH || hasTooManyKeys) {
       return epoch;
     }
-    checkKeyCount();
+    try {
+      return loadState(epoch, minVersion);
+    } catch (TooManyKeysException _) {
+      endComparisons();
+      return source.getConnectionEpoch();
+    }
+  }
+
+  private long loadState(long initialEpoch, long minVersion) {
     SourceState stored = storedState.readValue();
-    if (epoch == confirmedEpoch
+    if (initialEpoch == confirmedEpoch
         && stored.equals(state)
         && stored.version() >= minVersion
         && stored.offset() >= timeline.getCachedPage().originTs()) {
-      return epoch;
+      return initialEpoch;
     }
     TimelinePage page = timeline.advanceTimeline();
-    epoch = source.getConnectionEpoch();
+    long epoch = source.getConnectionEpoch();
     boolean isCurrent = epoch == confirmedEpoch && stored.equals(state);
     state = null;
     if (stored.offset() < page.originTs()
@@ -96,6 +111,7 @@ final class StateCheck {
     checkEpoch(epoch);
     SourceState previous = state;
     if (epoch == ChangeSource.NO_EPOCH
+        || hasTooManyKeys
         || (previous != null && batch.nextOffset() <= previous.offset())) {
       return;
     }
@@ -112,7 +128,10 @@ final class StateCheck {
         rows.applyWrite(change.key(), change.value());
       }
     }
-    checkKeyCount();
+    if (exceedsKeyLimit()) {
+      endComparisons();
+      return;
+    }
     storeState(
         previous, new SourceState(batch.nextOffset(), version, rows.getChecksum().toString()));
   }
@@ -155,7 +174,9 @@ final class StateCheck {
     List<Row> page = source.scanSnapshot(version, KeyRange.ALL, PAGE_BYTES);
     while (!page.isEmpty()) {
       page.forEach(row -> rows.applyWrite(row.key(), row.value()));
-      checkKeyCount();
+      if (exceedsKeyLimit()) {
+        throw new TooManyKeysException();
+      }
       var rest = new KeyRange(page.getLast().key().getSuccessor(), KeyRange.ALL.endKey());
       page = source.scanSnapshot(version, rest, PAGE_BYTES);
     }
@@ -170,13 +191,16 @@ final class StateCheck {
     state = next;
   }
 
-  /** The refusal lasts, so that retries do not scan the source again. */
-  private void checkKeyCount() {
-    hasTooManyKeys |= rows.getChecksum().keyCount() > maxKeyCount;
-    if (hasTooManyKeys) {
-      throw new UnavailableException(
-          "the source has more than the %d keys whose hashes fit into the heap; restart the sidecars with a higher -Xmx"
-              .formatted(maxKeyCount));
-    }
+  private boolean exceedsKeyLimit() {
+    return rows.getChecksum().keyCount() > maxKeyCount;
+  }
+
+  /** A stall would end the backup at the source's next compaction, so it continues unchecked. */
+  private void endComparisons() {
+    hasTooManyKeys = true;
+    rows = new RowHashes();
+    logger.warn(
+        "The source has more than the {} keys whose hashes fit into the heap, so a restore of it that repeats the last commit goes unnoticed; restart the sidecars with a higher -Xmx",
+        maxKeyCount);
   }
 }
