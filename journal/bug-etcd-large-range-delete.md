@@ -25,4 +25,4 @@ limit ignores what each further task needs for its own records.
 
 ## Test
 
-`LargeRevisionTest`.
+`LargeRevisionTest`, whose `knownIssueReadsADeleteThatExceedsTheHeap` shows what remains.

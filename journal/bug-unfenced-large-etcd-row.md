@@ -27,4 +27,4 @@ written one at a time. Release 0.5.0 does not know the key.
 
 ## Test
 
-`EtcdTargetTest.noRestoreEndsWhileThePutOfALargeRowMayArrive`.
+`EtcdTargetTest.noRestoreEndsWhileThePutOfALargeRowMayArrive` and `noRestoreEndsAfterThePutOfALargeRowIsUnanswered`.

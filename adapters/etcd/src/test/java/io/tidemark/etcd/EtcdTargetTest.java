@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -120,5 +121,48 @@ class EtcdTargetTest {
     assertThat(target.replaceProgress(PROGRESS, Optional.empty())).isTrue();
     assertThat(target.scanRows(KeyRange.ofKey(row.key()), 4 << 20)).containsExactly(row);
     assertThat(etcd.readState("/tidemark/", 0)).isEmpty();
+  }
+
+  /** The put has no answer, so it could arrive after the restore and overwrite a later write. */
+  @Test
+  void noRestoreEndsAfterThePutOfALargeRowIsUnanswered() throws IOException {
+    var row = new Row(Key.ofUtf8("delayed"), ByteString.copyFrom(new byte[(1536 << 10) - 52]));
+    try (var proxy = new FaultyProxy(etcd.getUrl(), Double.MAX_VALUE);
+        var delayedTarget =
+            new EtcdTarget(new EtcdClient(EtcdUrl.parse(proxy.getUrl()))) {
+              private boolean isWriting;
+
+              @Override
+              public void writeRows(List<Row> rows) {
+                isWriting = true;
+                super.writeRows(rows);
+              }
+
+              @Override
+              boolean commitTransaction(TxnRequest.Builder request) {
+                boolean isCommitted = super.commitTransaction(request);
+                if (isWriting) {
+                  isWriting = false;
+                  proxy.dropOpenConnections();
+                }
+                return isCommitted;
+              }
+            }) {
+      assertThat(delayedTarget.replaceProgress(Optional.empty(), PROGRESS)).isTrue();
+      assertThatThrownBy(() -> delayedTarget.writeRows(List.of(row)))
+          .hasMessageContaining("is unanswered");
+    }
+
+    for (Optional<String> replacement : List.of(Optional.<String>empty(), PROGRESS)) {
+      assertThatThrownBy(() -> target.replaceProgress(PROGRESS, replacement))
+          .hasMessageContaining("is unanswered");
+    }
+    assertThat(target.readProgress()).isEqualTo(PROGRESS);
+
+    etcd.commitWrites(Map.of(Key.ofUtf8("/tidemark/unfinished-restore-put"), Optional.empty()));
+    assertThat(target.replaceProgress(PROGRESS, PROGRESS)).isTrue();
+    target.writeRows(List.of(row));
+    assertThat(target.replaceProgress(PROGRESS, Optional.empty())).isTrue();
+    assertThat(target.scanRows(KeyRange.ofKey(row.key()), 4 << 20)).containsExactly(row);
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.etcd;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
@@ -102,6 +103,20 @@ class LargeRevisionTest {
               .hasMessageContainingAll("deletes " + DELETE_COUNT + " keys", "-Xmx");
         }
       }
+    }
+  }
+
+  /** Expected to fail: a commit is passed on whole, so all its keys must fit into the heap. */
+  @Test
+  void knownIssueReadsADeleteThatExceedsTheHeap() {
+    try (var source = new EtcdSource(new EtcdClient(EtcdUrl.parse(etcd.getUrl())), 1 << 20);
+        CommitReader reader = openReader(source, deleteRevision - 1)) {
+      assertThatThrownBy(
+              () ->
+                  assertThatCode(() -> reader.readCommit(deleteRevision))
+                      .doesNotThrowAnyException())
+          .isInstanceOf(AssertionError.class)
+          .hasMessageContaining("deletes " + DELETE_COUNT + " keys");
     }
   }
 
