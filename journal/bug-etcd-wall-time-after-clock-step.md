@@ -13,6 +13,9 @@ The timeline records each reading that is over 3 s from the closed timestamp in 
 ambiguous, and all of a gap that it falls into. The coordinator that `checkpoint.json` names as its owner copies those periods there, and a
 read refuses a wall time in one. Decimal timestamps and `latest` still work, and so does a resumed restore.
 
+A model that retested this kept the clock ahead for longer than its step, and the times before the last seconds still lacked writes. Each process now compares the clock with its
+monotonic clock, which tells a step from an outage. A step back by the length of such a step ahead makes all times since then ambiguous.
+
 ## Rejected
 
 - Recording every time up to the closed timestamp at once. A model that retested this set the clock back an hour for 5 s, and the whole previous
@@ -23,9 +26,10 @@ read refuses a wall time in one. Decimal timestamps and `latest` still work, and
 
 ## Remaining
 
-A clock that stays ahead for longer than its step is ordinary skew until it returns, and only the times that it then passes again are refused. Matching
-the return with an earlier gap of the same length would refuse days of exact times after a chance match with an outage.
-`TimelineTest.knownIssueRecordsTheTimesOfAClockThatStayedAhead` shows it.
+While the clock is ahead, no fix exists: a run with a clock that is 15 s ahead gives the backup the same readings as a run with a correct clock that began 15 s
+later. The same holds afterward for a step ahead that no process has measured, as at a reboot, because an outage of that length gives the same readings too. Only the times that the clock
+passes again are then refused. Matching the return with an earlier gap of the same length would refuse days of exact times after a chance match with an outage.
+`TimelineTest.knownIssueRecordsTheTimesOfAClockThatWasAheadFromAReboot` shows it.
 
 The step back must be seen: if the backup never runs between it and the end of the period, nothing is recorded. A checkpoint that `backup repair`
 rebuilds lacks the periods, and release 0.5.0 neither records nor refuses them.
@@ -36,4 +40,4 @@ Each coordinator reads one document a second. A period can begin at the start of
 
 ## Test
 
-`TimelineTest.recordsEveryWallTimeThatLacksCommitsAfterAClockStepAheadAndBack`, `ClockStepRecorderTest` and `WallTimeTest`.
+`TimelineTest.recordsEveryWallTimeThatLacksCommitsAfterAClockStepAheadAndBack`, `recordsTheTimesOfAClockThatStayedAhead`, `ClockStepRecorderTest` and `WallTimeTest`.

@@ -17,7 +17,8 @@ A compactor of 0.4.0 writes no member record. In the first case, the record of i
 A candidate counts as upgraded only while it also has a liveness znode, which only later releases write.
 
 The second case stays open. Such a compactor leaves only an ephemeral candidacy, and the configuration does not list compactors, so
-after it stops nothing shows that it exists. When it starts again, it is refused with the advice to upgrade it. Compactors of 0.5.0 and
+after it stops nothing shows that it exists. No fix exists: the metadata and the storage are the same whether it was stopped or removed for good,
+and an upgrade must complete in the second case. Nothing is lost. When it starts again, it is refused with the advice to upgrade it. Compactors of 0.5.0 and
 later write a record, and are listed.
 
 ## Cost

@@ -108,5 +108,5 @@ members of etcd 3.4.16, values have 500 bytes, and storage is a directory. Lag w
 
 ## Open
 
-A rollback of all disks that repeats the last revision is still missed. A forward clock step moves the timeline ahead for
+A forward clock step moves the timeline ahead for
 as long as the step. No test covers a partitioned member, a clock step or TLS; TLS with authentication was run once by a script.

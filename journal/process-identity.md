@@ -49,8 +49,7 @@ A session resumes only on the ensemble that created it, but Curator replaces an 
 | Withhold the client from Curator until it is checked | Curator's background operations do not expect a factory that blocks or throws. |
 | Check in the `HostProvider`, with a short session of its own | Chosen. A failure looks like a refused connection. |
 
-Only a new session pays for the check. One gap remains: the server at an address could be exchanged for another cluster's between
-the check and the connection, which normally follows within milliseconds.
+Only a new session pays for the check. The client [resumes that session](bug-metadata-check-races.md), so the address cannot change in between.
 
 ## Certificates
 

@@ -23,6 +23,5 @@ Three upgrades of a real 0.4.0 cluster under load [were audited](audit-0.5.0.md)
 
 ## What is left
 
-An old process that has checked `/cluster` but not yet registered is invisible for those milliseconds. That needs an operator to start 0.4.0
-at the instant when the last other process is upgraded. An old compactor that is cut off from ZooKeeper is invisible too; the format version of
+An old process that has checked `/cluster` [cannot register](bug-metadata-check-races.md) after the activation. An old compactor that is cut off from ZooKeeper is invisible too; the format version of
 the objects stops it.
