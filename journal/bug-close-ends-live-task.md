@@ -11,11 +11,25 @@ refuses if the object disappears within `--wait`. The sample policies already al
 Two other ideas were rejected. Refusing every paused task misses stalled ones, and needs a new option for a lost cluster. A heartbeat object gains a version every few seconds for
 as long as a task is paused, and Object Lock keeps all of them.
 
-## Cost and limits
+That left a cluster without a coordinator, or one that cannot reach the bucket. The command now also looks for two other signs:
 
-A paused or stalled task costs one GET every 3 s. A cluster that has no coordinator, or cannot reach the storage, leaves no trace there, so no command that has only the storage can tell it
-from a lost one. A coordinator of release 0.5.0, or one that may not delete probes, does not answer either.
+- **A new object in the log.** Nodes upload without a coordinator, an idle task every 2 s. This also covers a coordinator of release 0.5.0.
+- **The cluster itself,** if `--cluster` or `TIDEMARK_CLUSTER` names it. The command refuses if the registry has the incarnation as a live task at that
+  URL, and a node answers. Metadata servers alone do not count, because they may be at a site that has survived. It does not take addresses from the bucket, since
+  whoever can write there would then choose where the command connects.
+
+## What cannot be fixed
+
+Take two runs that are equal until a time T. In one, the site is destroyed at T. In the other, it is cut off from the bucket and from the command, and returns after the
+command has ended. The command receives the same answers in both. It must succeed in the first, and its success promises that the incarnation never publishes again,
+even if the cluster returns. So it ends the task in the second too. Every published time stays restorable.
+
+A paused task without a coordinator is such a case for a command that has no configuration. Nodes could answer the probe, but each would poll for it, and none may delete it.
+
+## Cost and tests
+
+A paused or stalled task costs one GET every 3 s. Nodes that survive a site's loss and still upload must be stopped, or lose their access, before the command succeeds.
 
 The first version failed for credentials that may not delete, because it removed an unanswered probe. A model that tested the change found that, and `LivenessProbeTest` shows it.
 
-`BackupCloseIT` closes a paused task, a stalled one, and then one without a coordinator.
+`BackupCloseIT` closes a paused task, a stalled one, and then one of a cluster that is gone. `BackupCloseWithoutCoordinatorIT` has both other signs, and the expected failure.

@@ -22,12 +22,18 @@ public final class NodeSample {
   /** Returns the clock of each sampled node that answers within a second, by name. */
   public static Map<String, ClockProbe.Reading> pingNodes(
       List<Member> nodes, ChannelPool channels) {
+    return pingNodes(nodes, channels, TIMEOUT);
+  }
+
+  /** Returns the clock of each sampled node that answers within {@code timeout}, by name. */
+  public static Map<String, ClockProbe.Reading> pingNodes(
+      List<Member> nodes, ChannelPool channels, Duration timeout) {
     Map<String, ClockProbe.Reading> readings = new ConcurrentHashMap<>();
     ConcurrentCalls.runAll(
         selectNodes(nodes),
         SAMPLE_SIZE,
         node ->
-            ClockProbe.readClock(channels.getChannel(node.name(), node.address()), TIMEOUT)
+            ClockProbe.readClock(channels.getChannel(node.name(), node.address()), timeout)
                 .ifPresent(reading -> readings.put(node.name(), reading)));
     return readings;
   }

@@ -2,8 +2,10 @@ package io.tidemark.cli.backup;
 
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.LivenessProbe;
+import io.tidemark.archive.UploadWatch;
 import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
@@ -11,12 +13,19 @@ import io.tidemark.archive.checkpoint.CheckpointTransitions;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.command.BaseCommand;
+import io.tidemark.cli.option.ClusterOption;
+import io.tidemark.coordinator.client.ClusterLiveness;
 import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.restore.window.IncarnationEnd;
+import io.tidemark.runtime.concurrent.Futures;
+import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.text.Durations;
 import io.tidemark.runtime.text.InputChecks;
 import io.tidemark.runtime.text.JsonTimestamp;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,14 +45,18 @@ final class BackupCloseCommand extends BaseCommand {
       CheckpointState state,
       @JsonTimestamp @Nullable Long checkpointTs) {}
 
+  /** What {@link #askCluster} may take beyond its two waits. */
+  private static final Duration MAX_CLUSTER_DELAY = Duration.ofMinutes(1);
+
   @Mixin private BackupOptions backupOptions;
+  @Mixin private ClusterOption clusterOption;
 
   @Option(
       names = "--wait",
       paramLabel = "DURATION",
       defaultValue = "10s",
       description =
-          "Refuse if the checkpoint changes or, with --yes, a coordinator answers within this time. An answer takes up to 6s. Default: ${DEFAULT-VALUE}.")
+          "Refuse if, within this time, the checkpoint changes, a node uploads, the configured cluster answers or, with --yes, a coordinator answers through storage, which takes up to 6s. Default: ${DEFAULT-VALUE}.")
   private Duration waitTime;
 
   @Option(names = "--yes", description = "Close the incarnation. It can never publish again.")
@@ -57,23 +70,16 @@ final class BackupCloseCommand extends BaseCommand {
       var catalog = new BackupCatalog(store);
       Checkpoint observed = catalog.readCheckpoint(layout);
       if (observed.getState() != CheckpointState.REMOVED) {
-        printProgress("Watching the checkpoint for " + Durations.formatDuration(waitTime));
-        if (!isConfirmed) {
-          Thread.sleep(waitTime);
-        } else if (new LivenessProbe(store, layout).awaitAnswer(waitTime)) {
-          var _ = CheckpointTransitions.closeCheckpoint(catalog.readCheckpoint(layout), observed);
-          throw new InvalidInputException(
-              "cluster '%s' still has incarnation %s as a live task, which is %s; use 'tidemark task remove' on that cluster, or stop its coordinators or revoke their access to the storage"
-                  .formatted(
-                      observed.task().clusterId(), layout.incarnation(), observed.getState()));
+        Optional<String> refusal = watchCluster(store, layout, observed);
+        var _ = CheckpointTransitions.closeCheckpoint(catalog.readCheckpoint(layout), observed);
+        if (refusal.isPresent()) {
+          throw new InvalidInputException(refusal.get());
         }
       }
       Checkpoint result = observed;
       if (isConfirmed) {
         result = new IncarnationEnd(store, layout).closeIncarnation(observed);
         new AuditLog(store, layout).recordLocalCommand("backup close", "removed");
-      } else {
-        var _ = CheckpointTransitions.closeCheckpoint(catalog.readCheckpoint(layout), observed);
       }
       Long checkpointTs = result.publication().map(Publication::checkpointTs).orElse(null);
       printResult(
@@ -85,6 +91,55 @@ final class BackupCloseCommand extends BaseCommand {
               + (checkpointTs == null
                   ? "\nIt has published nothing."
                   : "\nIts last checkpoint is " + Timestamps.format(checkpointTs) + "."));
+    }
+  }
+
+  /** Returns the reason to refuse, if the incarnation's cluster shows any sign of running it. */
+  private Optional<String> watchCluster(ObjectStore store, BackupLayout layout, Checkpoint observed)
+      throws InterruptedException {
+    Optional<ClusterConfig> config = clusterOption.findConfig();
+    printProgress("Watching the checkpoint for " + Durations.formatDuration(waitTime));
+    Future<Boolean> isRunningTask =
+        CompletableFuture.supplyAsync(
+            () -> config.filter(found -> askCluster(found, observed)).isPresent(),
+            Thread::startVirtualThread);
+    UploadWatch uploads = UploadWatch.start(store, layout);
+    String prefix =
+        "cluster '%s' still has incarnation %s as a live task, which is %s"
+            .formatted(observed.task().clusterId(), layout.incarnation(), observed.getState());
+    if (!isConfirmed) {
+      Thread.sleep(waitTime);
+    } else if (new LivenessProbe(store, layout).awaitAnswer(waitTime)) {
+      return Optional.of(
+          prefix
+              + "; use 'tidemark task remove' on that cluster, or stop its coordinators or revoke their access to the storage");
+    }
+    Optional<String> upload = uploads.findNewObject();
+    if (upload.isPresent()) {
+      return Optional.of(
+          "%s: %s has just been uploaded; use 'tidemark task remove' on that cluster, or stop its nodes or revoke their access to the storage"
+              .formatted(prefix, upload.get()));
+    }
+    return Futures.awaitResult(
+            isRunningTask, MAX_CLUSTER_DELAY.plus(waitTime.multipliedBy(2)), "the cluster")
+        ? Optional.of(
+            prefix
+                + ": its metadata servers and nodes answer; use 'tidemark task remove' on that cluster, or stop its nodes")
+        : Optional.empty();
+  }
+
+  private boolean askCluster(ClusterConfig config, Checkpoint observed) {
+    try {
+      return new ClusterLiveness(config)
+          .isRunningTask(observed.task(), backupOptions.getStorageUrl(), waitTime);
+    } catch (UnavailableException e) {
+      printProgress(
+          "Cluster '%s' does not answer: %s".formatted(config.clusterId(), e.getMessage()));
+      return false;
+    } catch (InvalidInputException e) {
+      // A new cluster may have taken the addresses of the lost one.
+      printProgress("Cannot ask cluster '%s': %s".formatted(config.clusterId(), e.getMessage()));
+      return false;
     }
   }
 }

@@ -1,7 +1,9 @@
 package io.tidemark.cli.option;
 
 import io.tidemark.runtime.config.ClusterConfig;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -19,6 +21,14 @@ public final class ClusterOption {
       defaultValue = "${env:TIDEMARK_CLUSTER}",
       description = "The cluster's TOML configuration. Default: the variable TIDEMARK_CLUSTER.")
   private @Nullable Path configFile;
+
+  /** For a command that needs no cluster. The variable may name a file that was lost with one. */
+  public Optional<ClusterConfig> findConfig() {
+    boolean isExplicit = commandSpec.commandLine().getParseResult().hasMatchedOption("--cluster");
+    return Optional.ofNullable(configFile)
+        .filter(file -> isExplicit || Files.isRegularFile(file))
+        .map(ClusterConfig::load);
+  }
 
   public ClusterConfig loadConfig() {
     if (configFile == null) {
