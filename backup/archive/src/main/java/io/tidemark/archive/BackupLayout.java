@@ -81,6 +81,11 @@ public record BackupLayout(TaskName task, IncarnationId incarnation) {
     return getRootDirectory() + "final/" + ObjectStores.CHECKPOINT_NAME;
   }
 
+  /** The name ends as the checkpoint's does, so that the same bucket policy statements match. */
+  public String getMirrorCheckpointName() {
+    return getRootDirectory() + "mirror/" + ObjectStores.CHECKPOINT_NAME;
+  }
+
   public String getWindowName() {
     return getRootDirectory() + "window";
   }

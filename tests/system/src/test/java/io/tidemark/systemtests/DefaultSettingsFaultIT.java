@@ -141,6 +141,8 @@ class DefaultSettingsFaultIT {
   }
 
   private static boolean isCheckpointWrite(StorageRequest request) {
-    return request.isPut() && request.getObjectName().endsWith("/checkpoint.json");
+    return request.isPut()
+        && request.getObjectName().endsWith("/checkpoint.json")
+        && !request.getObjectName().contains("/mirror/");
   }
 }

@@ -199,6 +199,8 @@ class OwnerChangeIT {
   }
 
   private static boolean isCheckpointWrite(StorageRequest request) {
-    return request.isPut() && request.getObjectName().endsWith("/checkpoint.json");
+    return request.isPut()
+        && request.getObjectName().endsWith("/checkpoint.json")
+        && !request.getObjectName().contains("/mirror/");
   }
 }

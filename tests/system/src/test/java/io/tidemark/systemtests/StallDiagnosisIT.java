@@ -245,6 +245,7 @@ class StallDiagnosisIT {
             fixture.storage.replaceObject(
                     name, oldContent, fixture.storage.getObject(name).orElseThrow().etag())
                 instanceof WriteResult.Accepted);
+    fixture.storage.deleteObjects(List.of(layout.getMirrorCheckpointName()));
     coordinators.forEach(coordinator -> fixture.cluster.startProcess(coordinator.name()));
 
     assertThat(waitForBlocker(Reason.HISTORY_UNAVAILABLE, _ -> true).getCheckpointTs())

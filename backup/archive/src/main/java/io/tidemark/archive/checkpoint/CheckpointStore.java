@@ -10,16 +10,21 @@ import io.tidemark.archive.storage.WriteResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads and conditionally writes one incarnation's checkpoint. It remembers the last version that
- * it saw, so an uncontended transition costs one request. Not thread-safe.
+ * it saw, so an uncontended transition costs one request, and one more for a mirror. Not
+ * thread-safe.
  */
 public final class CheckpointStore {
+  private static final Logger logger = LoggerFactory.getLogger(CheckpointStore.class);
   private static final int MAX_WRITE_ATTEMPTS = 3;
 
   /** An update competes with an owner that publishes several times a second. */
@@ -29,27 +34,32 @@ public final class CheckpointStore {
 
   private final ObjectStore store;
   private final String objectName;
-  private final FinalCheckpoint finalCheckpoint;
+  private final CheckpointMirror mirror;
+  private final BooleanSupplier mayCreateMirror;
   private final Function<Supplier<WriteResult>, WriteResult> writeSender;
   private @Nullable Version lastVersion;
 
   public CheckpointStore(ObjectStore store, BackupLayout layout) {
-    this(store, layout, Supplier::get);
+    this(store, layout, Supplier::get, () -> false);
   }
 
   /**
    * {@code writeSender} may send a write several times, and return the result of any copy. All
    * copies expect one ETag, which never repeats, so at most one lands. If the result is that of
    * another copy, reading the object back shows that the transition is applied.
+   *
+   * @param mayCreateMirror whether every writer of the cluster maintains a {@link CheckpointMirror}
    */
   public CheckpointStore(
       ObjectStore store,
       BackupLayout layout,
-      Function<Supplier<WriteResult>, WriteResult> writeSender) {
+      Function<Supplier<WriteResult>, WriteResult> writeSender,
+      BooleanSupplier mayCreateMirror) {
+    this.mayCreateMirror = mayCreateMirror;
     this.writeSender = writeSender;
     this.store = store;
     this.objectName = layout.getCheckpointName();
-    this.finalCheckpoint = new FinalCheckpoint(store, layout);
+    this.mirror = new CheckpointMirror(store, layout);
   }
 
   /** Reads the checkpoint from storage, or throws {@link DamagedBackupException}. */
@@ -103,7 +113,9 @@ public final class CheckpointStore {
       Version current = readVersion();
       Checkpoint next = update.apply(current.checkpoint());
       Optional<Exception> failure =
-          next.equals(current.checkpoint()) ? Optional.empty() : writeVersion(next, current.etag());
+          next.equals(current.checkpoint())
+              ? storeMirror(next)
+              : writeVersion(next, current.etag());
       if (failure.isEmpty()) {
         return next;
       }
@@ -118,13 +130,20 @@ public final class CheckpointStore {
   private TransitionResult decideAndWrite(Transition transition, long minRevision) {
     List<Exception> failures = new ArrayList<>();
     while (true) {
-      Version current = lastVersion != null ? lastVersion : readVersion();
+      Version current = lastVersion != null ? lastVersion : readOrRestoreVersion();
       if (current.checkpoint().revision() < minRevision) {
         return new TransitionResult.Rejected(RejectionReason.REVERTED, current.checkpoint());
       }
       switch (CheckpointTransitions.decideTransition(current.checkpoint(), transition)) {
         case Decision.AlreadyApplied _ -> {
-          return new TransitionResult.Applied(current.checkpoint());
+          Optional<Exception> failure = storeMirror(current.checkpoint());
+          if (failure.isEmpty()) {
+            return new TransitionResult.Applied(current.checkpoint());
+          }
+          if (failures.size() == MAX_WRITE_ATTEMPTS) {
+            return new TransitionResult.Unknown(failure.get());
+          }
+          failures.add(failure.get());
         }
         case Decision.Reject(RejectionReason reason) -> {
           return new TransitionResult.Rejected(reason, current.checkpoint());
@@ -151,12 +170,44 @@ public final class CheckpointStore {
         () -> store.replaceObject(objectName, content, expectedEtag))) {
       case WriteResult.Accepted(String etag) -> {
         lastVersion = new Version(next, etag);
-        yield Optional.empty();
+        yield storeMirror(next);
       }
       case WriteResult.Rejected _ ->
           Optional.of(new UnavailableException(objectName + " was modified concurrently"));
       case WriteResult.Unknown(Exception cause) -> Optional.of(cause);
     };
+  }
+
+  /** After a failure, the next decision needs a new read of both objects. */
+  private Optional<Exception> storeMirror(Checkpoint stored) {
+    Version version = lastVersion;
+    lastVersion = null;
+    Optional<Exception> failure =
+        mirror.storeCheckpoint(stored, mayCreateMirror.getAsBoolean(), writeSender);
+    if (failure.isEmpty()) {
+      lastVersion = version;
+    }
+    return failure;
+  }
+
+  /** Creates a missing object from its mirror, which prevails if that write is delayed. */
+  private Version readOrRestoreVersion() {
+    return Rereads.readIntact(this::findVersion)
+        .orElseGet(
+            () -> {
+              mirror.findCheckpoint().ifPresent(this::restoreObject);
+              return readVersion();
+            });
+  }
+
+  private void restoreObject(Checkpoint mirrored) {
+    logger.warn(
+        "Creating the missing {} from its mirror, at revision {}", objectName, mirrored.revision());
+    if (store.createObject(objectName, CheckpointCodec.encodeCheckpoint(mirrored))
+        instanceof WriteResult.Unknown(Exception cause)) {
+      throw new UnavailableException(
+          "cannot create %s: %s".formatted(objectName, cause.getMessage()), cause);
+    }
   }
 
   private Version readVersion() {
@@ -171,7 +222,7 @@ public final class CheckpointStore {
             .map(
                 object ->
                     new Version(
-                        finalCheckpoint.resolveCheckpoint(
+                        mirror.resolveCheckpoint(
                             CheckpointCodec.decodeCheckpoint(objectName, object.content())),
                         object.etag()));
     lastVersion = version.orElse(null);

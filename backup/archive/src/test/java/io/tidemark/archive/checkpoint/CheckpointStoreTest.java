@@ -98,7 +98,8 @@ class CheckpointStoreTest {
               results.add(write.get());
               results.add(write.get());
               return results.getLast();
-            });
+            },
+            () -> false);
 
     assertApplied(hedgedStore.applyTransition(createPublish(OWNER, 200)));
     assertThat(results)

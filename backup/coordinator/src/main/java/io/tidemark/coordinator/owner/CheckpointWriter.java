@@ -12,6 +12,7 @@ import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.Owner;
+import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.checkpoint.RejectionReason;
 import io.tidemark.archive.checkpoint.Transition;
 import io.tidemark.archive.checkpoint.TransitionResult;
@@ -22,6 +23,7 @@ import io.tidemark.metadata.election.Term;
 import io.tidemark.runtime.LatencyHistograms;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
@@ -71,13 +73,19 @@ final class CheckpointWriter {
   private long lastAppliedRevision;
   private final Stopwatch sinceLastWrite;
   private final RequestHedger checkHedger = new RequestHedger();
+  private final SnapshotCheck snapshotCheck = new SnapshotCheck();
+  private Optional<Publication> lastPublication = Optional.empty();
 
-  /** {@code leadershipCheck} is {@link Term#confirmLeadership}. */
-  CheckpointWriter(BooleanSupplier leadershipCheck, Supplier<TaskStorage> storage) {
-    this(leadershipCheck, storage, Ticker.systemTicker());
-  }
-
-  CheckpointWriter(BooleanSupplier leadershipCheck, Supplier<TaskStorage> storage, Ticker ticker) {
+  /**
+   * {@code leadershipCheck} is {@link Term#confirmLeadership}.
+   *
+   * @param mayCreateMirror whether every coordinator maintains the checkpoint's mirror
+   */
+  CheckpointWriter(
+      BooleanSupplier leadershipCheck,
+      Supplier<TaskStorage> storage,
+      BooleanSupplier mayCreateMirror,
+      Ticker ticker) {
     this.sinceLastWrite = Stopwatch.createUnstarted(ticker);
     this.leadershipCheck = leadershipCheck;
     this.storage = storage;
@@ -88,7 +96,8 @@ final class CheckpointWriter {
                 new CheckpointStore(
                     storage.get().store(),
                     storage.get().getLayout(),
-                    write -> hedger.sendRequest(write, () -> WRITES.labelValues("hedged").inc())));
+                    write -> hedger.sendRequest(write, () -> WRITES.labelValues("hedged").inc()),
+                    mayCreateMirror));
   }
 
   /** Thread-safe. {@code relativeName} omits the incarnation's prefix. */
@@ -119,6 +128,7 @@ final class CheckpointWriter {
           "storage has gone back, so this term's found segments may be gone");
     }
     checkCheckpointExists();
+    checkSnapshotExists(transition);
     confirmLeadership(transition.owner());
     if (!isBarrierCurrent.getAsBoolean()) {
       return new TaskEvent.BarrierOutdated();
@@ -131,6 +141,7 @@ final class CheckpointWriter {
         WRITES.labelValues("applied").inc();
         objectsBeforeLastWrite = objectsBeforeWrite;
         lastAppliedRevision = applied.revision();
+        lastPublication = applied.publication();
         sinceLastWrite.reset().start();
         logTransition(transition, applied);
         yield new TaskEvent.WriteCompleted(applied);
@@ -199,6 +210,19 @@ final class CheckpointWriter {
       if (!checkHedger.sendRequest(() -> storage.get().store().containsObject(name), () -> {})) {
         checkFoundObjects(name + " is missing");
       }
+    }
+  }
+
+  /** Claims and lifecycle changes need no snapshot, so that such a task can still be removed. */
+  private void checkSnapshotExists(Transition transition) {
+    Optional<Publication> publication =
+        switch (transition) {
+          case Transition.Publish publish -> Optional.of(publish.publication());
+          case Transition.RecordOffsets _ -> lastPublication;
+          case Transition.Claim _, Transition.ChangeLifecycle _ -> Optional.empty();
+        };
+    if (publication.isPresent() && storage.get().store().mayReplaceMissingObjects()) {
+      snapshotCheck.checkSnapshotExists(storage.get(), publication.get().snapshot());
     }
   }
 

@@ -1,11 +1,13 @@
 package io.tidemark.coordinator.owner;
 
 import com.google.common.base.Suppliers;
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.tidemark.api.GroupId;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.feed.Lineage;
 import io.tidemark.api.proto.AgentGrpc;
@@ -85,7 +87,12 @@ final class EffectExecutor implements AutoCloseable {
     this.eventConsumer = eventConsumer;
     // Opening can fail, which must stall this task only and be retried like a failed write.
     storage = Suppliers.memoize(() -> context.storages().getStorage(spec));
-    writer = new CheckpointWriter(term::confirmLeadership, storage);
+    writer =
+        new CheckpointWriter(
+            term::confirmLeadership,
+            storage,
+            () -> context.getRegistry().getActiveVersion().isAtLeast(ProtocolVersion.V3),
+            Ticker.systemTicker());
   }
 
   /** Starts {@code effect}, or drops it after {@link #close}. Never blocks. */

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
 import com.google.common.reflect.Reflection;
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
@@ -26,17 +27,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The checkpoint object goes back to the last version of the previous term, or of this one. */
 @ParameterizedClass
-@ValueSource(booleans = {false, true})
+@CsvSource({"false, false", "false, true", "true, false", "true, true"})
 class CheckpointWriterTest {
   private static final String CLUSTER_ID = "cluster";
   private static final String SEGMENT_NAME = "log/segment";
   private static final Owner OWNER = new Owner("coordinator-2", 2);
 
-  @Parameter private boolean isWithinTerm;
+  @Parameter(0)
+  private boolean isWithinTerm;
+
+  @Parameter(1)
+  private boolean mayReplaceMissingObjects;
+
   private TaskStorage storage;
   private CheckpointWriter writer;
   private long nowNanos;
@@ -44,15 +50,16 @@ class CheckpointWriterTest {
   @BeforeEach
   void revertCheckpoint(@TempDir Path directory) {
     ObjectStore files = ObjectStores.open("file://" + directory);
-    // As MinIO does, this store ignores the ETag of a missing object.
+    // As MinIO does, such a store ignores the ETag of a missing object.
     ObjectStore store =
         Reflection.newProxy(
             ObjectStore.class,
             (_, method, arguments) ->
                 switch (method.getName()) {
-                  case "mayReplaceMissingObjects" -> true;
+                  case "mayReplaceMissingObjects" -> mayReplaceMissingObjects;
                   case String name
                       when name.equals("replaceObject")
+                          && mayReplaceMissingObjects
                           && !files.containsObject((String) arguments[0]) ->
                       files.createObject((String) arguments[0], (byte[]) arguments[1]);
                   default -> method.invoke(files, arguments);
@@ -68,6 +75,7 @@ class CheckpointWriterTest {
         new CheckpointWriter(
             () -> true,
             () -> storage,
+            () -> false,
             new Ticker() {
               @Override
               public long read() {
@@ -84,6 +92,7 @@ class CheckpointWriterTest {
         .store()
         .putImmutable(storage.getLayout().getRootDirectory() + SEGMENT_NAME, new byte[1]);
     writer.recordFoundObject(SEGMENT_NAME);
+    store.putImmutable(storage.getLayout().getManifestName(START_TS), new byte[1]);
     publishCheckpoint(START_TS + 1);
     storage.store().deleteObjects(List.of(name));
     storage.store().putImmutable(name, oldContent);
@@ -130,10 +139,45 @@ class CheckpointWriterTest {
     assertThat(storage.store().listObjects("")).isEmpty();
   }
 
+  @Test
+  void doesNotHideADeletionOfTheBackupBetweenTwoFrequentWrites() {
+    publishCheckpoint(START_TS + 2);
+    publishCheckpoint(START_TS + 2);
+    storage
+        .store()
+        .deleteObjects(storage.store().listObjects("").map(ObjectSummary::name).toList());
+
+    assertThatThrownBy(() -> publishCheckpoint(START_TS + 3)).hasMessageContaining("is missing");
+    assertThatThrownBy(
+            () -> applyTransition(new Transition.RecordOffsets(INCARNATION, OWNER, Map.of())))
+        .hasMessageContaining("is missing");
+
+    assertThat(storage.store().listObjects("")).isEmpty();
+  }
+
+  @Test
+  void publishesAfterEachSnapshotHasExpiredInTurn() {
+    BackupLayout layout = storage.getLayout();
+    String expiredName = layout.getManifestName(START_TS);
+    for (long timestamp = START_TS + 2; timestamp < START_TS + 5; timestamp++) {
+      String name = layout.generateManifestName(timestamp);
+      storage.store().putImmutable(layout.generateSnapshotFileName(timestamp), new byte[1]);
+      storage.store().putImmutable(name, new byte[1]);
+      storage.store().deleteObjects(List.of(expiredName));
+      expiredName = name;
+
+      publishCheckpoint(timestamp);
+    }
+
+    assertThat(storage.readCheckpoint().findCheckpointTs()).hasValue(START_TS + 4);
+  }
+
   private void publishCheckpoint(long checkpointTs) {
     applyTransition(
         new Transition.Publish(
-            INCARNATION, OWNER, new Publication(checkpointTs, "manifest", Map.of())));
+            INCARNATION,
+            OWNER,
+            new Publication(checkpointTs, "snapshot/%d/manifest".formatted(START_TS), Map.of())));
   }
 
   private void applyTransition(Transition transition) {

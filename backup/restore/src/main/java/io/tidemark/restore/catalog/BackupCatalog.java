@@ -8,7 +8,7 @@ import io.tidemark.api.TaskName;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointCodec;
-import io.tidemark.archive.checkpoint.FinalCheckpoint;
+import io.tidemark.archive.checkpoint.CheckpointMirror;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.format.Rereads;
@@ -83,7 +83,7 @@ public final class BackupCatalog {
       throw new DamagedObjectException(
           name, "belongs to incarnation " + checkpoint.getIncarnation());
     }
-    return new FinalCheckpoint(store, layout).resolveCheckpoint(checkpoint);
+    return new CheckpointMirror(store, layout).resolveCheckpoint(checkpoint);
   }
 
   /** Summarizes an incarnation without a keyset. Damage is reported in the result. */

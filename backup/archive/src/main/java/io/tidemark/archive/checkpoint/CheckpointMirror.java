@@ -1,0 +1,119 @@
+package io.tidemark.archive.checkpoint;
+
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.StoredObject;
+import io.tidemark.archive.storage.WriteResult;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A second object with the checkpoint, on storage that {@linkplain
+ * ObjectStore#mayReplaceMissingObjects may replace missing objects}. Such storage can lose the
+ * checkpoint object during a write, and lets a delayed write create an earlier version of it.
+ *
+ * <p>Invariant: once the mirror exists, it holds each version other than a removal before that
+ * version's write is acknowledged, and its revision only rises. Not thread-safe.
+ */
+public final class CheckpointMirror {
+  private static final Logger logger = LoggerFactory.getLogger(CheckpointMirror.class);
+
+  /** {@code checkpoint} is empty if the object is damaged. */
+  private record Version(Optional<Checkpoint> checkpoint, String etag) {}
+
+  private final ObjectStore store;
+  private final BackupLayout layout;
+  private @Nullable Version lastVersion;
+
+  public CheckpointMirror(ObjectStore store, BackupLayout layout) {
+    this.store = store;
+    this.layout = layout;
+  }
+
+  /**
+   * Returns the checkpoint that prevails over {@code stored}, which the checkpoint object holds.
+   * Another version of the same revision has been written over a missing object.
+   */
+  public Checkpoint resolveCheckpoint(Checkpoint stored) {
+    Checkpoint resolved = new FinalCheckpoint(store, layout).resolveCheckpoint(stored);
+    return resolved.getState() == CheckpointState.REMOVED
+        ? resolved
+        : findCheckpoint()
+            .filter(mirrored -> mirrored.revision() >= stored.revision())
+            .orElse(stored);
+  }
+
+  /** Reads the mirror. Returns empty if it is absent or damaged. */
+  Optional<Checkpoint> findCheckpoint() {
+    return findVersion().flatMap(Version::checkpoint);
+  }
+
+  /**
+   * Stores {@code next}, which the checkpoint object has accepted. Returns the failure, also if the
+   * mirror holds a later version: that one need not derive from {@code next}.
+   *
+   * @param mayCreate whether to create an absent mirror. Every later writer must maintain it.
+   */
+  Optional<Exception> storeCheckpoint(
+      Checkpoint next,
+      boolean mayCreate,
+      Function<Supplier<WriteResult>, WriteResult> writeSender) {
+    if (!store.mayReplaceMissingObjects() || next.getState() == CheckpointState.REMOVED) {
+      return Optional.empty();
+    }
+    Optional<Version> current = Optional.ofNullable(lastVersion).or(this::findVersion);
+    Optional<Checkpoint> mirrored = current.flatMap(Version::checkpoint);
+    if (mirrored.equals(Optional.of(next)) || (current.isEmpty() && !mayCreate)) {
+      return Optional.empty();
+    }
+    lastVersion = null;
+    String name = layout.getMirrorCheckpointName();
+    byte[] content = CheckpointCodec.encodeCheckpoint(next);
+    WriteResult result =
+        mirrored.filter(known -> known.revision() >= next.revision()).isPresent()
+            ? new WriteResult.Rejected()
+            : writeSender.apply(
+                () ->
+                    current.isPresent()
+                        ? store.replaceObject(name, content, current.get().etag())
+                        : store.createObject(name, content));
+    return switch (result) {
+      case WriteResult.Accepted(String etag) -> {
+        lastVersion = new Version(Optional.of(next), etag);
+        yield Optional.empty();
+      }
+      case WriteResult.Rejected _ ->
+          Optional.of(new UnavailableException(name + " was modified concurrently"));
+      case WriteResult.Unknown(Exception cause) -> Optional.of(cause);
+    };
+  }
+
+  private Optional<Version> findVersion() {
+    Optional<Version> version =
+        store.mayReplaceMissingObjects()
+            ? store
+                .getObject(layout.getMirrorCheckpointName())
+                .map(object -> new Version(decodeMirror(object), object.etag()))
+            : Optional.empty();
+    lastVersion = version.orElse(null);
+    return version;
+  }
+
+  /** Damage to the mirror alone must not make an intact backup unreadable. */
+  private Optional<Checkpoint> decodeMirror(StoredObject object) {
+    try {
+      return Optional.of(
+              CheckpointCodec.decodeCheckpoint(layout.getMirrorCheckpointName(), object.content()))
+          .filter(checkpoint -> checkpoint.getIncarnation().equals(layout.incarnation()));
+    } catch (DamagedBackupException e) {
+      logger.warn("Ignoring the checkpoint's mirror until its next write: {}", e.getMessage());
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package io.tidemark.archive.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import io.tidemark.api.DamagedBackupException;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.TaskName;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.archive.storage.WriteResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs on storage that, as MinIO does, ignores the ETag of a missing object. */
+class CheckpointMirrorTest {
+  private static final BackupLayout LAYOUT =
+      new BackupLayout(new TaskName("payments"), new IncarnationId("first"));
+  private static final Owner OWNER = new Owner("coordinator-1", 1);
+  private static final Owner SUCCESSOR = new Owner("coordinator-2", 2);
+
+  private ObjectStore store;
+  private CheckpointStore ownerStore;
+  private boolean isMirrorFailing;
+
+  @BeforeEach
+  void publishFirstCheckpoint(@TempDir Path directory) {
+    ObjectStore files = ObjectStores.open("file://" + directory);
+    store =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "mayReplaceMissingObjects" -> true;
+                  case "replaceObject" ->
+                      replaceObject(
+                          files,
+                          (String) arguments[0],
+                          (byte[]) arguments[1],
+                          (String) arguments[2]);
+                  default -> method.invoke(files, arguments);
+                });
+    ownerStore = openOwnerStore();
+    ownerStore.createCheckpoint(
+        new TaskDescriptor(
+            LAYOUT.task(), LAYOUT.incarnation(), "test", 1, Optional.empty(), false));
+    assertApplied(ownerStore.applyTransition(createClaim(OWNER)));
+    assertApplied(ownerStore.applyTransition(createPublish(OWNER, 100)));
+  }
+
+  private WriteResult replaceObject(ObjectStore files, String name, byte[] content, String etag) {
+    if (isMirrorFailing && name.equals(LAYOUT.getMirrorCheckpointName())) {
+      return new WriteResult.Unknown(new IOException("timed out"));
+    }
+    return files.containsObject(name)
+        ? files.replaceObject(name, content, etag)
+        : files.createObject(name, content);
+  }
+
+  /** Without a publish, the deposed owner's version has the revision of the successor's claim. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 5})
+  void deposedOwnerCannotLowerADeletedCheckpoint(int publishCount) {
+    CheckpointStore successorStore = openOwnerStore();
+    assertApplied(successorStore.applyTransition(createClaim(SUCCESSOR)));
+    for (int index = 0; index < publishCount; index++) {
+      assertApplied(successorStore.applyTransition(createPublish(SUCCESSOR, 200 + index)));
+    }
+    Checkpoint expected = readCheckpoint();
+    deleteCheckpoint();
+
+    assertThat(ownerStore.applyTransition(createPublish(OWNER, 150)))
+        .isEqualTo(new TransitionResult.Rejected(RejectionReason.DEPOSED, expected));
+
+    assertThat(readCheckpoint()).isEqualTo(expected);
+    assertApplied(successorStore.applyTransition(createPublish(SUCCESSOR, 300)));
+    store.deleteObjects(List.of(LAYOUT.getMirrorCheckpointName()));
+    assertThat(readCheckpoint().findCheckpointTs()).hasValue(300);
+  }
+
+  @Test
+  void successorRestoresALostCheckpointWithTheUpdateOfAnotherWriter() {
+    Checkpoint updated =
+        new CheckpointStore(store, LAYOUT)
+            .updateCheckpoint(
+                current ->
+                    CheckpointTransitions.changeRetention(
+                        current, Optional.of(Duration.ofDays(9))));
+    deleteCheckpoint();
+    assertThatThrownBy(this::readCheckpoint).isInstanceOf(DamagedBackupException.class);
+
+    assertApplied(openOwnerStore().applyTransition(createClaim(SUCCESSOR)));
+
+    assertThat(readCheckpoint()).isEqualTo(updated.withOwner(SUCCESSOR));
+  }
+
+  @Test
+  void lossDoesNotUndoARemoval() {
+    Checkpoint removed =
+        new CheckpointStore(store, LAYOUT)
+            .updateCheckpoint(current -> CheckpointTransitions.closeCheckpoint(current, current));
+    new FinalCheckpoint(store, LAYOUT).createCopy(removed);
+    deleteCheckpoint();
+
+    assertThat(openOwnerStore().applyTransition(createClaim(SUCCESSOR)))
+        .isEqualTo(new TransitionResult.Rejected(RejectionReason.ILLEGAL_STATE, removed));
+  }
+
+  @Test
+  void acknowledgesAWriteOnlyOnceTheMirrorHasIt() {
+    isMirrorFailing = true;
+    assertThat(ownerStore.applyTransition(createPublish(OWNER, 200)))
+        .isInstanceOf(TransitionResult.Unknown.class);
+
+    isMirrorFailing = false;
+    assertApplied(ownerStore.applyTransition(createPublish(OWNER, 200)));
+
+    assertThat(new CheckpointMirror(store, LAYOUT).findCheckpoint()).hasValue(readCheckpoint());
+  }
+
+  @Test
+  void damagedMirrorIsIgnoredAndReplaced() {
+    store.deleteObjects(List.of(LAYOUT.getMirrorCheckpointName()));
+    store.putImmutable(LAYOUT.getMirrorCheckpointName(), new byte[1]);
+    assertThat(readCheckpoint().findCheckpointTs()).hasValue(100);
+
+    assertApplied(ownerStore.applyTransition(createPublish(OWNER, 200)));
+
+    assertThat(new CheckpointMirror(store, LAYOUT).findCheckpoint()).hasValue(readCheckpoint());
+  }
+
+  @Test
+  void createsNoMirrorThatAnEarlierReleaseWouldLeaveOutdated() {
+    store.deleteObjects(List.of(LAYOUT.getMirrorCheckpointName()));
+
+    assertApplied(new CheckpointStore(store, LAYOUT).applyTransition(createClaim(SUCCESSOR)));
+
+    assertThat(store.containsObject(LAYOUT.getMirrorCheckpointName())).isFalse();
+  }
+
+  private CheckpointStore openOwnerStore() {
+    return new CheckpointStore(store, LAYOUT, Supplier::get, () -> true);
+  }
+
+  private Checkpoint readCheckpoint() {
+    return new CheckpointStore(store, LAYOUT).readCheckpoint();
+  }
+
+  private void deleteCheckpoint() {
+    store.deleteObjects(List.of(LAYOUT.getCheckpointName()));
+  }
+
+  private static Transition createClaim(Owner owner) {
+    return new Transition.Claim(LAYOUT.incarnation(), owner, "test");
+  }
+
+  private static Transition createPublish(Owner owner, long checkpointTs) {
+    return new Transition.Publish(
+        LAYOUT.incarnation(), owner, new Publication(checkpointTs, "manifest", Map.of()));
+  }
+
+  private static void assertApplied(TransitionResult result) {
+    assertThat(result).isInstanceOf(TransitionResult.Applied.class);
+  }
+}

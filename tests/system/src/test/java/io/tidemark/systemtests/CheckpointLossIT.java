@@ -1,0 +1,92 @@
+package io.tidemark.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.TaskName;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectSummary;
+import io.tidemark.cli.command.ExitCode;
+import io.tidemark.launcher.plan.ProcessRole;
+import io.tidemark.systemtests.fixture.Cli;
+import io.tidemark.systemtests.fixture.ClusterExtension;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** MinIO loses {@code checkpoint.json}, and lets any write create it again. */
+class CheckpointLossIT {
+  @RegisterExtension
+  static final ClusterExtension fixture =
+      new ClusterExtension(
+          options ->
+              options
+                  .setNodeCount(1)
+                  .setProcessCount(ProcessRole.COORDINATOR, 1)
+                  .setProcessCount(ProcessRole.COMPACTOR, 0));
+
+  private final Cli cli = fixture.getCli();
+  private final String storage = "--storage=" + fixture.getCluster().getStorageUrl();
+  @AutoClose private final ObjectStore store = fixture.getCluster().openStorage();
+
+  @Test
+  void commandsReadNoEarlierCheckpointThatIsCreatedAgain() {
+    String name = startTask("late").getCheckpointName();
+    byte[] earlierContent = store.getObject(name).orElseThrow().content();
+    cli.run("task", "wait", "late", "--until=now").assertSuccess();
+    cli.run("task", "pause", "late").assertSuccess();
+    String expectedTs = readCheckpointTs("late");
+
+    store.deleteObjects(List.of(name));
+    store.putImmutable(name, earlierContent);
+
+    assertThat(readCheckpointTs("late")).isEqualTo(expectedTs);
+  }
+
+  @Test
+  void nextOwnerRestoresALostCheckpoint() {
+    String name = startTask("lost").getCheckpointName();
+    fixture.getCluster().killProcess("coordinator-1");
+    store.deleteObjects(List.of(name));
+
+    fixture.getCluster().startProcess("coordinator-1");
+
+    cli.run("task", "wait", "lost", "--until=now").assertSuccess();
+    cli.run("backup", "verify", storage, "--task=lost").assertSuccess();
+  }
+
+  @Test
+  void deletionOfTheWholeBackupStallsTheTask() {
+    String directory = startTask("deleted").getRootDirectory();
+
+    store.deleteObjects(store.listObjects(directory).map(ObjectSummary::name).toList());
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () -> assertThat(cli.run("task", "status", "deleted").stdout()).contains("is missing"));
+    cli.run("task", "wait", "deleted", "--until=now", "--timeout=3s")
+        .assertFailure(ExitCode.FAILURE, "timed out");
+  }
+
+  private BackupLayout startTask(String task) {
+    String incarnation =
+        cli.run("task", "start", task, storage, "--flush-interval=100ms", "--json")
+            .readJson()
+            .get("incarnation")
+            .asString();
+    cli.run("task", "wait", task, "--until=now").assertSuccess();
+    return new BackupLayout(new TaskName(task), new IncarnationId(incarnation));
+  }
+
+  private String readCheckpointTs(String task) {
+    return cli.run("backup", "describe", storage, "--task=" + task, "--json")
+        .readJson()
+        .get("checkpoint_ts")
+        .asString();
+  }
+}
