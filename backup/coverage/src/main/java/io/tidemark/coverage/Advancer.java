@@ -38,7 +38,7 @@ public final class Advancer {
   private static final int MAX_DEFERRED_REPORTS_PER_GROUP = 64;
 
   /** A dependency, its epoch, its group ID and the reference to it. */
-  private static final long DEPENDENCY_HEAP_BYTES = 88;
+  public static final long DEPENDENCY_HEAP_BYTES = 88;
 
   private final IncarnationId incarnation;
   private final CoverageMap map;

@@ -52,31 +52,23 @@ public final class HeapBudget {
 
   private final long maxHeapBytes;
   private final int nodeCount;
-  private final List<KeyRange> sampledRegions;
-  private final double sampleWeight;
+  private final KeyRangeSample sample;
   private final Map<KeyRanges, Long> projectedBytes = new ConcurrentHashMap<>();
 
-  /**
-   * {@code sampleWeight} is the number of regions that each of {@code sampledRegions} stands for.
-   */
-  HeapBudget(long maxHeapBytes, int nodeCount, List<KeyRange> sampledRegions, double sampleWeight) {
+  HeapBudget(long maxHeapBytes, int nodeCount, KeyRangeSample sample) {
     this.maxHeapBytes = maxHeapBytes;
     this.nodeCount = nodeCount;
-    this.sampledRegions = sampledRegions;
-    this.sampleWeight = sampleWeight;
+    this.sample = sample;
   }
 
   public static HeapBudget create(CoordinatorContext context, KeyRangeSample sample) {
-    return new HeapBudget(
-        Runtime.getRuntime().maxMemory(),
-        context.getNodes().size(),
-        sample.regions(),
-        sample.weight());
+    return new HeapBudget(Runtime.getRuntime().maxMemory(), context.getNodes().size(), sample);
   }
 
   /** Throws {@link InvalidInputException} if the tasks of {@code registry} need too much heap. */
   public void checkTasks(RegistryState registry) {
-    long requiredBytes = countBytes(registry, Map.of(), Set.of());
+    long requiredBytes =
+        countBytes(registry, Map.of(), Set.of()) + registry.tasks().size() * projectDependencyBytes();
     long limitBytes = maxHeapBytes / 100 * ADMISSION_PERCENT;
     if (requiredBytes > limitBytes) {
       throw new InvalidInputException(
@@ -153,10 +145,19 @@ public final class HeapBudget {
     return nodeCount * BYTES_PER_SUBSCRIPTION + bytes;
   }
 
+  /**
+   * Assumes that every group shares transactions with every other. Only admission does, so that no
+   * task is suspended for dependencies that its workload never creates.
+   */
+  private long projectDependencyBytes() {
+    long groupCount = sample.dependentGroupCount();
+    return groupCount * (groupCount - 1) * Advancer.DEPENDENCY_HEAP_BYTES;
+  }
+
   /** Extends each sampled region to the next one, because real regions leave no gaps either. */
   private long projectBytes(KeyRanges ranges) {
     List<Key> bounds =
-        sampledRegions.stream()
+        sample.regions().stream()
             .filter(ranges::overlaps)
             .map(KeyRange::startKey)
             .sorted()
@@ -171,6 +172,6 @@ public final class HeapBudget {
     Advancer advancer = SyntheticCoverage.createAdvancer();
     long emptyBytes = advancer.countHeapBytes();
     advancer.mergeReports(SyntheticCoverage.createReports(regions, /* groupCount= */ 2));
-    return Math.round(sampleWeight * (advancer.countHeapBytes() - emptyBytes));
+    return Math.round(sample.weight() * (advancer.countHeapBytes() - emptyBytes));
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.heap;
 
+import io.tidemark.api.store.KeyRangeSample;
 import static io.tidemark.coordinator.Fixtures.SPEC;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -41,6 +42,24 @@ class HeapBudgetTest {
             () -> budget.checkTasks(createRegistry(nCopies(expectedTaskCount + 1, ranges))))
         .isInstanceOf(InvalidInputException.class)
         .hasMessageContainingAll((expectedTaskCount + 1) + " tasks", "1843 MiB", "-Xmx");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"300, 600000, 10, 34, 40", "300, 600000, 100, 6, 7", "3000, 6000000, 10, 1, 4"})
+  void admissionCountsTheDependenciesOfEveryPairOfGroups(
+      int groupCount, int regionCount, int keyBytes, int expectedTaskCount, int runningTaskCount) {
+    HeapBudget budget = createBudget(groupCount, regionCount, keyBytes, groupCount);
+
+    assertThatNoException()
+        .isThrownBy(() -> budget.checkTasks(createRegistry(nCopies(expectedTaskCount, KeyRanges.ALL))));
+    assertThatThrownBy(
+            () -> budget.checkTasks(createRegistry(nCopies(expectedTaskCount + 1, KeyRanges.ALL))))
+        .isInstanceOf(InvalidInputException.class);
+    assertThat(
+            budget.selectSuspendedTasks(
+                createRegistry(nCopies(runningTaskCount, KeyRanges.ALL)), Map.of(), Set.of()))
+        .as("of the tasks that an earlier release has admitted")
+        .isEmpty();
   }
 
   @Test
@@ -144,12 +163,16 @@ class HeapBudgetTest {
 
   /** The heap is 4 GiB. The keys of the 1,000 sampled regions start with the numbers from 1000. */
   private static HeapBudget createBudget(int nodeCount, int regionCount, int keyBytes) {
+    return createBudget(nodeCount, regionCount, keyBytes, /* groupCount= */ 0);
+  }
+
+  private static HeapBudget createBudget(int nodeCount, int regionCount, int keyBytes, int groupCount) {
     String suffix = "x".repeat(keyBytes - 4);
     List<KeyRange> regions =
         IntStream.range(1000, 2000)
             .mapToObj(number -> KeyRange.ofUtf8(number + suffix, (number + 1) + suffix))
             .toList();
-    return new HeapBudget(4L << 30, nodeCount, regions, regionCount / 1000.0);
+    return new HeapBudget(4L << 30, nodeCount, new KeyRangeSample(regions, regionCount / 1000.0, groupCount));
   }
 
   private static RegistryState createRegistry(List<KeyRanges> taskRanges) {
