@@ -7,5 +7,6 @@
 **Fix.** A range without a report also shows the first feed error of any group.
 
 **Open.** No command lists the standbys, so only their logs show a failing disk or an address that another process has taken.
+Status reports what blocks a task, and these faults block none. Naming them needs a health request to each placement server and coordinator.
 
-**Test.** `BlockerExplainerTest`.
+**Tests.** `BlockerExplainerTest` shows the fix. Both tests of `StandbyFaultIT` fail as expected.

@@ -16,4 +16,5 @@ Storing that version whenever it is absent would be unsafe: rebuilt metadata lac
 
 **What remains.** A cluster that has already gone from 0.4.0 to 0.5.0 has no such version, and keeps the stream until the backlog limit.
 
-**Test.** `TaskRegistryTest.absentTaskHasEndedOnlyIfItsRemovalCouldLeaveNoRecord`.
+**Test.** `TaskRegistryTest.absentTaskHasEndedOnlyIfItsRemovalCouldLeaveNoRecord`. `UpgradeIT` shows that a coordinator stores the version, and
+`UnrecordedRemovalTest` that a leader then drops the stream.

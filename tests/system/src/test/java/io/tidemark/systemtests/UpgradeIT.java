@@ -1,5 +1,7 @@
 package io.tidemark.systemtests;
 
+import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.metadata.MetadataClient;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.launcher.LocalCluster;
@@ -39,6 +41,7 @@ class UpgradeIT {
     try (LocalCluster cluster = LocalCluster.open(directory)) {
       cluster.startCluster();
       Cli cli = Cli.forCluster(cluster);
+      assertCoordinatorSavedTheRegistryVersion(cluster);
 
       assertThat(cli.run("kv", "checksum", "--prefix=a/").assertSuccess().stdout())
           .contains(LEDGER_CHECKSUM);
@@ -65,6 +68,16 @@ class UpgradeIT {
                     .stdout())
             .isEqualTo(expectedState);
       }
+    }
+  }
+
+  /** The earlier release left no record of a removal, so nodes need the version of its last one. */
+  private static void assertCoordinatorSavedTheRegistryVersion(LocalCluster cluster) {
+    try (MetadataClient metadata = MetadataClient.connect(cluster.loadConfig())) {
+      assertThat(
+              new Document<>(metadata.getSession(), "/unrecorded-ends-version", Long.class, 0L)
+                  .readValue())
+          .isPositive();
     }
   }
 
