@@ -44,9 +44,13 @@ keeps ten noncurrent versions bounds it. MinIO applies the rule only in its scan
 the file reached 1.4 MB before a scan trimmed it, after 13 minutes. A larger bucket is scanned less often. A deleted object now takes
 space for at least another day. The test is `MinioVersioningIT`.
 
+On any other MinIO, the checkpoint's [mirror](bug-late-write-creates-deleted-checkpoint.md) survives, because the two objects are written one after the other.
+The next owner creates the missing one from it. That answers both objections above: the mirror has the last acknowledged version, and prevails over a delayed create.
+The test is `CheckpointLossIT.nextOwnerRestoresALostCheckpoint`.
+
 ## What remains
-On another MinIO with several servers and no versioning, a kill during a write still loses the object, and the task stalls until the
-repair. The repair cannot recover the cluster ID or the retention.
+Readers fail until the next owner has claimed the task. If the cluster is gone too, they need the repair, which cannot recover the cluster ID or the retention.
+An unversioned MinIO with several servers can still lose `window` or `keys` to a killed writer.
 
 ## Cost and tests
 Each replacement takes one more virtual thread, and closing a store waits up to 2 s for a pending one. `S3ReplacementTest`

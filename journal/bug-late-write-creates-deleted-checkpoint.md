@@ -1,6 +1,6 @@
 # A deposed owner's write creates a deleted checkpoint again
 
-**Partly fixed.** A model that tested the documented limits held one PUT of a paused owner in a gateway, let the standby publish,
+A model that tested the documented limits held one PUT of a paused owner in a gateway, let the standby publish,
 deleted `checkpoint.json` and released the PUT. MinIO RELEASE.2025-01-20 ignores `If-Match` on a missing key, so the checkpoint and
 the epoch fell. After a removal, the state went back to `running`.
 
@@ -16,6 +16,19 @@ unversioned copy made every such read fail. A view of an earlier time now ignore
 The storage check now sends `If-Match` for a missing key, and `task start` says what to deny if storage accepts it. A refusal would
 also refuse the MinIO of `cluster up`.
 
+### A task that is not removed
+No request to this MinIO both changes an object's content and fails if the object is missing. So the write still lands, and a second object makes it harmless.
+Every writer of the checkpoint then stores the same version in `mirror/checkpoint.json`, with its own `If-Match`, and acknowledges only after both. A reader takes the higher revision.
+At equal revisions it takes the mirror: a deposed owner's write can have the revision of its successor's claim. That owner cannot change the mirror, whose ETag is stale,
+and so learns that it is deposed.
+
+Only an owner creates the mirror, and only under protocol version 3. A coordinator of release 0.5.0 would leave it outdated. Commands maintain one that exists, or a
+restored checkpoint could lose a longer retention. A damaged mirror is ignored and replaced, so it is no new single point of failure.
+
+### A deletion of the whole backup
+The owner's next write created the checkpoint again, and status stayed healthy. The mirror would return in the same way. So before each publish, the owner checks
+an object that none of its writes creates again: the manifest of any snapshot. Without one it stalls, and status names the cause. It can still remove the task.
+
 ## Rejected
 
 | Option | Why not |
@@ -23,15 +36,16 @@ also refuse the MinIO of `cluster up`.
 | A later MinIO | conda-forge has none, and Debian packages no MinIO server. |
 | A copy of the object onto itself | It fails on a missing key, but can change only the metadata. |
 | A signature that expires | It only bounds the delay, and by two clocks. |
-| A multipart upload for each publish, which the successor aborts | A script showed that this fences the write: the late completion got `NoSuchUpload`. But it takes four requests, a median of 73 ms against 18 ms on four servers that shared four busy cores, and two more permissions in every policy. |
+| A multipart upload for each publish, which the successor aborts | A script showed that this fences the write: the late completion got `NoSuchUpload`. But it takes four requests, a median of 73 ms against 18 ms on four servers that shared four busy cores, and two more permissions in every policy. It also fences neither the current owner's write nor a command's, and does not survive the [loss of the object](bug-aborted-put-deletes-checkpoint.md). |
+| A second object for each claim only | It misses a delayed write of the current owner, such as a hedge. |
 
 ## What remains
-The delayed write still creates the object. In a task that is not removed, the checkpoint is then lower, though true, until the
-owner [claims it again](bug-reverted-checkpoint-stalls-owner.md) at its next write. A paused or failed task makes no such write
-until the next command or owner. Release 0.5.0 neither writes nor reads the copy, and the new `backup close`
-leaves the stale object as it is, so use the old one to close it for such a reader.
+`checkpoint.json` itself is still lower until the owner's next write, which misleads release 0.5.0 and a program that reads only that object. So does a removal's stale
+object, which only the old `backup close` rewrites. If both objects are deleted, a delayed write can still create an earlier checkpoint.
 
 ## Cost and tests
-On S3, each read of a checkpoint that is not removed takes a second request. An uncontended publish reads nothing.
-`TaskCommandsIT.removedTaskStaysRemovedIfAnEarlierCheckpointIsCreatedAgain` shows the fix, and
-`S3ObjectStoreTest.knownIssueDelayedReplacementCreatesADeletedObject` what remains.
+On S3, a publish takes two PUTs and a GET instead of one PUT. The GET precedes the publish and adds to the lag. The second PUT follows it, and delays only the next one.
+A versioned bucket keeps twice as many checkpoint versions. Each read of a checkpoint that is not removed takes three requests.
+
+`CheckpointMirrorTest`, `CheckpointWriterTest` and `CheckpointLossIT` show the fixes, and `TaskCommandsIT.removedTaskStaysRemovedIfAnEarlierCheckpointIsCreatedAgain` that of a removal.
+`S3ObjectStoreTest.knownIssueDelayedReplacementCreatesADeletedObject` shows what remains.
