@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.admin;
 
+import io.tidemark.api.UnavailableException;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
@@ -137,14 +138,16 @@ record TaskStarter(CoordinatorContext context, HeapMonitor heapMonitor) {
         choosesIntervals ? TaskSpec.DEFAULT_IDLE_FLUSH_INTERVAL : null);
   }
 
-  /** Reports unreachable storage as bad input, so that the client fails instead of retrying. */
+  /** Reports a refusal as bad input. After any other failure, the client retries until its timeout. */
   private static Optional<String> probeStorage(TaskStorage storage) {
     try {
       return ConditionalWriteProbe.checkStorage(
           storage.store(), storage.getLayout().getRootDirectory());
     } catch (TidemarkException e) {
-      throw new InvalidInputException(
-          "cannot use storage %s: %s".formatted(storage.spec().storageUrl(), e.getMessage()), e);
+      String message = "cannot use storage %s: %s".formatted(storage.spec().storageUrl(), e.getMessage());
+      throw e instanceof UnavailableException
+          ? new UnavailableException(message, e)
+          : new InvalidInputException(message, e);
     }
   }
 
