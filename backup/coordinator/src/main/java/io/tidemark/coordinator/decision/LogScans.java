@@ -9,9 +9,9 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * Schedules the reads of the log that find the uploads of release 0.4.0, which names no objects,
- * and records the reports in their footers. A scan proves an absence only if it started after the
- * report arrived, so scans are numbered from 1.
+ * Schedules the reads of the log that find the uploads that no run names, such as those of release
+ * 0.4.0, and records the reports in their footers. A scan proves an absence only if it started
+ * after the report arrived, so scans are numbered from 1.
  */
 final class LogScans {
   private static final long NO_PARENT = -1;

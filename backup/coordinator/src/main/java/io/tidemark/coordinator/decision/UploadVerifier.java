@@ -158,7 +158,7 @@ final class UploadVerifier {
   List<FlushReport> releaseReports(long floorTs, Consumer<GroupReport> truncationListener) {
     List<FlushReport> reports = new ArrayList<>();
     for (Run run : changedRuns) {
-      while (!run.isRejected && run.hasCheckedReport() && !awaitsScan(run)) {
+      while (!run.isRejected && run.hasCheckedReport() && !awaitsScan(run, floorTs)) {
         FlushReport report = run.pendingReports.remove();
         run.scanNumbers.remove(report.sequence());
         if (!confirmFooters(run, report, floorTs)) {
@@ -255,20 +255,23 @@ final class UploadVerifier {
       run.scanNumbers.remove(run.pendingReports.removeLast().sequence());
     }
     run.pendingReports.add(report);
-    if (run.hasUncheckedCursors) {
-      run.scanNumbers.put(report.sequence(), scans.getNextScanNumber());
-    }
+    run.scanNumbers.put(report.sequence(), scans.getNextScanNumber());
     changedRuns.add(run);
   }
 
   /**
-   * Requests a scan if the oldest pending report may rely on uploads of release 0.4.0. No run names
-   * those, and the store may have truncated their records, so only the log can fill such a hole.
+   * Requests a scan if the oldest pending report relies on uploads that no run names: those of
+   * release 0.4.0, or those that an owner in another location has recorded. The store may have
+   * truncated their records, so only the log can fill such a hole.
    */
-  private boolean awaitsScan(Run run) {
+  private boolean awaitsScan(Run run, long floorTs) {
     FlushReport report = run.pendingReports.element();
     Long scanNumber = run.scanNumbers.get(report.sequence());
-    if (scanNumber == null) {
+    // Retention above the floor defers the report even without a hole.
+    if (scanNumber == null
+        || (!run.hasUncheckedCursors
+            && report.streams().stream()
+                .anyMatch(stream -> stream.watermark().retentionTs() > floorTs))) {
       return false;
     }
     boolean isFound =

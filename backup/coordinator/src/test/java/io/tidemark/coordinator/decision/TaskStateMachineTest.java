@@ -224,13 +224,26 @@ class TaskStateMachineTest {
   void rejectsARunThatResumedAboveTheRecordedOffset() {
     startRunning(NO_BARRIER);
     var _ = reportSegments(createSegment(0, 4, 9));
+    assertThat(findObject("log/0")).containsExactly(new TaskEffect.ScanLog(START_TS));
 
-    var _ = completeWrite(findObject("log/0"));
+    var _ = completeWrite(completeScan());
 
     assertThat(stored.publication()).isEmpty();
     assertThat(advanceTime(Duration.ofSeconds(1)))
         .containsExactly(
             new SendFeedback(NODE, createFeedback(0).setRejectedRunId(RUN_ID).build()));
+  }
+
+  /** The node might be unable to upload them again, so the owner must not reject its run. */
+  @Test
+  void scanFindsTheSegmentsBelowACursorThatAnotherOwnerHasMoved() {
+    startRunning(NO_BARRIER);
+    var _ = reportSegments(createSegment(0, 4, 9));
+    assertThat(findObject("log/0")).containsExactly(new TaskEffect.ScanLog(START_TS));
+
+    var _ = completeWrite(completeScan(createFooter(0, 0, 4)));
+
+    assertThat(stored.findCheckpointTs()).hasValue(FLUSH_TS);
   }
 
   @Test
@@ -246,7 +259,10 @@ class TaskStateMachineTest {
         .containsExactly(Blocker.Reason.RETENTION);
   }
 
-  /** Expected to fail: the owner does not search the log for the offsets of a truncated hole. */
+  /**
+   * Expected to fail: the store has discarded history above the floor. The task does not fail,
+   * because storage may still return to a later state.
+   */
   @Test
   void knownIssueTruncatedHoleNeitherAdvancesNorFailsTheTask() {
     startRunning(NO_BARRIER);

@@ -68,7 +68,7 @@ public final class Backup {
 
   void storeSegment(Segment segment) {
     checker.recordSegment(segment.getObjectName(layout), segment);
-    location.addObject(layout.toRelativeName(segment.getObjectName(layout)));
+    location.addObject(layout.toRelativeName(segment.getObjectName(layout)), segment.footer());
   }
 
   void storeSnapshotPage(SnapshotPage page) {

@@ -141,7 +141,8 @@ final class SimulatedDriver {
       case TaskEffect.WriteCheckpoint(Transition transition, _) ->
           scheduleResult(() -> writeCheckpoint(transition));
       case TaskEffect.FindObject(String name) -> scheduleResult(() -> findObject(name));
-      case TaskEffect.ScanLog _ -> throw new AssertionError("no run has unchecked cursors");
+      case TaskEffect.ScanLog _ ->
+          scheduleResult(() -> new TaskEvent.LogScanned(location.listFooters()));
       case TaskEffect.RecoverLineages _ ->
           scheduleResult(
               () ->

@@ -5,15 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointCodec;
 import io.tidemark.archive.checkpoint.Owner;
+import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.archive.storage.StoredObject;
 import io.tidemark.archive.storage.WriteResult;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
 /** The checkpoint object and the object names in one of the locations that a URL can lead to. */
 final class StorageLocation {
-  private final Set<String> objectNames = new HashSet<>();
+  private final Map<String, SegmentFooter> footersByName = new TreeMap<>();
   private final BiConsumer<Checkpoint, Owner> writeListener;
   private byte[] checkpointContent;
 
@@ -23,12 +25,16 @@ final class StorageLocation {
     checkpointContent = CheckpointCodec.encodeCheckpoint(checkpoint);
   }
 
-  void addObject(String relativeName) {
-    objectNames.add(relativeName);
+  void addObject(String relativeName, SegmentFooter footer) {
+    footersByName.put(relativeName, footer);
+  }
+
+  List<SegmentFooter> listFooters() {
+    return List.copyOf(footersByName.values());
   }
 
   boolean containsObject(String relativeName) {
-    return objectNames.contains(relativeName);
+    return footersByName.containsKey(relativeName);
   }
 
   /** Returns the checkpoint object. As in S3, equal contents have equal ETags. */
