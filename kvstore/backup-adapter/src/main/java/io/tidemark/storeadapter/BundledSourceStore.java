@@ -59,7 +59,9 @@ final class BundledSourceStore implements SourceStore {
   public KeyRangeSample sampleRegions() {
     RegionSample sample = client.getAdmin().sampleRegions();
     return new KeyRangeSample(
-        sample.getRegionsList().stream().map(KeyRange::fromMessage).toList(), sample.getWeight(), client.getAdmin().listGroups().size());
+        sample.getRegionsList().stream().map(KeyRange::fromMessage).toList(),
+        sample.getWeight(),
+        client.getAdmin().listGroups().size());
   }
 
   @Override

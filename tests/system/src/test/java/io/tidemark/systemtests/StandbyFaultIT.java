@@ -59,7 +59,8 @@ class StandbyFaultIT {
     // It hands over any term, and its successor publishes.
     cluster.stopProcess(coordinator.name());
 
-    try (var _ = new ServerSocket(coordinator.port(), 1, InetAddress.getByName(coordinator.host()))) {
+    try (var _ =
+        new ServerSocket(coordinator.port(), 1, InetAddress.getByName(coordinator.host()))) {
       assertStatusOmits(coordinator.name());
     }
   }

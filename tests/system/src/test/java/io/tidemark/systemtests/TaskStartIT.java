@@ -1,13 +1,13 @@
 package io.tidemark.systemtests;
 
-import io.tidemark.testkit.storage.StorageRule;
-import io.tidemark.testkit.storage.StorageFault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TaskName;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.systemtests.fixture.TaskFaultFixture;
+import io.tidemark.testkit.storage.StorageFault;
+import io.tidemark.testkit.storage.StorageRule;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;

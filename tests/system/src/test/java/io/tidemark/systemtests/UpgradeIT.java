@@ -1,12 +1,12 @@
 package io.tidemark.systemtests;
 
-import io.tidemark.metadata.zookeeper.Document;
-import io.tidemark.metadata.MetadataClient;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.process.PortReservation;
 import io.tidemark.launcher.process.Programs;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.runtime.file.TextFiles;
 import io.tidemark.systemtests.fixture.Cli;
 import java.nio.file.Path;

@@ -46,7 +46,8 @@ class PlaintextGuardTest {
                 return method.invoke(files, arguments);
               });
 
-      assertThatThrownBy(() -> new PlaintextGuard(store).checkNoEncryptedIncarnation(TASK, "advice"))
+      assertThatThrownBy(
+              () -> new PlaintextGuard(store).checkNoEncryptedIncarnation(TASK, "advice"))
           .isInstanceOf(InvalidInputException.class)
           .hasMessageContaining("incarnation-5");
     }

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.admin;
 
-import io.tidemark.api.UnavailableException;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
@@ -8,6 +7,7 @@ import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.StartTaskRequest;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
@@ -138,13 +138,16 @@ record TaskStarter(CoordinatorContext context, HeapMonitor heapMonitor) {
         choosesIntervals ? TaskSpec.DEFAULT_IDLE_FLUSH_INTERVAL : null);
   }
 
-  /** Reports a refusal as bad input. After any other failure, the client retries until its timeout. */
+  /**
+   * Reports a refusal as bad input. After any other failure, the client retries until its timeout.
+   */
   private static Optional<String> probeStorage(TaskStorage storage) {
     try {
       return ConditionalWriteProbe.checkStorage(
           storage.store(), storage.getLayout().getRootDirectory());
     } catch (TidemarkException e) {
-      String message = "cannot use storage %s: %s".formatted(storage.spec().storageUrl(), e.getMessage());
+      String message =
+          "cannot use storage %s: %s".formatted(storage.spec().storageUrl(), e.getMessage());
       throw e instanceof UnavailableException
           ? new UnavailableException(message, e)
           : new InvalidInputException(message, e);

@@ -68,7 +68,8 @@ public final class HeapBudget {
   /** Throws {@link InvalidInputException} if the tasks of {@code registry} need too much heap. */
   public void checkTasks(RegistryState registry) {
     long requiredBytes =
-        countBytes(registry, Map.of(), Set.of()) + registry.tasks().size() * projectDependencyBytes();
+        countBytes(registry, Map.of(), Set.of())
+            + registry.tasks().size() * projectDependencyBytes();
     long limitBytes = maxHeapBytes / 100 * ADMISSION_PERCENT;
     if (requiredBytes > limitBytes) {
       throw new InvalidInputException(

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.heap;
 
-import io.tidemark.api.store.KeyRangeSample;
 import static io.tidemark.coordinator.Fixtures.SPEC;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
+import io.tidemark.api.store.KeyRangeSample;
 import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskIntent;
 import io.tidemark.metadata.task.TaskSpec;
@@ -51,7 +51,8 @@ class HeapBudgetTest {
     HeapBudget budget = createBudget(groupCount, regionCount, keyBytes, groupCount);
 
     assertThatNoException()
-        .isThrownBy(() -> budget.checkTasks(createRegistry(nCopies(expectedTaskCount, KeyRanges.ALL))));
+        .isThrownBy(
+            () -> budget.checkTasks(createRegistry(nCopies(expectedTaskCount, KeyRanges.ALL))));
     assertThatThrownBy(
             () -> budget.checkTasks(createRegistry(nCopies(expectedTaskCount + 1, KeyRanges.ALL))))
         .isInstanceOf(InvalidInputException.class);
@@ -166,13 +167,15 @@ class HeapBudgetTest {
     return createBudget(nodeCount, regionCount, keyBytes, /* groupCount= */ 0);
   }
 
-  private static HeapBudget createBudget(int nodeCount, int regionCount, int keyBytes, int groupCount) {
+  private static HeapBudget createBudget(
+      int nodeCount, int regionCount, int keyBytes, int groupCount) {
     String suffix = "x".repeat(keyBytes - 4);
     List<KeyRange> regions =
         IntStream.range(1000, 2000)
             .mapToObj(number -> KeyRange.ofUtf8(number + suffix, (number + 1) + suffix))
             .toList();
-    return new HeapBudget(4L << 30, nodeCount, new KeyRangeSample(regions, regionCount / 1000.0, groupCount));
+    return new HeapBudget(
+        4L << 30, nodeCount, new KeyRangeSample(regions, regionCount / 1000.0, groupCount));
   }
 
   private static RegistryState createRegistry(List<KeyRanges> taskRanges) {

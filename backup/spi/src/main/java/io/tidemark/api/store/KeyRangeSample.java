@@ -6,7 +6,8 @@ import java.util.List;
 /**
  * A sample of a store's regions, each of which represents {@code weight} regions.
  *
- * @param dependentGroupCount the number of groups whose watermarks can have dependencies on each other
+ * @param dependentGroupCount the number of groups whose watermarks can have dependencies on each
+ *     other
  */
 public record KeyRangeSample(List<KeyRange> regions, double weight, int dependentGroupCount) {
   public static final KeyRangeSample EMPTY = new KeyRangeSample(List.of(), 0);

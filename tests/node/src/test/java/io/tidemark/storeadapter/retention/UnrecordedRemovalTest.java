@@ -49,7 +49,8 @@ class UnrecordedRemovalTest {
       cluster.startNode(node);
     }
 
-    waitUpToTimeout().until(() -> TaskRegistry.of(cluster.getMetadata()).hasRecordedEnd(incarnation));
+    waitUpToTimeout()
+        .until(() -> TaskRegistry.of(cluster.getMetadata()).hasRecordedEnd(incarnation));
     waitUpToTimeout()
         .until(() -> cluster.awaitLeaderReplica(GROUP).getStore().listStreams().isEmpty());
   }
