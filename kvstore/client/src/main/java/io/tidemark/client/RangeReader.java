@@ -41,6 +41,7 @@ final class RangeReader {
   private final Function<ScanRequest.Builder, KvOperation.Builder> operationFactory;
   private final Map<GroupId, KeyRanges> assignedRanges = new HashMap<>();
   private KeyRanges unassignedRanges;
+  private int maxRangeCount = Integer.MAX_VALUE;
 
   /** {@code operationFactory} sets the size limit, and chooses between a scan and a checksum. */
   RangeReader(
@@ -63,6 +64,11 @@ final class RangeReader {
     return unassignedRanges.isEmpty()
         ? findFirstAssignedKey()
         : Comparators.min(getStartKey(unassignedRanges), findFirstAssignedKey());
+  }
+
+  /** Sets how many of its ranges each group is asked for in the following reads. */
+  void setMaxRangeCount(int maxRangeCount) {
+    this.maxRangeCount = maxRangeCount;
   }
 
   /**
@@ -160,7 +166,7 @@ final class RangeReader {
     List<KeyRange> ranges = getAssignedRanges(group).ranges();
     int rangeCount = 0;
     int byteCount = 0;
-    while (rangeCount < ranges.size() && byteCount < TARGET_RANGE_BYTES) {
+    while (rangeCount < Math.min(ranges.size(), maxRangeCount) && byteCount < TARGET_RANGE_BYTES) {
       KeyRange range = ranges.get(rangeCount++);
       byteCount += range.startKey().size() + range.endKey().size();
     }

@@ -56,9 +56,13 @@ final class ScanIterator extends AbstractIterator<KeyValue> {
   }
 
   private void fillBuffer() {
-    int groupCount = Math.max(1, (MAX_BUFFERED_BYTES - bufferedBytes) / responseBytes);
+    int groupCount = (MAX_BUFFERED_BYTES - bufferedBytes) / responseBytes;
+    // The first group is read even if the buffer is full. Its later ranges would stay in the
+    // buffer, so only a response of the minimum size may include them.
+    reader.setMaxRangeCount(
+        groupCount < 1 && responseBytes > MIN_RESPONSE_BYTES ? 1 : Integer.MAX_VALUE);
     var stopwatch = Stopwatch.createStarted();
-    List<ScanResponse> responses = reader.readResponses(groupCount);
+    List<ScanResponse> responses = reader.readResponses(Math.max(1, groupCount));
     boolean isSlow = stopwatch.elapsed().compareTo(maxRoundDuration) > 0;
     for (ScanResponse response : responses) {
       for (ChangeMessage pair : response.getPairsList()) {

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Spliterator;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -157,5 +158,56 @@ class SnapshotTest {
     }
     response.setKeyCount(response.getPairsCount()).addAllCoveredRanges(coveredRanges.toMessages());
     return KvResult.newBuilder().setScan(response).build();
+  }
+
+  @Test
+  void scanOfInterleavedRegionsBuffersLittleOfEachGroup() {
+    int groupCount = 48;
+    int rowsPerRegion = 9;
+    int rowCount = 6 * groupCount * rowsPerRegion;
+    ByteString value = ByteString.copyFrom(new byte[100_000]);
+    List<Key> keys =
+        IntStream.rangeClosed(0, rowCount).mapToObj("%05d"::formatted).map(Key::ofUtf8).toList();
+    cluster.routes =
+        IntStream.range(0, rowCount / rowsPerRegion)
+            .mapToObj(
+                index ->
+                    FakeCluster.createRoute(
+                        "%05d".formatted(index * rowsPerRegion),
+                        "%05d".formatted((index + 1) * rowsPerRegion),
+                        1 + index % groupCount))
+            .toList();
+    var bufferedBytes = new AtomicLong();
+    var peakBytes = new AtomicLong();
+    cluster.handler =
+        (_, operation) -> {
+          KeyRanges ranges = KeyRanges.fromMessages(operation.getScan().getRangesList());
+          var response = ScanResponse.newBuilder();
+          for (Key key : keys.stream().filter(ranges::contains).toList()) {
+            if (response.getPairsCount() * value.size() >= operation.getScan().getMaxBytes()) {
+              response.setResumeKey(key.toByteString());
+              ranges = ranges.intersect(new KeyRange(Key.MINIMUM, key));
+              break;
+            }
+            response.addPairsBuilder().setKey(key.toByteString()).setValue(value);
+            peakBytes.accumulateAndGet(bufferedBytes.addAndGet(value.size()), Math::max);
+          }
+          return KvResult.newBuilder()
+              .setScan(response.addAllCoveredRanges(ranges.toMessages()))
+              .build();
+        };
+
+    List<Key> scannedKeys = new ArrayList<>();
+    client
+        .openSnapshot()
+        .scan(KeyRanges.of(new KeyRange(keys.getFirst(), keys.getLast())))
+        .forEach(
+            row -> {
+              scannedKeys.add(row.key());
+              bufferedBytes.addAndGet(-row.value().size());
+            });
+
+    assertThat(scannedKeys).isEqualTo(keys.subList(0, rowCount));
+    assertThat(peakBytes).hasValueLessThan((36L << 20) + groupCount * (512L << 10));
   }
 }
