@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.metadata.MetadataClient;
@@ -51,6 +52,8 @@ public final class CompactorServer implements ElectionListener {
   private static final int POLLS_PER_COMPACTION_INTERVAL = 4;
 
   private static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(30);
+
+  private static final Duration REMOVED_LOCK_POLL_INTERVAL = Duration.ofHours(1);
 
   private static final Duration MOUNT_PROBE_TIMEOUT = Duration.ofSeconds(15);
 
@@ -126,6 +129,9 @@ public final class CompactorServer implements ElectionListener {
     termTasks.add(
         PeriodicTask.start(
             "extend-locks", MAX_POLL_INTERVAL, () -> maintainTasks(this::extendLocks)));
+    termTasks.add(
+        PeriodicTask.start(
+            "extend-removed-locks", REMOVED_LOCK_POLL_INTERVAL, this::extendLocksOfRemovedTasks));
     var cleaner = new RemovedTaskCleaner(schedule);
     termTasks.add(
         PeriodicTask.start(
@@ -176,9 +182,42 @@ public final class CompactorServer implements ElectionListener {
 
   private Optional<TaskSpec> extendLocks(TaskSpec spec) {
     try (ObjectStore store = ObjectStores.open(spec.storageUrl())) {
-      lockExtender.extendLocks(store, spec.storageUrl(), spec.name());
+      String incarnation = spec.incarnation().value();
+      if (lockExtender.extendLocks(store, spec.storageUrl(), spec.name())
+          && registry.getLockedTasks().readValue(incarnation).isEmpty()) {
+        registry.getLockedTasks().putValue(incarnation, spec);
+      }
     }
     return Optional.of(spec);
+  }
+
+  /** A removed task's bucket may be gone for good, so a failure raises no alert. */
+  private void extendLocksOfRemovedTasks() {
+    List<TaskSpec> locked = registry.getLockedTasks().readValues();
+    RegistryState state = registry.readState();
+    for (TaskSpec spec : locked) {
+      if (state
+          .findTask(spec.name())
+          .filter(task -> task.getIncarnation().equals(spec.incarnation()))
+          .isPresent()) {
+        continue;
+      }
+      String snapshotDirectory =
+          new BackupLayout(spec.name(), spec.incarnation()).getSnapshotRootDirectory();
+      try (ObjectStore store = ObjectStores.open(spec.storageUrl())) {
+        boolean isDeleted = store.listObjects(snapshotDirectory).findAny().isEmpty();
+        lockExtender.extendLocks(store, spec.storageUrl(), spec.name());
+        if (isDeleted || !lockExtender.hasDefaultLock(spec.storageUrl())) {
+          registry.getLockedTasks().deleteValue(spec.incarnation().value());
+        }
+      } catch (TidemarkException e) {
+        logger.warn(
+            "Cannot extend the locks of removed task {} (incarnation {}): {}",
+            spec.name(),
+            spec.incarnation(),
+            e.getMessage());
+      }
+    }
   }
 
   @CanIgnoreReturnValue

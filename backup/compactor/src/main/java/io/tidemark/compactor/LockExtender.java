@@ -2,25 +2,30 @@ package io.tidemark.compactor;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.storage.ObjectLocks;
 import io.tidemark.archive.storage.ObjectLocks.DefaultLock;
 import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.archive.storage.ObjectSummary;
 import io.tidemark.archive.storage.StorageAccessException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the objects of a task locked for the bucket's default period from now on. A default lock
- * runs from an object's write, but a snapshot or log is needed for as long as it exists.
+ * runs from an object's write, but a snapshot or log is needed for as long as it exists. A replaced
+ * or deleted object is needed up to that time, so its lock runs from there.
  *
  * <p>It covers every incarnation, and reads no window or manifest, so damage cannot stop it.
  * Thread-safe.
@@ -49,22 +54,39 @@ public final class LockExtender {
     this.profileName = profileName;
   }
 
-  /** Runs a pass if {@code store}, which is at {@code storageUrl}, has a lock and one is due. */
-  public void extendLocks(ObjectStore store, String storageUrl, TaskName task) {
+  /** Returns whether the bucket has a default lock, or throws if it does not say. */
+  boolean hasDefaultLock(String storageUrl) {
     Optional<ObjectLocks> opened = ObjectLocks.openLocks(storageUrl, profileName);
     if (opened.isEmpty()) {
-      return;
+      return false;
+    }
+    try (ObjectLocks locks = opened.get()) {
+      return locks.readDefaultLock().isPresent();
+    }
+  }
+
+  /**
+   * Runs a pass if {@code store}, which is at {@code storageUrl}, has a lock and one is due.
+   *
+   * @return whether it has found a lock
+   */
+  @CanIgnoreReturnValue
+  public boolean extendLocks(ObjectStore store, String storageUrl, TaskName task) {
+    Optional<ObjectLocks> opened = ObjectLocks.openLocks(storageUrl, profileName);
+    if (opened.isEmpty()) {
+      return false;
     }
     try (ObjectLocks locks = opened.get()) {
       Optional<DefaultLock> defaultLock = readDefaultLock(locks, storageUrl);
       if (defaultLock.isEmpty()) {
-        return;
+        return false;
       }
       var pass = new Pass(storageUrl, task, defaultLock.get().period());
       if (recentPasses.getIfPresent(pass) == null) {
         runPass(store, locks, task, defaultLock.get());
         recentPasses.put(pass, true);
       }
+      return true;
     }
   }
 
@@ -89,24 +111,25 @@ public final class LockExtender {
     // It suffices until the next pass, even if that is one interval late.
     Instant minEndTime = now.plus(defaultLock.period()).plus(PASS_INTERVAL.multipliedBy(2));
     var firstFailure = new AtomicReference<TidemarkException>();
-    long extendedCount =
+    Stream<BooleanSupplier> currentUpdates =
         store
             .listObjects(task + "/")
             .filter(object -> !isRecentSegment(object, now))
-            .gather(
-                Gatherers.mapConcurrent(
-                    PARALLEL_REQUESTS,
-                    object -> {
-                      try {
-                        return locks.extendLock(
-                            object.name(), defaultLock, minEndTime, minEndTime.plus(EXTRA_PERIOD));
-                      } catch (StorageAccessException e) {
-                        firstFailure.compareAndSet(null, e);
-                        return false;
-                      }
-                    }))
-            .filter(Boolean::booleanValue)
-            .count();
+            .map(
+                object ->
+                    () ->
+                        locks.extendLock(
+                            object.name(), defaultLock, minEndTime, minEndTime.plus(EXTRA_PERIOD)));
+    long extendedCount = runUpdates(currentUpdates, firstFailure);
+    Instant minReplacementTime = now.minus(PASS_INTERVAL.multipliedBy(2));
+    Stream<BooleanSupplier> replacedUpdates =
+        locks
+            .listReplacedVersions(task + "/")
+            .filter(version -> version.endTime().isAfter(minReplacementTime))
+            // The coordinator chooses which of these keep a lock.
+            .filter(version -> !version.name().endsWith(ObjectStores.CHECKPOINT_NAME))
+            .map(version -> () -> locks.extendLock(version, defaultLock));
+    extendedCount += runUpdates(replacedUpdates, firstFailure);
     logger.info("Extended the locks of {} objects of task {}", extendedCount, task);
     TidemarkException failure = firstFailure.get();
     if (failure != null) {
@@ -114,7 +137,26 @@ public final class LockExtender {
     }
   }
 
-  /** Segments are most of the objects, and compaction normally replaces them within minutes. */
+  /** Returns how many of {@code updates} have changed a lock. */
+  private static long runUpdates(
+      Stream<BooleanSupplier> updates, AtomicReference<TidemarkException> firstFailure) {
+    return updates
+        .gather(
+            Gatherers.mapConcurrent(
+                PARALLEL_REQUESTS,
+                update -> {
+                  try {
+                    return update.getAsBoolean();
+                  } catch (StorageAccessException e) {
+                    firstFailure.compareAndSet(null, e);
+                    return false;
+                  }
+                }))
+        .filter(Boolean::booleanValue)
+        .count();
+  }
+
+  /** The next pass finds such a segment deleted, and then needs only one request to lock it. */
   private static boolean isRecentSegment(ObjectSummary object, Instant now) {
     return BackupLayout.isSegmentName(object.name())
         && object.lastModified().isAfter(now.minus(PASS_INTERVAL));

@@ -12,6 +12,8 @@ import io.tidemark.archive.storage.S3Settings;
 import io.tidemark.cli.command.ExitCode;
 import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ProcessRole;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.CliResult;
 import io.tidemark.systemtests.fixture.ClusterExtension;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -30,6 +33,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.S3Object;
 import tools.jackson.databind.JsonNode;
 
@@ -176,6 +180,60 @@ class BucketRecoveryIT {
         .map(BucketRecoveryIT::readLockEnd)
         .allMatch(asOfLockEnd.plus(Duration.ofDays(2))::isAfter);
     runOnBackup("aging", "backup", "verify", "--as-of=" + asOfTime).assertSuccess();
+  }
+
+  @Test
+  void deletedSegmentAndRemovedTaskStayLocked() throws IOException {
+    String prefix = "ending/" + startTask("ending") + "/";
+    String segmentKey = prefix + "log/replaced.segment";
+    String versionId = putObject(segmentKey);
+    Instant defaultLockEnd = readLockEnd(segmentKey);
+    await()
+        .until(
+            () -> Instant.now().plus(Duration.ofDays(30)).isAfter(defaultLockEnd.plusSeconds(3)));
+    Instant deletionLockEnd = Instant.now().plus(Duration.ofDays(30)).minusSeconds(1);
+    client.deleteObject(delete -> delete.bucket(BUCKET).key(segmentKey));
+
+    runCompactorUntil(
+        () ->
+            client
+                    .headObject(head -> head.bucket(BUCKET).key(segmentKey).versionId(versionId))
+                    .objectLockRetainUntilDate()
+                    .isAfter(deletionLockEnd)
+                && hasLockedTask("ending"));
+
+    fixture.getCli().run("task", "remove", "ending").assertSuccess();
+    String lateKey = prefix + "audit/late";
+    var _ = putObject(lateKey);
+    Instant extendedLockEnd = readLockEnd(lateKey).plus(Duration.ofHours(12));
+    runCompactorUntil(() -> readLockEnd(lateKey).isAfter(extendedLockEnd));
+  }
+
+  private static String putObject(String key) {
+    return client
+        .putObject(
+            put -> put.bucket(BUCKET).key(key).checksumAlgorithm(ChecksumAlgorithm.CRC32),
+            RequestBody.fromString("content"))
+        .versionId();
+  }
+
+  private static boolean hasLockedTask(String name) {
+    try (MetadataClient metadata = MetadataClient.connect(fixture.getCluster().loadConfig())) {
+      return TaskRegistry.of(metadata).getLockedTasks().readValues().stream()
+          .anyMatch(spec -> spec.name().value().equals(name));
+    }
+  }
+
+  private static void runCompactorUntil(Callable<Boolean> condition) throws IOException {
+    Map<String, String> credentials = assumeRole("compactor");
+    LocalCluster cluster = fixture.getCluster();
+    cluster.updateProcess("compactor-1", process -> process.withEnvironment(credentials));
+    cluster.startProcess("compactor-1");
+    try {
+      await().atMost(Duration.ofMinutes(2)).until(condition);
+    } finally {
+      cluster.stopProcess("compactor-1");
+    }
   }
 
   private static Instant readLockEnd(String key) {

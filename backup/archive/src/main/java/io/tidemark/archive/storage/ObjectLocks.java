@@ -9,13 +9,18 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
+import java.util.Comparator;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.DefaultRetention;
 import software.amazon.awssdk.services.s3.model.GetObjectLockConfigurationResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectLockConfiguration;
 import software.amazon.awssdk.services.s3.model.ObjectLockRule;
@@ -32,6 +37,14 @@ public final class ObjectLocks implements AutoCloseable {
    *     no other clock may decide its end.
    */
   public record DefaultLock(String mode, Duration period, Instant storageTime) {}
+
+  /**
+   * A version of an object, which a later version or a delete marker replaced at {@code endTime}.
+   */
+  public record ReplacedVersion(String name, String versionId, Instant endTime) {}
+
+  /** {@code versionId} is null for a delete marker. */
+  private record ListedVersion(String key, @Nullable String versionId, Instant writeTime) {}
 
   private final S3Client client;
   private final StorageUrl.S3 url;
@@ -100,21 +113,99 @@ public final class ObjectLocks implements AutoCloseable {
    */
   public boolean extendLock(
       String name, DefaultLock defaultLock, Instant minEndTime, Instant newEndTime) {
+    return extendLock(name, /* versionId= */ null, defaultLock, minEndTime, newEndTime);
+  }
+
+  /** Locks {@code version} for the default period from its replacement on. */
+  public boolean extendLock(ReplacedVersion version, DefaultLock defaultLock) {
+    Instant endTime = version.endTime().plus(defaultLock.period());
+    // Storage may round the end down to a second.
+    return extendLock(
+        version.name(), version.versionId(), defaultLock, endTime, endTime.plusSeconds(1));
+  }
+
+  private boolean extendLock(
+      String name,
+      @Nullable String versionId,
+      DefaultLock defaultLock,
+      Instant minEndTime,
+      Instant newEndTime) {
     return sendRequest(
         "extend the lock of",
         name,
         () -> {
           try {
-            return updateLock(url.prefix() + name, defaultLock, minEndTime, newEndTime);
+            return updateLock(url.prefix() + name, versionId, defaultLock, minEndTime, newEndTime);
           } catch (NoSuchKeyException _) {
             return false;
           }
         });
   }
 
+  /** Lists the versions in {@code directory} that are not current, one page at a time. */
+  public Stream<ReplacedVersion> listReplacedVersions(String directory) {
+    var previous = new AtomicReference<>(new ListedVersion("", null, Instant.MIN));
+    return Stream.iterate(
+            Optional.of(listVersionPage(directory, null, null)),
+            Optional::isPresent,
+            page ->
+                page.filter(ListObjectVersionsResponse::isTruncated)
+                    .map(
+                        last ->
+                            listVersionPage(
+                                directory, last.nextKeyMarker(), last.nextVersionIdMarker())))
+        .flatMap(page -> sortNewestFirst(page.orElseThrow()))
+        .flatMap(
+            version -> {
+              ListedVersion next = previous.getAndSet(version);
+              return Stream.ofNullable(version.versionId())
+                  .filter(_ -> next.key().equals(version.key()))
+                  .map(
+                      versionId ->
+                          new ReplacedVersion(
+                              version.key().substring(url.prefix().length()),
+                              versionId,
+                              next.writeTime()));
+            });
+  }
+
+  private ListObjectVersionsResponse listVersionPage(
+      String directory, @Nullable String keyMarker, @Nullable String versionIdMarker) {
+    return sendRequest(
+        "list the versions in",
+        directory,
+        () ->
+            client.listObjectVersions(
+                list ->
+                    list.bucket(url.bucket())
+                        .prefix(url.prefix() + directory)
+                        .keyMarker(keyMarker)
+                        .versionIdMarker(versionIdMarker)));
+  }
+
+  /** The SDK separates the delete markers from the versions. */
+  private static Stream<ListedVersion> sortNewestFirst(ListObjectVersionsResponse page) {
+    return Stream.concat(
+            page.deleteMarkers().stream()
+                .map(marker -> new ListedVersion(marker.key(), null, marker.lastModified())),
+            page.versions().stream()
+                .map(
+                    version ->
+                        new ListedVersion(
+                            version.key(), version.versionId(), version.lastModified())))
+        .sorted(
+            Comparator.comparing(ListedVersion::key)
+                .thenComparing(ListedVersion::writeTime, Comparator.reverseOrder()));
+  }
+
   private boolean updateLock(
-      String key, DefaultLock defaultLock, Instant minEndTime, Instant newEndTime) {
-    HeadObjectResponse version = client.headObject(head -> head.bucket(url.bucket()).key(key));
+      String key,
+      @Nullable String versionId,
+      DefaultLock defaultLock,
+      Instant minEndTime,
+      Instant newEndTime) {
+    HeadObjectResponse version =
+        client.headObject(head -> head.bucket(url.bucket()).key(key).versionId(versionId));
     Instant endTime = requireNonNullElse(version.objectLockRetainUntilDate(), Instant.MIN);
     if (!endTime.isBefore(minEndTime)) {
       return false;
