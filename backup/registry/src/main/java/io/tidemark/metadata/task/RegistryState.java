@@ -84,12 +84,7 @@ public record RegistryState(
     if (findTask(spec.incarnation()).isPresent()) {
       return this;
     }
-    Optional<TaskRecord> duplicate = findTask(spec.name());
-    if (duplicate.isPresent()) {
-      throw new InvalidInputException(
-          "task '%s' already exists, with incarnation %s"
-              .formatted(spec.name(), duplicate.get().getIncarnation()));
-    }
+    checkNoTask(spec.name());
     if (spec.startTs() < getEarliestStartTs()) {
       throw new InvalidInputException(
           "start_ts %s is below the retained history, which begins at %s"
@@ -97,6 +92,7 @@ public record RegistryState(
                   Timestamps.format(spec.startTs()), Timestamps.format(getEarliestStartTs())));
     }
     checkNoRestoreAfter(spec.ranges(), spec.startTs());
+    checkNameIsUnreserved(spec.name());
     checkCapacity(spec.ranges());
     var task = new TaskRecord(spec, version + 1, TaskIntent.RUN, version + 1, null, spec.startTs());
     return withEntries(Stream.concat(tasks.stream(), Stream.of(task)).toList(), restores);
@@ -322,6 +318,11 @@ public record RegistryState(
       }
     }
     checkNoRestoreAfter(reservation.ranges(), Long.MAX_VALUE);
+    TaskName childName = reservation.childName();
+    if (childName != null) {
+      checkNoTask(childName);
+      checkNameIsUnreserved(childName);
+    }
     checkCapacity(reservation.ranges());
     return withEntries(tasks, Stream.concat(restores.stream(), Stream.of(reservation)).toList());
   }
@@ -344,6 +345,25 @@ public record RegistryState(
     return new InvalidInputException(
         "a later command has changed incarnation %s since intent version %d"
             .formatted(incarnation, observedIntentVersion));
+  }
+
+  private void checkNoTask(TaskName name) {
+    Optional<TaskRecord> duplicate = findTask(name);
+    if (duplicate.isPresent()) {
+      throw new InvalidInputException(
+          "task '%s' already exists, with incarnation %s"
+              .formatted(name, duplicate.get().getIncarnation()));
+    }
+  }
+
+  private void checkNameIsUnreserved(TaskName name) {
+    for (RestoreReservation restore : restores) {
+      if (name.equals(restore.childName())) {
+        throw new InvalidInputException(
+            "a restore of incarnation %s is in progress, and will continue its backup as task '%s'; choose another name, or finish or abort that restore"
+                .formatted(restore.source(), name));
+      }
+    }
   }
 
   private void checkNoRestoreAfter(KeyRanges ranges, long startTs) {

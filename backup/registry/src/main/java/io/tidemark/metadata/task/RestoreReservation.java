@@ -2,8 +2,10 @@ package io.tidemark.metadata.task;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.TaskName;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +18,28 @@ import org.jspecify.annotations.Nullable;
  * @param source the incarnation that is being restored
  * @param restoredTs the time that is being restored, pinned for a resumed restore
  * @param endTs a timestamp of this cluster after the last ingestion, or null while active
+ * @param childName the name that an active restore holds for the task that will continue its backup
  */
 public record RestoreReservation(
-    String id, KeyRanges ranges, IncarnationId source, long restoredTs, @Nullable Long endTs) {
+    String id,
+    KeyRanges ranges,
+    IncarnationId source,
+    long restoredTs,
+    @Nullable Long endTs,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TaskName childName) {
+  public RestoreReservation(
+      String id, KeyRanges ranges, IncarnationId source, long restoredTs, @Nullable Long endTs) {
+    this(id, ranges, source, restoredTs, endTs, null);
+  }
+
   /** Creates an active reservation. */
   public RestoreReservation(String id, KeyRanges ranges, IncarnationId source, long restoredTs) {
     this(id, ranges, source, restoredTs, null);
+  }
+
+  /** Needs protocol version 3, because release 0.5.0 refuses a registry with that field. */
+  public RestoreReservation withChildName(TaskName name) {
+    return new RestoreReservation(id, ranges, source, restoredTs, endTs, name);
   }
 
   public boolean isActive() {

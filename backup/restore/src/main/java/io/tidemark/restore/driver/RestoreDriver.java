@@ -452,6 +452,7 @@ public final class RestoreDriver implements AutoCloseable {
           Continuation.planChild(restore.deriveChildId(), point.backup(), request.location())
               .createSpec(
                   restore.ranges(), cluster.target().fetchTimestamp(), cluster.countNodes());
+      restore = registry.addChildName(restore, child.name());
       registry.checkContinuation(restore, child);
       admissionCheck.accept(child);
     }

@@ -4,6 +4,8 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.ProtocolVersion;
+import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.RestoreReservation;
@@ -69,6 +71,13 @@ final class RestoreRegistry {
    */
   void checkContinuation(RestoreReservation restore, TaskSpec child) {
     var _ = tasks.readState().reserveRestore(restore).registerContinuation(restore.id(), child);
+  }
+
+  /** Returns a reservation that holds {@code name}, if every server can read one. */
+  RestoreReservation addChildName(RestoreReservation restore, TaskName name) {
+    return tasks.getActiveVersion().isAtLeast(ProtocolVersion.V3)
+        ? restore.withChildName(name)
+        : restore;
   }
 
   void registerContinuation(String restoreId, TaskSpec spec) {
