@@ -212,7 +212,12 @@ class ContinuationIT {
         workload.requestStop();
       }
       assertThat(payments.get().committedCount()).isPositive();
-      assertThat(copies.get()).as("success of the last copy").isTrue();
+      boolean hasCopied = copies.get();
+      assertThat(hasCopied)
+          .as(
+              "success of the last copy, with this output: %s",
+              Files.readString(generation.recording().directory().resolve("copy.log")))
+          .isTrue();
     }
     assertCopiesMatchHistories(generation);
     return middleTs;

@@ -5,14 +5,18 @@ import static io.tidemark.coordinator.Fixtures.START_TS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.reflect.Reflection;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.Lineage;
 import io.tidemark.api.store.RejoinVersion;
+import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.proto.SegmentFooter;
+import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.archive.storage.ObjectSummary;
 import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coordinator.decision.RejoinBarrier;
 import io.tidemark.coordinator.decision.TaskCoverage;
@@ -20,12 +24,19 @@ import io.tidemark.coverage.ForkDetector;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Random;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LineageRecoveryTest {
   private static final GroupId GROUP = new GroupId(1);
@@ -118,21 +129,71 @@ class LineageRecoveryTest {
         .isEmpty();
   }
 
-  @Test
-  void findsEveryRunAfterALeaderlessRejoin() {
-    var storage = new TaskStorage(SPEC, ObjectStores.open("file://" + directory));
-    int runCount = 30;
-    for (int run = 1; run <= runCount; run++) {
-      var lineage = new Lineage(1, START_TS, List.of(FIRST_EPOCH));
-      storeFooter(
-          storage,
-          Timestamps.plus(START_TS, Duration.ofMinutes(run)),
-          run,
-          1,
-          SegmentFooter.newBuilder().putLineages(run, lineage.toMessage()).build());
+  /** One run spans the log, and the others begin and end within it. Each has its own group. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void findsTheLastSegmentOfEveryRunAfterALeaderlessRejoin(int seed) {
+    var random = new Random(seed);
+    var segments = new TreeMap<String, byte[]>();
+    var layout = new BackupLayout(SPEC.name(), SPEC.incarnation());
+    List<Map<GroupId, Lineage>> expected = new ArrayList<>();
+    expected.add(addRun(segments, layout, 1, 0, 5000));
+    for (int run = 2; run <= 31; run++) {
+      int firstSecond = random.nextInt(5000);
+      int lastSecond = firstSecond + random.nextInt(1 << random.nextInt(11));
+      expected.add(addRun(segments, layout, run, firstSecond, lastSecond));
     }
+    // A barrier is a fresh timestamp, so it follows every segment.
+    long barrierTs = Timestamps.plus(START_TS, Duration.ofSeconds(random.nextInt(6024, 8000)));
 
-    assertThat(createRecovery(storage).recoverLineages()).hasSize(runCount);
+    assertThat(
+            new LineageRecovery(
+                    new TaskStorage(SPEC, createStore(segments)),
+                    START_TS,
+                    new RejoinBarrier(Optional.empty(), OptionalLong.of(barrierTs)))
+                .recoverLineages())
+        .containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  /** Adds a segment for each second, and returns the lineage of the last. */
+  private static Map<GroupId, Lineage> addRun(
+      Map<String, byte[]> segments, BackupLayout layout, int run, int firstSecond, int lastSecond) {
+    Lineage lineage = Lineage.UNTRACKED;
+    for (int second = firstSecond; second <= lastSecond; second++) {
+      long closedTs = Timestamps.plus(START_TS, Duration.ofSeconds(second));
+      lineage = new Lineage(second + 1, closedTs, List.of(FIRST_EPOCH));
+      segments.put(
+          layout.getSegmentName(Timestamps.toInstant(closedTs), "node-1", run, second),
+          new BlockFileWriter(SPEC.incarnation(), Encryption.NONE)
+              .sealSegment(SegmentFooter.newBuilder().putLineages(run, lineage.toMessage()).build())
+              .content());
+    }
+    return Map.of(new GroupId(run), lineage);
+  }
+
+  /** Thousands of synced files would take too long. */
+  private static ObjectStore createStore(NavigableMap<String, byte[]> objects) {
+    return Reflection.newProxy(
+        ObjectStore.class,
+        (_, method, arguments) ->
+            switch (method.getName()) {
+              case "listObjects" ->
+                  objects.tailMap((String) arguments[1], /* inclusive= */ false).entrySet().stream()
+                      .map(
+                          object ->
+                              new ObjectSummary(
+                                  object.getKey(), object.getValue().length, Instant.EPOCH));
+              case "getRange" -> {
+                byte[] content = objects.get((String) arguments[0]);
+                int offset = Math.toIntExact((Long) arguments[1]);
+                yield Optional.of(
+                    Arrays.copyOfRange(
+                        content,
+                        offset,
+                        Math.min(content.length, offset + (Integer) arguments[2])));
+              }
+              default -> throw new UnsupportedOperationException(method.getName());
+            });
   }
 
   private static LineageRecovery createRecovery(TaskStorage storage) {
