@@ -5,6 +5,7 @@ Release 0.5.0 documented it as a limit, and a model that reviewed the journal an
 A first compaction that was killed also leaves one log and no `window`. Telling the two apart [needs the keyset](deleting-history.md), and the command ignored the one that it was given.
 It now uses it, and exits with status 3. Without a keyset it says that the window may be lost. `WindowRepairTest.checkOfALostWindowUsesTheKeysetOrSaysThatItNeedsOne` shows it.
 
-**Open.** `backup list` and `backup check` read no keyset, and report nothing in that state. Segment names do not show which ones compaction has deleted, because a combined object's name has no sequence.
-Calling the state damaged would make the choice of an incarnation refuse an intact backup after a killed compaction. A compactor reports the loss in `backup check` at its next step.
-`WindowRepairTest.knownIssueSummaryMissesTheLostWindowOfAnEncryptedBackupWithOneLog` shows it.
+`backup list` and `backup check` read no keyset, and still reported nothing. Segment names do not show which ones compaction has deleted, because a combined object's name has no sequence.
+Calling the state damaged would have made the choice of an incarnation refuse an intact backup after a killed compaction. Garbage collection now writes the one-byte object `segments-deleted` into the first log
+of an encrypted backup before it deletes those segments. A backup whose only log release 0.5.0 has collected lacks it, and still needs the keyset.
+`WindowRepairTest.summaryFindsTheLostWindowOfAnEncryptedBackupWithOneLog` shows it.

@@ -73,6 +73,10 @@ public final class BackupMaintainer {
     compactor = new LogCompactor(operations, config.compactionInterval());
   }
 
+  public LogRebuilder createLogRebuilder() {
+    return new LogRebuilder(operations);
+  }
+
   /** Compacts the log up to the checkpoint of {@code backup}. */
   public Backup compactLog(Backup backup) {
     return compactLog(backup, backup.getCheckpointTs());

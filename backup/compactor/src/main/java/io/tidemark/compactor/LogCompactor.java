@@ -74,29 +74,30 @@ final class LogCompactor {
             .setAfterTs(afterTs)
             .setUntilTs(untilTs)
             .setManifestName(directory + "manifest");
-    List<FileReference> files = writeLog(backup, entry, directory, writeFiles.apply(directory));
+    FileOperations.LogContent content = writeFiles.apply(directory);
+    CompactedLogEntry log = writeLog(backup, entry, directory + "replay-state", content);
+    List<FileReference> files = content.files();
     logger.info(
         "Compacted task {} up to {}: {} records in {} files",
         backup.layout().task(),
         Timestamps.format(untilTs),
         files.stream().mapToLong(file -> file.getRecords().getRecordCount()).sum(),
         files.size());
-    return BackupWrites.addCompactedLog(
-        backup, entry.setSizeBytes(Usage.sumStoredBytes(files)).build());
+    return BackupWrites.addCompactedLog(backup, log);
   }
 
-  /** Stores the log, records the ID of its manifest in {@code entry}, and returns its files. */
-  private static List<FileReference> writeLog(
+  /** Stores the manifest, and returns {@code entry} with its ID and the size of the files. */
+  static CompactedLogEntry writeLog(
       Backup backup,
       CompactedLogEntry.Builder entry,
-      String directory,
+      String replayStateName,
       FileOperations.LogContent content) {
     var manifest =
         CompactedManifest.newBuilder()
             .setAfterTs(entry.getAfterTs())
             .setUntilTs(entry.getUntilTs())
             .addAllFiles(content.files());
-    addReplayState(backup, manifest, content.replayState(), directory);
+    addReplayState(backup, manifest, content.replayState(), replayStateName);
     var footer = FileFooter.newBuilder().setCompactedManifest(manifest);
     BlockFileWriter writer = BackupWrites.createWriter(backup);
     FileReference stored =
@@ -106,13 +107,15 @@ final class LogCompactor {
             manifest.hasReplayStateFile()
                 ? writer.sealFile(footer, BlockFileWriter.EXTENDED_VERSION)
                 : writer.sealFile(footer));
-    entry.setManifestFileId(stored.getFileId());
-    return manifest.getFilesList();
+    return entry
+        .setManifestFileId(stored.getFileId())
+        .setSizeBytes(Usage.sumStoredBytes(content.files()))
+        .build();
   }
 
   /** A large state gets its own object, which only a read past the last log needs. */
   private static void addReplayState(
-      Backup backup, CompactedManifest.Builder manifest, ReplayState state, String directory) {
+      Backup backup, CompactedManifest.Builder manifest, ReplayState state, String objectName) {
     if (state.getSerializedSize() <= MAX_INLINE_STATE_BYTES
         || !BackupWrites.permitsExtendedVersion(state)) {
       manifest.setReplayState(state.toByteString());
@@ -120,7 +123,7 @@ final class LogCompactor {
       manifest.setReplayStateFile(
           BackupWrites.uploadFile(
               backup,
-              directory + "replay-state",
+              objectName,
               BackupWrites.createWriter(backup)
                   .sealFile(FileFooter.newBuilder().setReplayState(state.toByteString()))));
     }

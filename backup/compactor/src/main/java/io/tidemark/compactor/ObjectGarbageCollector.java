@@ -20,6 +20,7 @@ import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.Inventory;
 import io.tidemark.restore.catalog.StoredDirectory;
 import io.tidemark.restore.catalog.Usage;
+import io.tidemark.restore.catalog.WindowRepair;
 import io.tidemark.restore.window.BackupWrites;
 import io.tidemark.restore.window.WindowTransitions;
 import java.util.Comparator;
@@ -134,6 +135,14 @@ final class ObjectGarbageCollector {
     Stream.concat(expiredTimes.stream(), Stream.of(log.getUntilTs()))
         .forEach(untilTs -> replacements.checkLogs(untilTs - 1, untilTs));
     ReplayState state = backup.readReplayState(log);
+    if (backup.encryption().isEnabled()
+        && log.getAfterTs() == backup.checkpoint().task().startTs()) {
+      BackupWrites.uploadObject(
+          backup,
+          WindowRepair.getDeletionMarkerName(
+              StoredDirectory.getDirectoryName(log.getManifestName())),
+          new byte[1]);
+    }
     var coverage = new SegmentCoverage(backup.layout(), log.getUntilTs(), state);
     String lastName =
         log.getUntilTs() == retiredTs

@@ -3,13 +3,13 @@ package io.tidemark.compactor;
 import static io.tidemark.compactor.AgentWrittenBackup.START_TS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.Keysets;
+import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
 import io.tidemark.restore.catalog.Backup;
@@ -19,8 +19,8 @@ import io.tidemark.restore.catalog.StoredDirectory;
 import io.tidemark.restore.catalog.WindowRepair;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
+import io.tidemark.restore.window.WindowTransitions;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -54,11 +54,8 @@ class WindowRepairTest extends MaintenanceFixture {
     source.assertWindowIsExact();
   }
 
-  /**
-   * Expected to fail: the evidence of the loss is in the log's manifest, which needs the keyset.
-   */
   @Test
-  void knownIssueSummaryMissesTheLostWindowOfAnEncryptedBackupWithOneLog() {
+  void summaryFindsTheLostWindowOfAnEncryptedBackupWithOneLog() {
     Path keysetFile = directory.resolve("keyset.json");
     Keysets.createKeyset(keysetFile);
     store.deleteObjects(source.listNames(""));
@@ -71,9 +68,7 @@ class WindowRepairTest extends MaintenanceFixture {
 
     String damage = new BackupCatalog(store).summarizeBackup(source.layout).damage();
 
-    assertThatThrownBy(() -> assertThat(damage).contains("backup repair"))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("Expecting actual not to be null");
+    assertThat(damage).contains("backup repair");
   }
 
   @Test
@@ -88,6 +83,11 @@ class WindowRepairTest extends MaintenanceFixture {
     source.runWorkload(1, 2);
     assertThat(WindowRepair.checkWindow(store, source.layout, Encryption.NONE)).isTrue();
 
+    // Release 0.5.0 leaves no marker.
+    overwriteObject(
+        WindowRepair.getDeletionMarkerName(
+            WindowTransitions.listNamedDirectories(source.openBackup().window()).getLast()),
+        null);
     overwriteObject(source.layout.getWindowName(), null);
 
     assertThat(WindowRepair.checkWindow(store, source.layout, Encryption.NONE)).isFalse();
@@ -95,26 +95,50 @@ class WindowRepairTest extends MaintenanceFixture {
         .hasMessageContaining("backup repair");
   }
 
-  /** Expected to fail: no transition replaces a log that the window names. */
-  @Test
-  void knownIssueDamagedLogIsNotRebuiltFromItsSegments() {
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "1, false", "1, true", "2, false", "2, true"})
+  void damagedLogIsRebuiltFromItsSegments(int logIndex, boolean losesManifest) {
     source.runWorkload(13, 2);
     Backup compacted = createMaintainer().compactLog(source.openBackup());
-    String fileName =
-        compacted
-            .readCompactedManifest(compacted.window().getCompactedLogs(0))
-            .getFiles(0)
-            .getName();
-    overwriteObject(fileName, null);
-    MaintenanceSchedule schedule = createSchedule(Duration.ZERO);
+    CompactedLogEntry log = compacted.window().getCompactedLogs(logIndex);
+    String name =
+        losesManifest
+            ? log.getManifestName()
+            : compacted.readCompactedManifest(log).getFiles(0).getName();
+    byte[] damaged = readObject(name);
+    damaged[0] ^= 1;
+    overwriteObject(name, losesManifest ? null : damaged);
+    assertThatThrownBy(() -> createMaintainer().collectGarbage(source.openBackup()))
+        .hasMessageContaining(name);
+    LogRebuilder rebuilder = createMaintainer().createLogRebuilder();
+    assertThat(rebuilder.listDamagedLogs(source.openBackup())).containsExactly(log);
 
-    Throwable failure =
-        catchThrowable(() -> schedule.runDeletionStep(schedule.runLogStep(source.openBackup())));
+    var _ = rebuilder.rebuildLog(source.openBackup(), log);
 
-    assertThat(findLatestProvableTs()).isEqualTo(compacted.getCheckpointTs());
-    assertThatThrownBy(() -> assertThat(failure).isNull())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining(fileName);
+    // A collector that read the earlier window and resumes now must not retire the new objects.
+    var _ = BackupMaintainer.retireAbandonedDirectories(compacted);
+    source.runWorkload(3, 2);
+    compactLog();
+    assertThat(source.openBackup().window().getRetirementsList()).isEmpty();
+    source.assertWindowIsExact();
+    Window expected = source.openBackup().window();
+    overwriteObject(windowName, null);
+    WindowRepairer.applyRepair(planRepair().orElseThrow());
+    assertThat(source.openBackup().window()).isEqualTo(expected);
+  }
+
+  @Test
+  void logIsNotRebuiltIfOneOfItsSegmentsIsMissingToo() {
+    source.runWorkload(13, 2);
+    Backup compacted = createMaintainer().compactLog(source.openBackup());
+    CompactedLogEntry log = compacted.window().getCompactedLogs(0);
+    overwriteObject(log.getManifestName(), null);
+    overwriteObject(source.listNames(source.layout.getLogDirectory()).getFirst(), null);
+
+    assertThatThrownBy(() -> createMaintainer().createLogRebuilder().rebuildLog(compacted, log))
+        .isInstanceOf(DamagedBackupException.class);
+
+    assertThat(source.openBackup().window()).isEqualTo(compacted.window());
   }
 
   @Test

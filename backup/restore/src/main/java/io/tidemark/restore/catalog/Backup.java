@@ -1,7 +1,5 @@
 package io.tidemark.restore.catalog;
 
-import java.time.Duration;
-import io.tidemark.archive.keys.SealedRetention;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -17,6 +15,7 @@ import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.format.FileMetadata;
+import io.tidemark.archive.keys.SealedRetention;
 import io.tidemark.archive.manifest.StoredManifest;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.CompactedManifest;
@@ -28,6 +27,7 @@ import io.tidemark.archive.proto.SnapshotManifest;
 import io.tidemark.archive.proto.Window;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.window.StoredWindow;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;

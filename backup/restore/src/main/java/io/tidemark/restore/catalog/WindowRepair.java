@@ -138,8 +138,9 @@ public record WindowRepair(Backup backup, List<String> problems) {
   }
 
   /**
-   * Checks that a published incarnation has not lost its window. With one compacted log, only that
-   * log's manifest tells a lost window from a first compaction that has not finished.
+   * Checks that a published incarnation has not lost its window. With one compacted log of release
+   * 0.5.0, only that log's manifest tells a lost window from a first compaction that has not
+   * finished.
    *
    * @return false if that takes a keyset, and {@code encryption} has none
    * @throws DamagedObjectException if the window is lost
@@ -153,6 +154,14 @@ public record WindowRepair(Backup backup, List<String> problems) {
             .noneMatch(directory -> directory.kind() == Kind.COMPACTED_LOG);
   }
 
+  /**
+   * Returns the object that precedes the deletion of the segments of an encrypted backup's first
+   * log. It shows a reader without a keyset that a window has named that log.
+   */
+  public static String getDeletionMarkerName(String logDirectory) {
+    return logDirectory + "segments-deleted";
+  }
+
   private static boolean hasLostItsSegments(Backup backup, StoredDirectory log) {
     ObjectStore store = backup.store();
     try {
@@ -160,7 +169,8 @@ public record WindowRepair(Backup backup, List<String> problems) {
       return !lastSegment.isEmpty() && store.getRange(lastSegment, 0, 1).isEmpty();
     } catch (DamagedObjectException | KeysetException _) {
       // The log is unfinished, or the caller only summarizes an encrypted backup.
-      return store.listObjects(backup.layout().getLogDirectory()).findAny().isEmpty();
+      return store.containsObject(getDeletionMarkerName(log.name()))
+          || store.listObjects(backup.layout().getLogDirectory()).findAny().isEmpty();
     }
   }
 
@@ -203,7 +213,13 @@ public record WindowRepair(Backup backup, List<String> problems) {
 
   private static Optional<Candidate<CompactedLogEntry>> inspectLog(
       Backup backup, StoredDirectory directory) {
-    return Optional.of(createLogEntry(directory))
+    return directory
+        .listManifests(backup.store())
+        .map(
+            manifest ->
+                createLogEntry(directory).toBuilder().setManifestName(manifest.name()).build())
+        // A rebuilt log has the longer name, and its predecessor can have a damaged block.
+        .sorted(Comparator.comparing(CompactedLogEntry::getManifestName).reversed())
         .filter(entry -> findDamage(() -> backup.readCompactedManifest(entry)).isEmpty())
         .map(
             entry ->
@@ -212,7 +228,8 @@ public record WindowRepair(Backup backup, List<String> problems) {
                     .setSizeBytes(
                         Usage.sumStoredBytes(backup.readCompactedManifest(entry).getFilesList()))
                     .build())
-        .map(entry -> new Candidate<>(entry, findDamage(() -> Inventory.checkLog(backup, entry))));
+        .map(entry -> new Candidate<>(entry, findDamage(() -> Inventory.checkLog(backup, entry))))
+        .min(Comparator.comparing(candidate -> candidate.problem().isPresent()));
   }
 
   private static long readFileId(Backup backup, String name) {

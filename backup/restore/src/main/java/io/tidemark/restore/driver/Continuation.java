@@ -1,10 +1,5 @@
 package io.tidemark.restore.driver;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import io.tidemark.runtime.text.Durations;
-import io.tidemark.archive.encryption.Keyset;
-import io.tidemark.archive.keys.SealedRetention;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
@@ -16,8 +11,10 @@ import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
+import io.tidemark.archive.encryption.Keyset;
 import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.keys.PlaintextGuard;
+import io.tidemark.archive.keys.SealedRetention;
 import io.tidemark.archive.storage.ConditionalWriteProbe;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
@@ -29,11 +26,14 @@ import io.tidemark.restore.catalog.BackupLocation;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.window.IncarnationEnd;
 import io.tidemark.restore.window.Pins;
+import io.tidemark.runtime.text.Durations;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The child incarnation with which a restore continues its backup. Each step is idempotent.

@@ -1,5 +1,6 @@
 package io.tidemark.restore.window;
 
+import com.google.common.collect.Iterables;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.proto.ClockStep;
@@ -46,6 +47,16 @@ public final class WindowTransitions {
         .addCompactedLogs(log)
         .addRetirements(Retirement.newBuilder().setSegmentsUntilTs(log.getUntilTs()))
         .build();
+  }
+
+  /** Replaces {@code damaged} with {@code rebuilt}, which has the same directory and times. */
+  public static Window replaceCompactedLog(
+      Window window, CompactedLogEntry damaged, CompactedLogEntry rebuilt) {
+    int index =
+        Iterables.indexOf(
+            window.getCompactedLogsList(),
+            log -> log.getManifestName().equals(damaged.getManifestName()));
+    return index < 0 ? window : window.toBuilder().setCompactedLogs(index, rebuilt).build();
   }
 
   /** Appends {@code snapshot} if it is newer than every other. */

@@ -1,13 +1,6 @@
 package io.tidemark.restore.driver;
 
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.AfterEach;
-import io.tidemark.archive.encryption.KeyId;
-import io.tidemark.archive.encryption.Keyset;
-import io.tidemark.archive.keys.KeyRecordStore;
-import io.tidemark.archive.keys.SealedRetention;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.TaskName;
@@ -17,7 +10,11 @@ import io.tidemark.archive.checkpoint.CheckpointCodec;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.KeyId;
+import io.tidemark.archive.encryption.Keyset;
 import io.tidemark.archive.encryption.Keysets;
+import io.tidemark.archive.keys.KeyRecordStore;
+import io.tidemark.archive.keys.SealedRetention;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.restore.catalog.Backup;
@@ -27,6 +24,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -94,7 +93,8 @@ class ChildRetentionTest {
 
     new SealedRetention(store, layout, keyset).restoreRetention(Optional.of(Duration.ofDays(1)));
 
-    assertThat(KeyId.findInCiphertext(records.readRecord().orElseThrow().getRetention().toByteArray()))
+    assertThat(
+            KeyId.findInCiphertext(records.readRecord().orElseThrow().getRetention().toByteArray()))
         .contains(keyset.getPrimaryKeyId());
     writeCheckpoint(store, Duration.ofSeconds(1));
     assertThat(planChild().retention()).isEqualTo(RETENTION);

@@ -5,13 +5,19 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.command.BaseCommand;
+import io.tidemark.compactor.BackupMaintainer;
 import io.tidemark.compactor.CheckpointRepairer;
+import io.tidemark.compactor.LogRebuilder;
 import io.tidemark.compactor.WindowRepairer;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.BackupLocation;
+import io.tidemark.restore.catalog.StoredDirectory;
+import io.tidemark.runtime.config.MaintenanceConfig;
 import io.tidemark.runtime.text.JsonTimestamp;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -25,7 +31,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "repair",
     description =
-        "Rebuild a missing, damaged or outdated window object, or a missing checkpoint.json, from the other objects in storage. Without --yes, only print what would happen.",
+        "Rebuild a missing, damaged or outdated window object, a missing checkpoint.json, or a damaged compacted log that still has its segments, from the other objects in storage. Without --yes, only print what would happen.",
     footer = {
       "  tidemark backup repair --storage s3://backups/prod --task payments",
       "  tidemark backup repair --storage s3://backups/prod --task payments --yes"
@@ -43,6 +49,7 @@ final class BackupRepairCommand extends BaseCommand {
       List<String> problems) {}
 
   @Mixin private BackupOptions backupOptions;
+  @Mixin private TemporaryDirectoryOption temporaryDirectory;
 
   @Option(names = "--yes", description = "Write the rebuilt objects.")
   private boolean isConfirmed;
@@ -69,11 +76,42 @@ final class BackupRepairCommand extends BaseCommand {
       if (plan.isPresent()) {
         repairWindow(plan.get());
       } else {
-        printResult(
-            createResult(Backup.open(store, layout, encryption), null, List.of()),
-            "The window of incarnation %s needs no repair.".formatted(layout.incarnation()));
+        repairLogs(Backup.open(store, layout, encryption));
       }
     }
+  }
+
+  private void repairLogs(Backup backup) {
+    LogRebuilder rebuilder =
+        new BackupMaintainer(MaintenanceConfig.loadDefaults(), temporaryDirectory.getResources())
+            .createLogRebuilder();
+    List<CompactedLogEntry> logs = rebuilder.listDamagedLogs(backup);
+    if (logs.isEmpty()) {
+      printResult(
+          createResult(backup, null, List.of()),
+          "The window of incarnation %s needs no repair.".formatted(backup.layout().incarnation()));
+      return;
+    }
+    Backup current = backup;
+    List<String> directories = new ArrayList<>();
+    for (CompactedLogEntry log : logs) {
+      directories.add(StoredDirectory.getDirectoryName(log.getManifestName()));
+      if (isConfirmed) {
+        current = rebuilder.rebuildLog(current, log);
+        new AuditLog(backup.store(), backup.layout())
+            .recordLocalCommand(
+                "backup repair", "rebuilt the damaged log " + directories.getLast());
+      }
+    }
+    printResult(
+        createResult(current, "damaged log", List.of()),
+        "These compacted logs %s damaged:\n  %s\n%s"
+            .formatted(
+                isConfirmed ? "were" : "are",
+                String.join("\n  ", directories),
+                isConfirmed
+                    ? "They are rebuilt from their segments. Check them with 'tidemark backup verify'."
+                    : "Dry run; add --yes to rebuild them from their segments."));
   }
 
   private void repairCheckpoint(CheckpointRepairer repairer, CheckpointRepairer.Plan plan) {
