@@ -30,7 +30,6 @@ import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.command.ExitCode;
 import io.tidemark.coverage.ReportCodec;
 import io.tidemark.systemtests.fixture.ClusterExtension;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +43,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class RepeatedVersionsIT {
   private static final GroupId GROUP = new GroupId(1);
   private static final long START_TS =
-      Timestamps.fromInstant(Instant.now().minus(Duration.ofMinutes(5)));
+      Timestamps.fromInstant(Instant.parse("2025-01-01T00:00:00Z"));
   private static final BackupLayout LAYOUT =
       new BackupLayout(new TaskName("etcd"), IncarnationId.generate());
 
