@@ -53,6 +53,7 @@ class RepeatedVersionsIT {
 
   @Test
   void everyCommandRefusesAStateThatAReturnedSegmentMakesWrong() {
+    String clusterOption = "--cluster=" + fixture.getCluster().getConfigFile();
     try (ObjectStore store = fixture.getCluster().openStorage()) {
       writeSnapshotAndCheckpoint(store, 50);
       // The sidecar has not seen the segment of the lost timeline, and stores its commits again.
@@ -62,10 +63,13 @@ class RepeatedVersionsIT {
       uploadSegment(store, /* runId= */ 1, 30, Map.of(10, 1, 20, 2, 30, 3));
 
       assertRefused("backup", "verify");
-      assertRefused("restore", "--to=" + toTimestamp(50));
+      assertRefused("restore", clusterOption, "--to=" + toTimestamp(50));
       assertRefused("backup", "compact", "--snapshot");
       assertThat(store.listObjects(LAYOUT.getSnapshotDirectory(toTimestamp(50)))).isEmpty();
-      fixture.getCli().run(listArguments("restore", "--to=" + toTimestamp(20))).assertSuccess();
+      fixture
+          .getCli()
+          .run(listArguments("restore", clusterOption, "--to=" + toTimestamp(20)))
+          .assertSuccess();
     }
   }
 
