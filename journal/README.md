@@ -172,12 +172,14 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [A delayed start registered a task after its removal](bug-delayed-start-undoes-removal.md)
 - [A deposed owner's write creates a deleted checkpoint again](bug-late-write-creates-deleted-checkpoint.md)
 - [A group that had lost all replicas blocked every repair](bug-lost-group-blocks-repair.md)
+- [A group that was given up returned and erased committed writes](bug-skipped-group-erases-newer-rows.md)
 - [A hung follower put a rollback's commit minutes into the future](bug-hung-follower-delays-rollback.md)
 - [A hung mount under one task stalled all tasks](bug-hung-mount-stalls-all-tasks.md)
 - [A jump of every clock expired a time early](bug-clock-jump-expires-early.md)
 - [A killed rollback leaves its ranges read-only](bug-killed-rollback-keeps-fence.md)
 - [A killed writer's temporary file outlived `backup delete`](bug-temporary-file-outlives-deletion.md)
 - [A lagging etcd follower held the backup back without bound](bug-etcd-lagging-member.md)
+- [A large transaction on a slow link expired although its client was alive](bug-heartbeat-behind-prewrites.md)
 - [A late timestamp or a clock step expired a live transaction's locks](bug-lease-ignores-cluster-time.md)
 - [A leader change during a snapshot load left the follower stuck](bug-leader-change-during-snapshot-load.md)
 - [A leader could not hand off while a replica was catching up](bug-transfer-during-catch-up.md)
@@ -203,6 +205,7 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [A removed replica of a group without regions was never deleted](bug-replica-of-emptied-group-kept.md)
 - [A removed task returned from a stale node's copy](bug-removed-task-returns.md)
 - [A renewed certificate for etcd was never read](bug-etcd-tls-files-read-once.md)
+- [A repair created a range empty although the source of a move had its rows](bug-superseded-move-erases-rows.md)
 - [A repaired target could install a region that it had moved on](bug-region-installed-twice.md)
 - [A report with a timestamp up to 2 s in the future passed validation](bug-report-in-the-future.md)
 - [A request that named a secondary key as the primary split a transaction](bug-secondary-key-as-primary.md)
@@ -216,19 +219,22 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [A restore that was resumed after a forced removal reported data that the target had lost](bug-restore-resumed-after-override.md)
 - [A resumed rollback committed without a task](bug-rollback-without-a-task.md)
 - [A reused group ID deleted all replicas of a group](bug-reused-group-id.md)
-- [A rollback of etcd is missed if the last revision repeats](bug-etcd-repeated-restore.md)
+- [A rollback of etcd was missed if the last revision repeated](bug-etcd-repeated-restore.md)
 - [A rollback that waited for a dead group blocked another](bug-rollback-blocks-another.md)
 - [A rollback to a parent's time showed no split transactions, and no audit entry](bug-rollback-preview-of-an-ancestor.md)
+- [A scan buffered 4 MiB for every group](bug-scan-buffers-every-group.md)
 - [A scan on a closed client blocked for 30 s](bug-scan-after-close.md)
 - [A scan that timed out on a lock sometimes blamed the node](bug-scan-timeout-hides-lock.md)
 - [A second clean stop lost the shutdown record](bug-second-stop-loses-shutdown-record.md)
 - [A second task failed before the first one's space had returned](bug-second-task-fails-at-reserve.md)
+- [A segment of an outage landed with a retired key](bug-retired-key-after-outage.md)
+- [A short pause of an etcd follower failed the task](bug-etcd-replayed-watch.md)
 - [A sidecar could fail a healthy task, or resign for ever on slow storage](bug-sidecar-stale-scan-and-slow-open.md)
 - [A silently dropped connection to etcd stopped the backup](bug-etcd-dropped-connection.md)
 - [A slow link to one etcd member held the backup back without bound](bug-etcd-slow-member-link.md)
 - [A sole voter's old disk overwrote two intact replicas](bug-sole-voter-old-disk.md)
 - [A task that 0.4.0 removed just before an upgrade kept its history](bug-upgrade-keeps-removed-stream.md)
-- [A task that starts during `restore --continue-backup` can block it](bug-continued-restore-blocked-by-name.md)
+- [A task that starts during `restore --continue-backup` could block it](bug-continued-restore-blocked-by-name.md)
 - [A timed-out pause undid a later resume](bug-delayed-pause-undoes-resume.md)
 - [A timed-out removal ended a task that had been resumed since](bug-delayed-remove-undoes-resume.md)
 - [A transfer between two hot keys starved](bug-two-hot-keys.md)
@@ -236,6 +242,7 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [A truncation ignored a retention that was extended while it ran](bug-truncation-ignores-new-retention.md)
 - [A voter that died during a member's copy was not demoted](bug-no-demotion-during-copy.md)
 - [A writer used a retired key after an idle period](bug-retired-key-used-after-idle.md)
+- [Admission did not count the dependencies between groups](bug-admission-omits-dependencies.md)
 - [Admitted tasks exhausted the owner's heap](bug-admitted-tasks-exhaust-owner-heap.md)
 - [After `backup compact` on a copy, `backup copy` failed for good](bug-compacted-copy-cannot-continue.md)
 - [After a clock step ahead and back, a restore of etcd to a wall time lacked writes](bug-etcd-wall-time-after-clock-step.md)
@@ -246,7 +253,9 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [After an old metadata disk, etcd revisions were stored twice](bug-timeline-on-old-metadata-disk.md)
 - [After an upgrade, a paused task refuses the current key (open)](bug-upgrade-refuses-rotated-key.md)
 - [An aborted PUT deleted `checkpoint.json`](bug-aborted-put-deletes-checkpoint.md)
+- [An application's cancelled gRPC request blocked a hot key for 30 s](bug-cancelled-rpc-blocks-hot-key.md)
 - [An edit without a key changed what an encrypted backup restored to](bug-unauthenticated-parent-link.md)
+- [An edit without a key shortened the retention of an encrypted backup](bug-cleartext-retention.md)
 - [An edited flag made a continued backup upload in clear](bug-cleartext-child-of-encrypted-backup.md)
 - [An empty replica counted as caught up](bug-early-promotion.md)
 - [An etcd task that started in the past lacked up to 5 s of writes](bug-timeline-without-task.md)
@@ -266,6 +275,8 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [Locks of a lost group's transactions block scans of the other groups](bug-locks-of-a-lost-group.md)
 - [Metadata recovery removed the live task](bug-metadata-recovery-removes-live-task.md)
 - [Moves between other groups starved the repair after an override](bug-moves-starve-repair.md)
+- [No test mixed two releases](bug-no-test-mixes-releases.md)
+- [Nothing rebuilt a damaged log from its segments](bug-damaged-log-not-rebuilt.md)
 - [Object Lock did not protect an old snapshot](bug-object-lock-misses-old-snapshot.md)
 - [Old metadata failed the child of a finished restore](bug-recovered-child-fails.md)
 - [On MinIO, a node's credentials can overwrite backup objects](bug-node-overwrites-objects.md)
@@ -283,7 +294,6 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [The base snapshot of etcd never finished on a modest link](bug-etcd-page-never-shrinks.md)
 - [The buffers of several tasks exhausted each node's heap](bug-task-buffers-exhaust-node-heap.md)
 - [The certificate expiry metric followed the wrong authority](bug-expiry-metric-wrong-authority.md)
-- [The compactor does not rebuild a damaged log from its segments](bug-damaged-log-not-rebuilt.md)
 - [The launcher printed a storage URL that nothing accepted](bug-launcher-storage-url-escaped.md)
 - [The libraries' debug logs held secret keys and values](bug-library-debug-log-has-secrets.md)
 - [The owner never claimed a reverted checkpoint again](bug-reverted-checkpoint-stalls-owner.md)
@@ -291,18 +301,20 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [The owner published over storage that had gone back within its term](bug-storage-reverts-within-a-term.md)
 - [The repair after an override erased a released region](bug-repair-erases-released-region.md)
 - [The runbook's forced removal ended the new, healthy task](bug-forced-removal-hits-new-task.md)
+- [The sidecar never left a partitioned etcd member behind a load balancer](bug-etcd-balancer-keeps-member.md)
 - [The upgrade became final beside a compactor of 0.4.0](bug-upgrade-ignores-old-compactor.md)
+- [Three checks of the metadata could be outdated when they were used](bug-metadata-check-races.md)
 - [Timestamps went back after a clock step and a metadata loss](bug-timestamp-bound-after-clock-step.md)
-- [Two checks of the metadata can be outdated when they are used](bug-metadata-check-races.md)
 - [Two connected metadata servers repeated their election](bug-metadata-election-loop.md)
 - [Two memory budgets counted too little](bug-memory-estimates-omit-overhead.md)
 - [Two restores into one etcd both succeeded](bug-overlapping-etcd-restores.md)
-- [Uploads and snapshot parts of release 0.4.0 are trusted](bug-unchecked-objects-of-0.4.0.md)
+- [Uploads and snapshot parts of release 0.4.0 were trusted](bug-unchecked-objects-of-0.4.0.md)
 - [`--to latest` finished a restore or rollback to another time](bug-resume-with-another-time.md)
 - [`backup close` ended a paused or stalled task of a live cluster](bug-close-ends-live-task.md)
 - [`backup copy --follow` never recovered from a remount](bug-copy-stalls-after-remount.md)
 - [`backup describe` missed a lost `window` of an encrypted backup with one log](bug-describe-misses-lost-window.md)
 - [`backup repair` dropped an unreadable snapshot, and maintenance deleted it](bug-repair-drops-unreadable-manifest.md)
+- [`backup repair` replaced the intact window of a copy](bug-repair-replaces-intact-copy-window.md)
 - [`keyset list` showed no objects for a key that the whole backup needed](bug-raw-key-not-counted.md)
 - [`keyset` commands acted on the removed incarnation](bug-keyset-selects-removed-incarnation.md)
 - [`kv apply` printed a stack trace and no outcome](bug-apply-prints-no-outcome.md)
@@ -312,6 +324,7 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [`metadata rebuild` preferred a log that an override had discarded](bug-rebuild-prefers-discarded-log.md)
 - [`node list` hid a damaged replica](bug-node-list-hides-damage.md)
 - [`restore --add-prefix --dry-run` did not check disk space](bug-prefixed-dry-run-skips-disk-check.md)
+- [`task start` and `backup start` failed at the first transient error](bug-start-ignores-timeout.md)
 - [`task start` read the earlier incarnations one by one](bug-start-slows-with-incarnations.md)
 - [`task start` through a coordinator with a wrong keyset stalled the task](bug-start-with-wrong-keyset.md)
 - [`task wait` acknowledged a checkpoint that was not durable](bug-wait-acknowledges-unsynced-checkpoint.md)
