@@ -16,6 +16,9 @@ read refuses a wall time in one. Decimal timestamps and `latest` still work, and
 A model that retested this kept the clock ahead for longer than its step, and the times before the last seconds still lacked writes. Each process now compares the clock with its
 monotonic clock, which tells a step from an outage. A step back by the length of such a step ahead makes all times since then ambiguous.
 
+A third model stopped etcd while the clock was behind, and the times of that outage were not refused, because the timeline read no clock then. It now does so also when etcd
+does not answer. After an outage of the backup itself, the first reading adds the closed times that the clock can have passed meanwhile. A new process cannot bound those, and adds all.
+
 ## Rejected
 
 - Recording every time up to the closed timestamp at once. A model that retested this set the clock back an hour for 5 s, and the whole previous
@@ -31,7 +34,8 @@ later. The same holds afterward for a step ahead that no process has measured, a
 passes again are then refused. Matching the return with an earlier gap of the same length would refuse days of exact times after a chance match with an outage.
 `TimelineTest.knownIssueRecordsTheTimesOfAClockThatWasAheadFromAReboot` shows it.
 
-The step back must be seen: if the backup never runs between it and the end of the period, nothing is recorded. A checkpoint that `backup repair`
+The step back must be seen: if the backup never runs between it and the end of the period, nothing is recorded. If it stops for good while the clock is behind, the
+rest of the period is not recorded either. A checkpoint that `backup repair`
 rebuilds lacks the periods, and release 0.5.0 neither records nor refuses them.
 
 ## Cost
@@ -40,4 +44,5 @@ Each coordinator reads one document a second. A period can begin at the start of
 
 ## Test
 
-`TimelineTest.recordsEveryWallTimeThatLacksCommitsAfterAClockStepAheadAndBack`, `recordsTheTimesOfAClockThatStayedAhead`, `ClockStepRecorderTest` and `WallTimeTest`.
+`TimelineTest.recordsEveryWallTimeThatLacksCommitsAfterAClockStepAheadAndBack`, `recordsTheTimesOfAClockThatStayedAhead`,
+`recordsTheTimesThatAClockPassesAgainWhileTheBackupIsDown`, `recordsTheTimesThatAClockPassesAgainWhileTheSourceIsDown`, `ClockStepRecorderTest` and `WallTimeTest`.

@@ -5,6 +5,7 @@ import io.tidemark.api.store.ClockStep;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The irregular readings of a {@link Timeline}'s clock. It has no clock or I/O.
@@ -13,10 +14,14 @@ import java.util.List;
  * @param backwardSteps times that were closed before the clock reached them for the last time. The
  *     commits of those times have later timestamps.
  * @param forwardSteps times that the clock skipped while a process ran, and has not returned from
+ * @param pendingTimes the closed times above the last step, while the clock is behind them
  */
 record ClockHistory(
-    List<ClockStep> gaps, List<ClockStep> backwardSteps, List<ClockStep> forwardSteps) {
-  static final ClockHistory EMPTY = new ClockHistory(List.of(), List.of(), List.of());
+    List<ClockStep> gaps,
+    List<ClockStep> backwardSteps,
+    List<ClockStep> forwardSteps,
+    @Nullable ClockStep pendingTimes) {
+  static final ClockHistory EMPTY = new ClockHistory(List.of(), List.of(), List.of(), null);
 
   /** A slow source delays timestamps by as much. */
   private static final Duration TOLERANCE = Duration.ofSeconds(3);
@@ -27,6 +32,30 @@ record ClockHistory(
   static boolean isIrregular(long closedTs, long nowTs) {
     return nowTs > Timestamps.plus(closedTs, TOLERANCE)
         || nowTs < Timestamps.minus(closedTs, TOLERANCE);
+  }
+
+  /**
+   * Adds the pending times that the clock may have passed unobserved, and drops the others. {@link
+   * #addReading} finds those again if the clock is still behind.
+   *
+   * @param elapsed since the reader's previous reading; null if it has none
+   */
+  ClockHistory passPendingTimes(long nowTs, @Nullable Duration elapsed) {
+    if (pendingTimes == null) {
+      return this;
+    }
+    long passedTs = Math.min(nowTs, pendingTimes.untilTs());
+    if (elapsed != null && elapsed.compareTo(TOLERANCE) <= 0) {
+      // The last step already extends further than the clock can have run.
+      passedTs = 0;
+    } else if (elapsed != null) {
+      passedTs = Math.min(passedTs, Timestamps.plus(pendingTimes.afterTs(), elapsed));
+    }
+    List<ClockStep> passed =
+        passedTs > pendingTimes.afterTs()
+            ? List.of(new ClockStep(pendingTimes.afterTs(), passedTs))
+            : List.of();
+    return new ClockHistory(gaps, ClockStep.mergeSteps(backwardSteps, passed), forwardSteps, null);
   }
 
   /**
@@ -45,7 +74,8 @@ record ClockHistory(
           backwardSteps,
           isStepAhead
               ? ClockStep.mergeSteps(forwardSteps, List.of(new ClockStep(closedTs, skippedTs)))
-              : forwardSteps);
+              : forwardSteps,
+          null);
     }
     // The clock may be behind only briefly, so the step has just the times that it passes again.
     // Rounding spares most writes, also because each commit raises closedTs by one.
@@ -73,6 +103,9 @@ record ClockHistory(
       }
     }
     return new ClockHistory(
-        gaps, ClockStep.mergeSteps(backwardSteps, steps), List.copyOf(remainingSteps));
+        gaps,
+        ClockStep.mergeSteps(backwardSteps, steps),
+        List.copyOf(remainingSteps),
+        step.untilTs() < closedEndTs ? new ClockStep(step.untilTs(), closedEndTs) : null);
   }
 }

@@ -1,7 +1,6 @@
 package io.tidemark.metadata.timeline;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
@@ -19,11 +18,9 @@ import io.tidemark.metadata.timeline.TimelinePage.Interval;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.metadata.zookeeper.DocumentDirectory;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The one mapping between the versions of a source and timestamps. Thread-safe.
@@ -41,20 +38,16 @@ public final class Timeline {
   private static final int MAX_SLOW_READ_COUNT = 3;
 
   private final ChangeSource source;
-  private final InstantSource clock;
+  private final ClockMonitor clock;
   private final Ticker ticker;
   private final Document<TimelinePage> newestPage;
   private final DocumentDirectory<TimelinePage> fullPages;
-  private final Document<ClockHistory> clockHistory;
 
   /** The index of the oldest full page that may exist. */
   private final Document<Long> firstIndex;
 
   private final Cache<Long, TimelinePage> pageCache =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_PAGE_COUNT).build();
-
-  /** The clock minus the ticker, at the last reading that this process has recorded. */
-  private volatile @Nullable Instant tickerOrigin;
 
   /** Takes its times from the metadata servers, so that the clock of no other process matters. */
   public Timeline(MetadataClient metadata, ChangeSource source) {
@@ -63,17 +56,16 @@ public final class Timeline {
 
   Timeline(MetadataClient metadata, ChangeSource source, InstantSource clock, Ticker ticker) {
     this.source = source;
-    this.clock = clock;
+    this.clock = new ClockMonitor(metadata, clock, ticker);
     this.ticker = ticker;
     newestPage = metadata.openDocument("timeline", TimelinePage.class, TimelinePage.EMPTY);
     fullPages = metadata.openDirectory("timeline-pages", TimelinePage.class);
     firstIndex = metadata.openDocument("timeline-first-page", Long.class, 0L);
-    clockHistory = metadata.openDocument("timeline-clock", ClockHistory.class, ClockHistory.EMPTY);
   }
 
   /** Returns the wall times whose commits have later timestamps, because the clock stepped back. */
   public List<ClockStep> readClockSteps() {
-    return clockHistory.readValue().backwardSteps();
+    return clock.readBackwardSteps();
   }
 
   /** Returns the highest timestamp that any process has closed. */
@@ -120,10 +112,9 @@ public final class Timeline {
       // before it happened.
       TimelinePage before = newestPage.readValue();
       var stopwatch = Stopwatch.createStarted(ticker);
-      SourceWatermark watermark = source.readWatermark();
-      Instant now = clock.instant();
-      Instant currentOrigin = now.minusNanos(ticker.read());
-      long nowTs = Timestamps.fromInstant(now);
+      SourceWatermark watermark = readWatermark(before);
+      ClockMonitor.Reading reading = clock.readClock();
+      long nowTs = reading.getTimestamp();
       Duration age = stopwatch.elapsed();
       if (age.compareTo(MAX_WATERMARK_AGE) > 0) {
         if (++slowReadCount == MAX_SLOW_READ_COUNT) {
@@ -133,12 +124,7 @@ public final class Timeline {
         }
         continue;
       }
-      if (!before.entries().isEmpty() && ClockHistory.isIrregular(before.closedTs(), nowTs)) {
-        Duration step =
-            Duration.between(requireNonNullElse(tickerOrigin, currentOrigin), currentOrigin);
-        clockHistory.updateValue(history -> history.addReading(before.closedTs(), nowTs, step));
-      }
-      tickerOrigin = currentOrigin;
+      clock.recordReading(before.closedTs(), reading);
       TimelinePage after = appendWatermark(before, source.addFingerprint(watermark), nowTs);
       // Another process's entry suffices if it has the first version read here, so no caller
       // starves.
@@ -148,6 +134,15 @@ public final class Timeline {
       if (after.getLastEntry().version() >= requiredVersion) {
         return after;
       }
+    }
+  }
+
+  private SourceWatermark readWatermark(TimelinePage before) {
+    try {
+      return source.readWatermark();
+    } catch (UnavailableException e) {
+      clock.recordReadingDuringOutage(before.closedTs());
+      throw e;
     }
   }
 
@@ -177,7 +172,7 @@ public final class Timeline {
   /** Begins a new history at the source's version, unless that of {@code originTs} has ended. */
   public void endHistory(long originTs) {
     SourceWatermark watermark = source.addFingerprint(source.readWatermark());
-    long nowTs = Timestamps.fromInstant(clock.instant());
+    long nowTs = clock.readClock().getTimestamp();
     newestPage.updateValue(
         page -> page.originTs() == originTs ? page.startHistory(watermark, nowTs) : page);
   }

@@ -32,6 +32,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TimelineTest {
   /** Each runs once, after the source has answered and before the timeline reads the clock. */
@@ -149,6 +151,43 @@ class TimelineTest {
         .hasSize(2)
         .noneMatch(step -> step.containsTimestamp(exactTs))
         .allMatch(step -> step.afterTs() > Timestamps.minus(exactTs, Duration.ofSeconds(30)));
+  }
+
+  /** The outage ends while the clock is behind, or after it has caught up. */
+  @ParameterizedTest
+  @CsvSource({"40,false", "40,true", "100,false", "100,true"})
+  void recordsTheTimesThatAClockPassesAgainWhileTheBackupIsDown(int seconds, boolean isRestarted) {
+    long closedTs = appendEachSecond(1);
+    now = now.minusSeconds(60);
+    appendEachSecond(5);
+    long behindTs = Timestamps.fromInstant(now);
+    passTime(Duration.ofSeconds(seconds));
+
+    (isRestarted ? otherTimeline : timeline).advanceTimeline();
+
+    assertThat(timeline.readClockSteps())
+        .singleElement()
+        .matches(step -> step.containsTimestamp(behindTs))
+        .matches(step -> step.containsTimestamp(Math.min(closedTs, Timestamps.fromInstant(now))));
+  }
+
+  @Test
+  void recordsTheTimesThatAClockPassesAgainWhileTheSourceIsDown() {
+    long closedTs = appendEachSecond(1);
+    now = now.minusSeconds(60);
+    long behindTs = Timestamps.fromInstant(now.plusSeconds(6));
+    for (int count = 0; count < 15; count++) {
+      passTime(Duration.ofSeconds(5));
+      concurrentActions.add(
+          () -> {
+            throw new UnavailableException("the source is down");
+          });
+      assertThatThrownBy(timeline::advanceTimeline).hasMessage("the source is down");
+    }
+
+    assertThat(timeline.readClockSteps())
+        .singleElement()
+        .matches(step -> step.containsTimestamp(behindTs) && step.containsTimestamp(closedTs));
   }
 
   /** Expected to fail: a step ahead that no running process has measured looks like an outage. */
