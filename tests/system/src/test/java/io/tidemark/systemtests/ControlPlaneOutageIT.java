@@ -12,9 +12,11 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.launcher.plan.ClusterOptions;
+import io.tidemark.launcher.process.Programs;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.sort.SortResources;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.systemtests.fixture.TaskFaultFixture;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -85,6 +87,28 @@ class ControlPlaneOutageIT {
     }
 
     assertAdvancesExactly(layout);
+  }
+
+  /** Expected to fail: ZooKeeper halts when it cannot write, so it needs a restart. */
+  @Test
+  void knownIssueMetadataServerOutlastsADiskThatRefusesWrites() {
+    BackupLayout layout = startTask(new TaskName("full-disk"));
+    fixture.waitForAdvance(layout);
+    ProcessHandle server = fixture.cluster.findHandle("metadata-1").orElseThrow();
+
+    Programs.runProgram("prlimit", "--pid=" + server.pid(), "--fsize=0").getOutputOrThrow();
+    boolean isAlive;
+    try {
+      isAlive = !RetryPolicy.forPolling(TIMEOUT).waitUntil(() -> !server.isAlive());
+    } finally {
+      fixture.cluster.killProcess("metadata-1");
+      fixture.cluster.startProcess("metadata-1");
+    }
+
+    assertAdvancesExactly(layout);
+    assertThatThrownBy(() -> assertThat(isAlive).as("the metadata server runs").isTrue())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("the metadata server runs");
   }
 
   private static BackupLayout startTask(TaskName name) {
