@@ -51,6 +51,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A SOFAJRaft node on Tidemark's storage, with the operations that the rejoin rule needs. */
@@ -321,11 +322,12 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
 
   /** Replaces the configuration in memory, without the consent of a quorum. */
   void resetVoters(List<String> voters) {
-    // The lock hides the intermediate configuration, in which this node could elect itself.
+    List<String> otherVoters = Stream.concat(voters.stream(), Stream.of("placeholder")).toList();
+    // The lock hides the intermediate configuration.
     writeLock.lock();
     try {
       // SOFAJRaft keeps a joint configuration whose new voters equal the argument.
-      for (List<String> nodes : List.of(List.of(getName()), voters)) {
+      for (List<String> nodes : List.of(otherVoters, voters)) {
         Status status = resetPeers(PeerIds.toConfiguration(nodes));
         if (!status.isOk()) {
           throw new UnavailableException(
