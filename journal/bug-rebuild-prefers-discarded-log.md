@@ -26,6 +26,14 @@ that have no number, and writes one, so that a restart during the join keeps its
 
 **Cost.** Two kinds of small files. After a cluster's first lossy override, each node reads the record once a second.
 
-**Open.** If all metadata is lost before a cluster has ever run protocol version 3, nothing identifies a log that 0.5.0 discarded.
+**Before protocol version 3.** If all metadata was lost before a cluster had ever run that version, no file identified a log that 0.5.0 had discarded, and 50 of 50 writes were lost again.
+The survivor's log does show it, because its voters lack the removed nodes. So a replica without a number now reports the end of its stopped log and its voters.
+- The rebuild refuses if one log's voters lack a node whose log is newer or unknown. A member that joined while the first was down looks the same, so the message names both ways on.
+- It omits an older log that the newest one's voters lack, which could otherwise be promoted as a learner.
+
+The cost is that a replaced node which still has its replica must be stopped, or give up that directory, before such a rebuild.
+
+**No fix is possible** if no survivor's disk is readable, or if the nodes still run 0.5.0. Release 0.5.0 wrote an override only to the metadata and to the survivors' logs. Without both, the removed nodes' disks
+equal those of a cluster that had no override, in which the rebuild must accept them. `RebuiltLayoutTest.knownIssueAcceptsDiscardedLogsWithoutTheDiskOfAnySurvivor` shows it.
 
 **Tests.** `RebuiltLayoutTest`, `StaleGroupTableTest`, `MetadataRebuildTest.restoresTheOverridesFromTheNodesAndDiscardsAnExcludedReplica`.

@@ -89,7 +89,10 @@ public final class RaftReplicaHost implements ReplicaHost {
             stateMachine,
             listener,
             () -> unregisterReplica(group));
-    checkState(replicas.putIfAbsent(group, replica) == null, "group %s is already running", group);
+    synchronized (this) { // Waits for findStoredLog.
+      checkState(
+          replicas.putIfAbsent(group, replica) == null, "group %s is already running", group);
+    }
     try {
       handlers.put(group, replica.startReplica());
       return replica;
@@ -106,6 +109,19 @@ public final class RaftReplicaHost implements ReplicaHost {
       return ReplicaDirectory.listGroups(directory);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot list " + directory, e);
+    }
+  }
+
+  @Override
+  public synchronized Optional<StoredLog> findStoredLog(GroupId group) {
+    if (replicas.containsKey(group)) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(StoredLog.readLog(ReplicaDirectory.of(directory, group)));
+    } catch (IOException e) {
+      logger.warn("Cannot read the log of group {}: {}", group, e.toString());
+      return Optional.empty();
     }
   }
 

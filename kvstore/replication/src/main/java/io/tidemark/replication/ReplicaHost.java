@@ -5,6 +5,7 @@ import io.tidemark.api.GroupId;
 import io.tidemark.replication.rejoin.RejoinRecords;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** The replicas of one process, and the connections that they share. Thread-safe. */
@@ -34,6 +35,9 @@ public interface ReplicaHost extends AutoCloseable {
 
   /** Returns the groups that have files on this host, whether or not their replica runs. */
   Set<GroupId> listStoredGroups();
+
+  /** Returns the end of the log of {@code group}, or empty if its replica runs or is damaged. */
+  Optional<StoredLog> findStoredLog(GroupId group);
 
   /** Deletes the log and snapshots of {@code group}, whose replica must not be running. */
   void deleteReplica(GroupId group);

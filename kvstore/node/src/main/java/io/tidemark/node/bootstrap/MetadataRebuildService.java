@@ -95,6 +95,18 @@ public final class MetadataRebuildService extends MetadataRebuildGrpc.MetadataRe
   private StoredReplica describeReplica(GroupId id) {
     StoredReplica.Builder replica = StoredReplica.newBuilder().setGroup(id.value());
     local.overrideFiles().findNumber(id).ifPresent(replica::setOverrideNumber);
+    if (!replica.hasOverrideNumber()) {
+      local
+          .host()
+          .findStoredLog(id)
+          .ifPresent(
+              log ->
+                  replica
+                      .getLogEndBuilder()
+                      .setTerm(log.lastTerm())
+                      .setIndex(log.lastIndex())
+                      .addAllVoters(log.voters()));
+    }
     local
         .groups()
         .findGroup(id)

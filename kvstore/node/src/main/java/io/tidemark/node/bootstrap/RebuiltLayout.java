@@ -3,11 +3,13 @@ package io.tidemark.node.bootstrap;
 import static io.tidemark.placement.metadata.GroupAssignment.REPLICA_COUNT;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeBasedTable;
 import com.google.common.collect.TreeMultimap;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.proto.LogEnd;
 import io.tidemark.api.proto.NodeInventory;
 import io.tidemark.api.proto.StoredReplica;
 import io.tidemark.metadata.zookeeper.DocumentCodec;
@@ -21,10 +23,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Derives a group table from the nodes' inventories. Pure. */
 final class RebuiltLayout {
+  private static final Comparator<LogEnd> LOG_ORDER =
+      Comparator.comparingLong(LogEnd::getTerm).thenComparingLong(LogEnd::getIndex);
+
   private RebuiltLayout() {}
 
   /** Returns the one initialization that the disks name, or an empty string. */
@@ -130,7 +136,41 @@ final class RebuiltLayout {
           ("group %s is stored on %s, none of which has run it under protocol version 3; stop the"
                   + " nodes that were replaced, drained or removed, and run 'node remove' for each")
               .formatted(group, candidates.keySet()));
+    } else {
+      checkLogsAgree(group, candidates);
+      // The others are older. A discarded log must not return as a learner and be promoted.
+      candidates.values().stream()
+          .map(StoredReplica::getLogEnd)
+          .max(LOG_ORDER)
+          .filter(newest -> !Collections.disjoint(newest.getVotersList(), candidates.keySet()))
+          .ifPresent(newest -> candidates.keySet().retainAll(newest.getVotersList()));
     }
     return List.copyOf(candidates.keySet());
+  }
+
+  /**
+   * An override leaves the removed nodes out of its survivors' voters. A newer log on such a node
+   * is either discarded, or that of a member which has joined since, and only an operator knows.
+   */
+  private static void checkLogsAgree(GroupId group, Map<String, StoredReplica> replicasByNode) {
+    for (Map.Entry<String, StoredReplica> holder : replicasByNode.entrySet()) {
+      LogEnd logEnd = holder.getValue().getLogEnd();
+      Set<String> omittedNodes =
+          Maps.filterEntries(
+                  replicasByNode,
+                  other ->
+                      !logEnd.getVotersList().contains(other.getKey())
+                          && (!other.getValue().hasLogEnd()
+                              || LOG_ORDER.compare(other.getValue().getLogEnd(), logEnd) > 0))
+              .keySet();
+      if (logEnd.getVotersCount() > 0 && !omittedNodes.isEmpty()) {
+        throw new InvalidInputException(
+            ("the log of group %1$s on %2$s has the voters %3$s, but the logs on %4$s may be newer;"
+                    + " if those nodes were removed with --force, stop them and run 'node remove'"
+                    + " for each; otherwise stop %2$s, move its raft/group-%1$s out of its data"
+                    + " directory, and start it")
+                .formatted(group, holder.getKey(), logEnd.getVotersList(), omittedNodes));
+      }
+    }
   }
 }

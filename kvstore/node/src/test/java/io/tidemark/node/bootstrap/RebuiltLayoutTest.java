@@ -77,6 +77,42 @@ class RebuiltLayoutTest {
   }
 
   @Test
+  void refusesANewerOrUnknownLogOfANodeThatAnotherLogOmits() {
+    NodeInventory survivor = createLogHolder("c", 3, "c");
+
+    for (NodeInventory removed :
+        List.of(createLogHolder("a", 5, "a", "b", "c"), createNode("a", 1))) {
+      assertThatThrownBy(() -> listReplicas(List.of(removed, survivor)))
+          .hasMessageContaining("on c has the voters [c], but the logs on [a] may be newer");
+    }
+  }
+
+  @Test
+  void omitsAnOlderLogOfANodeThatTheNewestLogOmits() {
+    assertThat(
+            listReplicas(
+                List.of(
+                    createLogHolder("a", 2, "a", "b", "c"),
+                    createLogHolder("b", 2, "a", "b", "c"),
+                    createLogHolder("c", 3, "b", "c"))))
+        .containsExactly("b", "c");
+  }
+
+  /** Expected to fail: before protocol version 3, only the survivors' logs show an override. */
+  @Test
+  void knownIssueAcceptsDiscardedLogsWithoutTheDiskOfAnySurvivor() {
+    List<NodeInventory> nodes =
+        List.of(
+            createLogHolder("a", 5, "a", "b", "c"),
+            createLogHolder("b", 5, "a", "b", "c"),
+            createNode("c"));
+
+    assertThatThrownBy(() -> assertThat(listReplicas(nodes)).doesNotContain("a", "b"))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("not to contain");
+  }
+
+  @Test
   void refusesDisksOfTwoInitializations() {
     List<NodeInventory> nodes =
         Stream.of("a", "b")
@@ -109,6 +145,16 @@ class RebuiltLayoutTest {
   private static NodeInventory createHolder(String name, long overrideNumber) {
     NodeInventory.Builder node = createNode(name, GROUP.value()).toBuilder();
     node.getReplicasBuilder(0).setOverrideNumber(overrideNumber);
+    return node.build();
+  }
+
+  private static NodeInventory createLogHolder(String name, long term, String... voters) {
+    NodeInventory.Builder node = createNode(name, GROUP.value()).toBuilder();
+    node.getReplicasBuilder(0)
+        .getLogEndBuilder()
+        .setTerm(term)
+        .setIndex(9)
+        .addAllVoters(List.of(voters));
     return node.build();
   }
 

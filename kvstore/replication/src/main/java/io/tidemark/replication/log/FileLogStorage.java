@@ -21,6 +21,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,12 +74,7 @@ public final class FileLogStorage implements LogStorage {
   public synchronized void recoverSegments(long snapshotIndex, long recordedIndex)
       throws IOException {
     Files.createDirectories(directory);
-    List<Path> paths =
-        MoreFiles.listFiles(directory).stream()
-            .filter(path -> path.toString().endsWith(LogSegment.FILE_SUFFIX))
-            .sorted()
-            .toList();
-    for (Path path : paths) {
+    for (Path path : listSegmentFiles(directory)) {
       long firstIndex = LogSegment.parseFirstIndex(path);
       if (segments.isEmpty() || segments.getLast().getNextIndex() != firstIndex) {
         if (firstIndex > snapshotIndex + 1) {
@@ -99,6 +96,21 @@ public final class FileLogStorage implements LogStorage {
     syncDirectory();
     removeEntriesAfter(getLastLogIndex());
     syncedIndex = getLastLogIndex();
+  }
+
+  /** Passes the intact entries of a log that is not open to {@code visitor}. Changes no file. */
+  public static void scanEntries(Path directory, Consumer<LogEntry> visitor) throws IOException {
+    var attachments = new AttachmentFiles(directory, _ -> Optional.empty(), _ -> {});
+    for (Path path : listSegmentFiles(directory)) {
+      LogSegment.recoverSegment(path, attachments, visitor).close();
+    }
+  }
+
+  private static List<Path> listSegmentFiles(Path directory) throws IOException {
+    return MoreFiles.listFiles(directory).stream()
+        .filter(path -> path.toString().endsWith(LogSegment.FILE_SUFFIX))
+        .sorted()
+        .toList();
   }
 
   @Override

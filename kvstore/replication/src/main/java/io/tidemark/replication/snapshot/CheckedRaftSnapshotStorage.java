@@ -1,5 +1,6 @@
 package io.tidemark.replication.snapshot;
 
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import com.alipay.sofa.jraft.storage.SnapshotThrottle;
@@ -14,6 +15,7 @@ import io.tidemark.runtime.config.ScrubSchedule;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,14 @@ public final class CheckedRaftSnapshotStorage implements SnapshotStorage {
             damageListener);
     this.caller = caller;
     this.executor = executor;
+  }
+
+  /** Returns the position of the newest snapshot in {@code directory}, or one with index 0. */
+  public static SnapshotMeta readNewestPosition(Path directory) throws IOException {
+    List<Path> snapshots = RaftSnapshotDirectory.listSnapshots(directory);
+    return snapshots.isEmpty()
+        ? SnapshotMeta.getDefaultInstance()
+        : StoredRaftSnapshot.readListing(snapshots.getLast()).getMeta();
   }
 
   /**

@@ -37,11 +37,7 @@ final class RaftSnapshotDirectory {
   /** Checks the newest snapshot, then deletes the others. Returns its index, or 0 without one. */
   synchronized long recoverSnapshot() throws IOException {
     discardAssembly();
-    List<Path> directories =
-        MoreFiles.listFiles(path).stream()
-            .filter(child -> parseIndex(child) > 0)
-            .sorted(comparingLong(RaftSnapshotDirectory::parseIndex))
-            .toList();
+    List<Path> directories = listSnapshots(path);
     if (directories.isEmpty()) {
       return 0;
     }
@@ -55,6 +51,14 @@ final class RaftSnapshotDirectory {
     }
     current = new StoredRaftSnapshot(newest, listing);
     return current.getIndex();
+  }
+
+  /** Returns the directories of the snapshots in {@code path}, oldest first. */
+  static List<Path> listSnapshots(Path path) throws IOException {
+    return MoreFiles.listFiles(path).stream()
+        .filter(child -> parseIndex(child) > 0)
+        .sorted(comparingLong(RaftSnapshotDirectory::parseIndex))
+        .toList();
   }
 
   /** Returns the current snapshot, which the caller must release. */
