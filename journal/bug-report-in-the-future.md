@@ -15,4 +15,4 @@ that request has ended.
 
 **Cost.** Most batches of reports wait for one timestamp request, which the tasks share. The owner no longer reads the bound every 2 s.
 
-**Test.** `IssuedTimestampBoundTest`.
+**Test.** `IssuedTimestampBoundTest`, which also has the expected failure for what remains, and `BundledSourceStoreTest` with a real placement server.

@@ -11,3 +11,4 @@ and its leaderships move. `SegmentRouterTest.nodeThatCannotReachStorageLearnsOfA
 
 Refusing to write with an old record would have stopped every encrypted task on a node that relays. Letting the uploader refuse the segment was worse: it would stay in the sender's buffer,
 where `keyset list` cannot count it, and land after the operator has deleted the key. A segment that was sealed just before a storage outage can still land after the retirement.
+So can one that is sealed before storage or a relay has answered, which `KeyRecordTest.knownIssueWriterWithoutStorageAccessOrRelayUsesARetiredKey` shows.

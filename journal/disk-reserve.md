@@ -36,5 +36,6 @@ A restore of 114 MiB of files into 150 MiB disks, with a reserve of 37.5 MiB, fa
 disks just above their reserve, other ranges kept committing, and 149 MiB were free again within 10 s of its abort.
 
 ## Known limits
-- A replica that is down during a restore receives its files later without a claim.
+- A replica that is down during a restore receives its files later without a claim. It cannot refuse committed entries and stay a member, and refusing the restore
+  while a node is down would stop it when it is needed most. `StoreRestoreSinkTest.knownIssueReplicaThatWasDownTakesRestoredFilesFromItsReserve` shows it.
 - A real restore learns that it does not fit only when it reaches the reserve.

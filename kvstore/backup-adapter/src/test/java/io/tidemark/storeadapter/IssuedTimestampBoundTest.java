@@ -1,6 +1,7 @@
 package io.tidemark.storeadapter;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -28,5 +29,18 @@ class IssuedTimestampBoundTest {
     assertThat(bound.fetchBound()).isEqualTo(REPLICATED_BOUND_TS);
     overdueRequest.complete(200L);
     assertThat(bound.fetchBound()).isEqualTo(300);
+  }
+
+  /** Expected to fail: while placement does not answer, only the replicated bound is known. */
+  @Test
+  void knownIssueBoundAdmitsAFutureTimestampWhilePlacementDoesNotAnswer() {
+    long futureTs = REPLICATED_BOUND_TS - 1;
+    var bound =
+        new IssuedTimestampBound(
+            CompletableFuture::new, () -> REPLICATED_BOUND_TS, Duration.ofMillis(1));
+
+    assertThatThrownBy(() -> assertThat(bound.fetchBound()).isLessThan(futureTs))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("to be less than");
   }
 }

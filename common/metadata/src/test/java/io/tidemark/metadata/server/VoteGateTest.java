@@ -187,6 +187,8 @@ class VoteGateTest {
     }
     // With equal logs the higher ID wins, and then calls its peer before it opens the port.
     int successorId = followerIds.getLast();
+    long successorEpoch = ensemble.readCurrentEpoch(successorId);
+    long leaderEpoch = ensemble.readCurrentEpoch(leaderId);
     network.delayConnections(successorId, Duration.ofMillis(600));
 
     ensemble.crashServers(leaderId);
@@ -199,6 +201,7 @@ class VoteGateTest {
     if (ensemble.isLeader(successorId)) {
       return true;
     }
+    assertThat(successorEpoch).as("the epoch of the server that has lost").isLessThan(leaderEpoch);
     network.delayConnections(successorId, Duration.ZERO);
     ensemble.startServers(leaderId);
     ensemble.awaitState(SERVING, 1, 2, 3);

@@ -61,9 +61,9 @@ class OverrideDuringUpgradeTest {
             groups.listGroups().stream()
                 .anyMatch(group -> group.getReplica().getMembers().size() < NODE_NAMES.size());
     waitUpToTimeout()
-        .failFast(hasResetVoters)
+        .failFast(() -> hasResetVoters.call() || !groups.listLedGroups().isEmpty())
         .during(Duration.ofSeconds(6))
-        .until(() -> !hasResetVoters.call());
+        .until(() -> !hasResetVoters.call() && groups.listLedGroups().isEmpty());
     assertThat(StoreMetadata.of(cluster.getMetadata()).getLossyOverrides().readValue().overrides())
         .isEmpty();
 
