@@ -21,7 +21,7 @@ a fresh timestamp. If the skipped group gets a leader again, it repairs its regi
 **Undone.** That fix also skipped a group whose only replica reported no term. A model that read it pointed out that an unmounted disk would then
 cost the group keys on its return, without any operator's command. A skip needs a forced removal again.
 
-**Still open.** A group that has only one replica cannot be given up. That needs a command of its own.
+**Third fix.** `group override` is that operator's command for a group with one replica. It records the same loss as a forced removal, so the same rule skips the group once its replica is empty.
 
 **Also rejected.** Giving the group up for good. The cluster only infers the loss, and a disk that was merely not mounted would have cost the whole group.
 

@@ -20,6 +20,10 @@ A random identity beside the ID stops the deletion, but leaves two groups with o
 **Second fix.** An ID could still repeat if every answering node had missed the table with it, and an override could then create that group's ranges empty.
 Each group now records the highest target of its moves in its replicated state, under protocol version 3. Placement skips that ID, and a repair creates no range while the table lacks it.
 
-**Still open.** A move before protocol version 3 leaves no such record.
+**Third fix.** A move before protocol version 3 leaves no such record. But a forgotten group that has rows has keys that no known group holds, so placement creates no group while any key has none.
+That needs no record, and delays a new group only during the handoff of a move.
+
+**No fix is possible** for an override in that state. A range that a move of 0.5.0 took to a forgotten group leaves the same trace in its source as one that went to the overridden group in the lost entries: none.
+The repair must create the second, and so creates both. The forgotten group's disks keep their rows. `RegionRepairPlanTest.knownIssueCreatesTheRangeOfAGroupThatNoMoveHasRecorded` shows it.
 
 **Tests.** `GroupIdReuseTest`, `ForgottenTargetTest`, `RegionRepairPlanTest.detectsAMoveToAGroupThatTheTableLacks`.

@@ -20,7 +20,7 @@ it. Polling the whole table for every configuration would block each group that 
 **Cost.** A sole voter that crashes while another replica is joining waits for that replica or an override. A group's only
 replica no longer serves from a disk that lacks a recorded entry. It waits for the right disk.
 
-**Open.** A model that retested the fix found that such a replica has no override, because `node remove --force` refuses a last replica. The only way to
-accept the loss is `metadata rebuild`, which forgets the recorded entry. An override would need a command of its own.
+**The way out.** A model that retested the fix found that such a replica had no override, because `node remove --force` refuses a last replica.
+`group override` now declares its disk lost and keeps the node, which starts the same override.
 
-**Test.** `SoleVoterTest`.
+**Tests.** `SoleVoterTest`, `OnlyReplicaOverrideTest`.

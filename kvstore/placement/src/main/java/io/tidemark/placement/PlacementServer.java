@@ -92,6 +92,8 @@ public final class PlacementServer implements AutoCloseable {
                 PlacementGrpc.getDrainNodeMethod(),
                 Role.ADMIN,
                 PlacementGrpc.getRemoveNodeMethod(),
+                Role.ADMIN,
+                PlacementGrpc.getOverrideGroupMethod(),
                 Role.ADMIN));
     boundCopy =
         new BoundCopy(

@@ -5,6 +5,7 @@ import static io.tidemark.runtime.rpc.RpcErrors.respond;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.stub.StreamObserver;
+import io.tidemark.api.GroupId;
 import io.tidemark.api.proto.DescribeFleetRequest;
 import io.tidemark.api.proto.DrainNodeRequest;
 import io.tidemark.api.proto.FleetStatus;
@@ -17,6 +18,7 @@ import io.tidemark.api.proto.ListGroupRoutesRequest;
 import io.tidemark.api.proto.ListGroupRoutesResponse;
 import io.tidemark.api.proto.ListRoutesRequest;
 import io.tidemark.api.proto.ListRoutesResponse;
+import io.tidemark.api.proto.OverrideGroupRequest;
 import io.tidemark.api.proto.PlacementGrpc;
 import io.tidemark.api.proto.RegionSample;
 import io.tidemark.api.proto.RemoveNodeRequest;
@@ -135,6 +137,17 @@ final class PlacementService extends PlacementGrpc.PlacementImplBase {
         () -> {
           FleetController fleet = termSupplier.get().getFleet();
           fleet.removeNode(request.getNode(), request.getIsForced(), request.getHasIntactDisks());
+          return fleet.describeFleet();
+        });
+  }
+
+  @Override
+  public void overrideGroup(OverrideGroupRequest request, StreamObserver<FleetStatus> observer) {
+    fleetCalls.submitCall(
+        observer,
+        () -> {
+          FleetController fleet = termSupplier.get().getFleet();
+          fleet.overrideGroup(new GroupId(request.getGroup()));
           return fleet.describeFleet();
         });
   }

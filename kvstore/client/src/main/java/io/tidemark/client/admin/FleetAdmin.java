@@ -1,11 +1,13 @@
 package io.tidemark.client.admin;
 
+import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Names;
 import io.tidemark.api.proto.DescribeFleetRequest;
 import io.tidemark.api.proto.DrainNodeRequest;
 import io.tidemark.api.proto.FleetStatus;
 import io.tidemark.api.proto.NodeStatus;
+import io.tidemark.api.proto.OverrideGroupRequest;
 import io.tidemark.api.proto.PlacementGrpc;
 import io.tidemark.api.proto.RemoveNodeRequest;
 import io.tidemark.client.routing.PlacementClient;
@@ -87,6 +89,12 @@ public final class FleetAdmin implements AutoCloseable {
    */
   public void removeNode(String node, boolean isForced) {
     sendRemoval(RemoveNodeRequest.newBuilder().setNode(node).setIsForced(isForced).build());
+  }
+
+  /** Declares the intact disk of the only replica of {@code group} lost. It can lose writes. */
+  public void overrideGroup(GroupId group) {
+    var request = OverrideGroupRequest.newBuilder().setGroup(group.value()).build();
+    callPlacement(stub -> stub.overrideGroup(request));
   }
 
   private void sendRemoval(RemoveNodeRequest request) {

@@ -223,7 +223,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
         groups.addGroup(
             factory.startReplica(
                 assignment,
-                shutdownRecorder.takeRecords(id, progress.readRecordedIndex(id)),
+                shutdownRecorder.takeRecords(id, readExpectedIndex(assignment)),
                 new Listener(id)));
       } else if (isHealthy(assignment)) {
         replicaHost.deleteDamagedFiles(id);
@@ -231,6 +231,16 @@ public final class ReplicaSupervisor implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       reportFailure(assignment.group(), e);
     }
+  }
+
+  /**
+   * Survivors that start empty after a forced removal wait for no lost node. Without a progress
+   * record, only the removal's evidence keeps them from electing a leader as in a new group.
+   */
+  private long readExpectedIndex(GroupAssignment assignment) {
+    boolean hasEntries =
+        assignment.findLossEvidence().filter(evidence -> evidence.recordedIndex() > 0).isPresent();
+    return Math.max(progress.readRecordedIndex(assignment.group()), hasEntries ? 1 : 0);
   }
 
   /** Adds the free space, because SOFAJRaft reports a failed write without its cause. */

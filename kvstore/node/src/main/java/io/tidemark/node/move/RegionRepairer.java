@@ -211,9 +211,9 @@ public record RegionRepairer(
   }
 
   /**
-   * Returns whether an operator has removed a node of the group by force, and every remaining node
-   * reports an empty replica. A node that does not answer may still hold regions, and so may an
-   * unmounted disk. Other groups can serve older rows of a skipped group, so that needs the
+   * Returns whether an operator has declared a node or disk of the group lost, and every remaining
+   * node reports an empty replica. A node that does not answer may still hold regions, and so may
+   * an unmounted disk. Other groups can serve older rows of a skipped group, so that needs the
    * operator.
    */
   private boolean hasLostAllReplicas(GroupAssignment assignment) {

@@ -4,6 +4,7 @@ import static io.tidemark.store.proto.RegionClaim.Phase.COPYING;
 import static io.tidemark.store.proto.RegionClaim.Phase.HELD;
 import static io.tidemark.store.proto.RegionClaim.Phase.RELEASED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
@@ -142,6 +143,20 @@ class RegionRepairPlanTest {
     assertThat(
             RegionRepairPlan.hasUnknownTarget(Map.of(GROUP, source, OTHER_GROUP, createClaims(1))))
         .isEqualTo(isUnknown);
+  }
+
+  /** Expected to fail: a move before protocol version 3 does not record its target. */
+  @Test
+  void knownIssueCreatesTheRangeOfAGroupThatNoMoveHasRecorded() {
+    var claims =
+        Map.of(GROUP, createClaims(1), OTHER_GROUP, createClaims(2, createClaim("", "m", 1, HELD)));
+    assertThat(RegionRepairPlan.hasUnknownTarget(claims)).isFalse();
+
+    KeyRanges missingRanges = RegionRepairPlan.createPlan(GROUP, claims).missingRanges();
+
+    assertThatThrownBy(() -> assertThat(missingRanges.ranges()).isEmpty())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("[m..]");
   }
 
   @Test

@@ -2,8 +2,11 @@ package io.tidemark.placement.fleet;
 
 import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Names;
 import io.tidemark.api.ProtocolVersion;
+import io.tidemark.api.RegionSet;
 import io.tidemark.api.proto.FleetStatus;
 import io.tidemark.api.proto.PingNodeRequest;
 import io.tidemark.api.proto.PingNodeResponse;
@@ -42,6 +45,7 @@ public final class FleetController implements AutoCloseable {
 
   private final MetadataClient metadata;
   private final Document<GroupTable> groupTable;
+  private final RoutingTable routingTable;
   private final DrainList drainList;
   private final FleetObserver observer;
   private final NodeProbe probe;
@@ -61,6 +65,7 @@ public final class FleetController implements AutoCloseable {
     this.restoreCheck = restoreCheck;
     StoreConfig config = context.getConfig().store();
     this.metadata = metadata;
+    this.routingTable = routingTable;
     groupTable = StoreMetadata.of(metadata).getGroupTable();
     drainList = new DrainList(metadata);
     observer = new FleetObserver(metadata, drainList, routingTable, config.replacementDelay());
@@ -93,6 +98,11 @@ public final class FleetController implements AutoCloseable {
                 probe.pingNodes(view.listLiveNodes()),
                 observer::describeFailingLinks)
             .toBuilder();
+    if (status.containsUnsettledGroups(table.nextGroupId()) && hasKeysWithoutGroup()) {
+      status.putUnsettledGroups(
+          table.nextGroupId(),
+          "not created while no group holds some keys; if the metadata is old, start every node and run 'metadata rebuild'");
+    }
     for (GroupId group :
         StoreMetadata.of(metadata).getLossyOverrides().readValue().listUnrepairedGroups()) {
       if (view.ledGroups().containsKey(group)) {
@@ -170,6 +180,34 @@ public final class FleetController implements AutoCloseable {
     logger.info("Removed node {}: isForced={}", node, isForced);
   }
 
+  /**
+   * Declares the intact disk of a group's only replica lost, which {@link #removeNode} cannot do.
+   * The group continues from an old disk. With an empty one, the repairs of other groups skip it.
+   */
+  public void overrideGroup(GroupId group) {
+    metadata.getClusterVersion().requireVersion(ProtocolVersion.V3, "'group override'");
+    boolean hasLeader = observer.readView().ledGroups().containsKey(group);
+    groupTable.updateValue(
+        table -> {
+          GroupAssignment assignment =
+              table
+                  .findGroup(group)
+                  .orElseThrow(
+                      () -> new InvalidInputException("the cluster has no group " + group));
+          if (assignment.replicas().size() > 1) {
+            throw new InvalidInputException(
+                "group %s has the replicas %s; use 'node remove --force' for the lost ones"
+                    .formatted(group, assignment.replicas()));
+          }
+          if (hasLeader) {
+            throw new InvalidInputException("group %s has a leader".formatted(group));
+          }
+          return table.withAssignment(
+              assignment.markDiskLost(readLossEvidence(assignment, /* hasIntactDisks= */ false)));
+        });
+    logger.warn("Declared the disk of the only replica of group {} lost", group);
+  }
+
   @Override
   public void close() {
     diskProbeTask.close();
@@ -214,7 +252,8 @@ public final class FleetController implements AutoCloseable {
    * those replicas are down, and the nodes' answers cover a single metadata server's old disk.
    *
    * <p>A forgotten group got its regions from a known one, whose log records its ID. So no group is
-   * created unless every group has a leader and every live node answers.
+   * created unless every group has a leader and every live node answers. A move before protocol
+   * version 3 left no record, but the keys that it moved are in no known group.
    */
   private GroupTable planStepWithUnusedId(GroupTable table, FleetView view) {
     GroupTable step = planStep(table, view);
@@ -225,6 +264,7 @@ public final class FleetController implements AutoCloseable {
     Collection<Optional<PingNodeResponse>> answers =
         probe.pingNodes(view.listLiveNodes(), request).values();
     if (answers.stream().anyMatch(Optional::isEmpty)
+        || hasKeysWithoutGroup()
         || !table.groups().stream()
             .allMatch(group -> view.ledGroups().containsKey(group.group()))) {
       return table;
@@ -242,9 +282,16 @@ public final class FleetController implements AutoCloseable {
     return planStep(table.withUsedId(maxUsedId), view);
   }
 
+  private boolean hasKeysWithoutGroup() {
+    return !new KeyRanges(
+            routingTable.listRegionSets().stream().flatMap(RegionSet::stream).toList())
+        .encloses(KeyRange.ALL);
+  }
+
   /**
    * A new group needs every member for its first election, and only a leader can replace one. So a
    * member that is down and due for replacement is dropped as by an override, which loses nothing.
+   * A running member is not, because it could complete that election meanwhile.
    */
   private Optional<GroupTable> dropMemberOfUnusedGroup(GroupTable table, FleetView view) {
     for (GroupAssignment group : table.groups()) {
@@ -254,7 +301,8 @@ public final class FleetController implements AutoCloseable {
         continue;
       }
       for (String node : group.replicas()) {
-        if (view.needsEvacuation(node) && hasMajorityWithoutTerm(group, node, view)) {
+        boolean canVote = view.liveNodes().contains(node) && !view.faultyDiskNodes().contains(node);
+        if (!canVote && view.needsEvacuation(node) && hasMajorityWithoutTerm(group, node, view)) {
           LossEvidence evidence = readLossEvidence(group, /* hasIntactDisks= */ false);
           if (evidence != null && evidence.recordedIndex() == 0) {
             return Optional.of(table.withAssignment(group.markLost(node, evidence)));
@@ -330,12 +378,16 @@ public final class FleetController implements AutoCloseable {
         || !metadata.getClusterVersion().getActiveVersion().isAtLeast(ProtocolVersion.V2)) {
       return null;
     }
+    // A group that has had regions has committed an entry, even if no progress record is left.
+    long knownIndex =
+        Math.max(
+            group.needsRegions() ? 0 : 1,
+            group.findLossEvidence().map(LossEvidence::recordedIndex).orElse(0L));
     long recordedIndex =
         group.replicas().stream()
             .map(StoreMetadata.of(metadata)::readReplicaProgress)
             .map(progress -> progress.durableIndexes().getOrDefault(group.group().value(), 0L))
-            .reduce(
-                group.findLossEvidence().map(LossEvidence::recordedIndex).orElse(0L), Math::max);
+            .reduce(knownIndex, Math::max);
     return new LossEvidence(recordedIndex, hasIntactDisks);
   }
 }

@@ -100,6 +100,14 @@ public record GroupAssignment(
         needsRegions);
   }
 
+  /** As {@link #markLost} for the only replica, which stays, with an old or empty disk. */
+  public GroupAssignment markDiskLost(@Nullable LossEvidence evidence) {
+    checkState(replicas.size() == 1, "group %s has replicas=%s", group, replicas);
+    var loss =
+        new ReplicaChange(null, null, Sets.union(getLostNodes(), Set.copyOf(replicas)), evidence);
+    return new GroupAssignment(group, replicas, preferredLeader, loss, needsRegions);
+  }
+
   public GroupAssignment withPreferredLeader(String node) {
     return new GroupAssignment(group, replicas, node, change, needsRegions);
   }

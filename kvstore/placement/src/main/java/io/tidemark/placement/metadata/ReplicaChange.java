@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param joiningNode the replica that is being added, if any
  * @param departingNode the replica that is being removed, if any; it keeps its data until then
- * @param lostNodes former replicas that an operator has declared permanently lost
+ * @param lostNodes former replicas that an operator has declared permanently lost, or the only
+ *     replica if its intact disk is lost
  * @param lossEvidence accompanies {@code lostNodes}, except before protocol version 2
  */
 public record ReplicaChange(

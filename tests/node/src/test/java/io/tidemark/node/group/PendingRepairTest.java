@@ -47,7 +47,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -252,10 +251,9 @@ class PendingRepairTest {
     waitUpToTimeout().until(() -> holdsKey(new GroupId(3), key));
   }
 
-  /** Expected to fail: no command gives up a group whose only replica is lost. */
   @Test
   @Order(Integer.MAX_VALUE) // Its group would block the repairs of the other tests.
-  void knownIssueBeginsNoMoveAfterAnUnrepairedGroupHasLostItsOnlyReplica() throws IOException {
+  void skipsAGroupWithOneReplicaOnlyOnRequest() throws IOException {
     var lostGroup = new GroupId(6);
     addEmptyReplica(
         new GroupAssignment(
@@ -266,15 +264,18 @@ class PendingRepairTest {
         .failFast(() -> record.readValue().listSkippedGroups().contains(lostGroup))
         .during(Duration.ofSeconds(5))
         .until(() -> record.readValue().listUnrepairedGroups().contains(lostGroup));
-    ThrowingCallable assertMoveBegins =
-        () -> assertThatCode(() -> requestMove(Key.ofUtf8("a"), 1, 2)).doesNotThrowAnyException();
+    Key key = Key.ofUtf8("a");
+    assertThatThrownBy(() -> requestMove(key, 1, 2))
+        .hasMessageContaining("no move begins until the groups [6] have repaired");
 
-    waitUpToTimeout()
-        .untilAsserted(
-            () ->
-                assertThatThrownBy(assertMoveBegins)
-                    .isInstanceOf(AssertionError.class)
-                    .hasMessageContaining("no move begins until the groups [6] have repaired"));
+    try (var fleet = new FleetAdmin(cluster.getConfig())) {
+      assertThatThrownBy(() -> fleet.overrideGroup(new GroupId(1)))
+          .hasMessageContaining("has the replicas");
+      fleet.overrideGroup(lostGroup);
+    }
+
+    waitUpToTimeout().ignoreExceptions().untilAsserted(() -> requestMove(key, 1, 2));
+    waitUpToTimeout().until(() -> holdsKey(new GroupId(2), key));
   }
 
   /** Adds an unrepaired group whose replica on node-1 lacks a recorded entry. */

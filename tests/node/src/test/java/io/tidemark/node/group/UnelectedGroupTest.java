@@ -9,22 +9,30 @@ import io.tidemark.client.admin.FleetAdmin;
 import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.node.InProcessCluster;
 import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.GroupTable;
 import io.tidemark.placement.metadata.StoreMetadata;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class UnelectedGroupTest {
   @RegisterExtension static final InProcessCluster cluster = new InProcessCluster(Map.of());
 
   @AutoClose private final FleetAdmin fleet = new FleetAdmin(cluster.getConfig());
 
   @Test
+  @Order(1)
   void drainsANodeThatDiedBeforeItsNewGroupElectedALeaderAndKeepsTheTask() {
     var task = cluster.registerTask();
     String address = cluster.getConfig().placementAddresses().getFirst();
@@ -32,7 +40,7 @@ class UnelectedGroupTest {
     cluster.getMetadata().getMembership().registerMember(deadNode).close();
     StoreMetadata.of(cluster.getMetadata())
         .getGroupTable()
-        .updateValue(UnelectedGroupTest::addUnelectedGroup);
+        .updateValue(table -> addUnelectedGroup(table, 4, "node-4"));
 
     waitUpToTimeout().ignoreExceptions().untilAsserted(() -> fleet.startDrain("node-4"));
     fleet.waitUntilDrained("node-4", TIMEOUT);
@@ -43,14 +51,41 @@ class UnelectedGroupTest {
         .contains(task);
   }
 
-  private static GroupTable addUnelectedGroup(GroupTable table) {
+  @Test
+  @Order(2) // Its group never gets a leader.
+  void drainDeclaresNoRunningMemberOfANewGroupLost() {
+    Document<GroupTable> groupTable = StoreMetadata.of(cluster.getMetadata()).getGroupTable();
+    // It has a session, and like a node that is still starting, it has not answered the group yet.
+    String address = cluster.getConfig().placementAddresses().getFirst();
+    var runningNode = new Member("node-5", MemberRole.NODE, address, Map.of());
+    try (var _ = cluster.getMetadata().getMembership().registerMember(runningNode)) {
+      groupTable.updateValue(table -> addUnelectedGroup(table, 9, "node-5"));
+      Callable<Boolean> isMember =
+          () ->
+              groupTable
+                  .readValue()
+                  .findGroup(new GroupId(9))
+                  .orElseThrow()
+                  .replicas()
+                  .contains("node-5");
+
+      waitUpToTimeout().ignoreExceptions().untilAsserted(() -> fleet.startDrain("node-5"));
+
+      waitUpToTimeout()
+          .failFast(() -> !isMember.call())
+          .during(Duration.ofSeconds(4))
+          .until(isMember);
+    }
+  }
+
+  private static GroupTable addUnelectedGroup(GroupTable table, int id, String node) {
     var group =
         new GroupAssignment(
-            new GroupId(4),
-            List.of("node-4", "node-1", "node-2"),
-            "node-4",
+            new GroupId(id),
+            List.of(node, "node-1", "node-2"),
+            node,
             null,
             /* needsRegions= */ true);
-    return table.withMissingGroups(new GroupTable(5, List.of(group)));
+    return table.withMissingGroups(new GroupTable(id + 1, List.of(group)));
   }
 }
