@@ -9,7 +9,7 @@ status or alert named it while the backup stood still.
 has lost its versions.
 
 A model that retested this saw `backup start` lose the race with that registration, and stop all processes. It now uses the registered task.
-No test forces that order. If the command wins, it starts a new incarnation as before, and the lost one waits for the name.
+`BackupStartCommandTest` forces that order. If the command wins, it starts a new incarnation as before, and the lost one waits for the name.
 
 **Cost.** A sidecar has the file `tasks` in its data directory.
 

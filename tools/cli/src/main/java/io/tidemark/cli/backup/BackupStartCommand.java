@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -95,18 +96,10 @@ final class BackupStartCommand extends BaseCommand {
     printProgress("Starting %d processes...".formatted(cluster.listProcesses().size()));
     cluster.startCluster();
     try (var client = TaskAdminClient.connect(cluster.loadConfig())) {
-      Optional<TaskSpec> existing = findTask(cluster.loadConfig());
-      if (existing.isEmpty()) {
-        TaskOptions options = TaskOptions.of(task, storageUrl);
-        options = retention == null ? options : options.withRetention(retention);
-        options = keysetFile.map(options::withEncryptionKeyset).orElse(options);
-        try {
-          client.startTask(options, REQUEST_TIMEOUT);
-        } catch (InvalidInputException e) {
-          // A sidecar may just have registered the task again, after a loss of metadata.
-          existing = Optional.of(findTask(cluster.loadConfig()).orElseThrow(() -> e));
-        }
-      }
+      Optional<TaskSpec> existing =
+          startTaskIfAbsent(
+              () -> findTask(cluster.loadConfig()),
+              () -> client.startTask(createOptions(), REQUEST_TIMEOUT));
       // An existing task keeps running even if this command's options are refused.
       cluster.detachProcesses();
       existing.ifPresent(this::checkSameOptions);
@@ -119,6 +112,26 @@ final class BackupStartCommand extends BaseCommand {
           """
               .formatted(task, Timestamps.format(checkpointTs), task, cluster.getConfigFile()));
     }
+  }
+
+  /** Returns the existing task, or empty if {@code starter} has started a new one. */
+  static <T> Optional<T> startTaskIfAbsent(Supplier<Optional<T>> finder, Runnable starter) {
+    Optional<T> existing = finder.get();
+    if (existing.isEmpty()) {
+      try {
+        starter.run();
+      } catch (InvalidInputException e) {
+        // A sidecar may just have registered the task again, after a loss of metadata.
+        return Optional.of(finder.get().orElseThrow(() -> e));
+      }
+    }
+    return existing;
+  }
+
+  private TaskOptions createOptions() {
+    TaskOptions options = TaskOptions.of(task, storageUrl);
+    options = retention == null ? options : options.withRetention(retention);
+    return keysetFile.map(options::withEncryptionKeyset).orElse(options);
   }
 
   private Optional<TaskSpec> findTask(ClusterConfig config) {
