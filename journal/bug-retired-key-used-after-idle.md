@@ -9,6 +9,4 @@ because a node without access to storage can still upload through a relay. `KeyR
 Such a node then used a retired key for as long as it was cut off. Its uploader now reads `keys` every 30 s, and returns the retired IDs with each relayed segment. The node stops sealing with such a key,
 and its leaderships move. `SegmentRouterTest.nodeThatCannotReachStorageLearnsOfARetiredKeyFromItsUploader` shows it.
 
-Refusing to write with an old record would have stopped every encrypted task on a node that relays. Letting the uploader refuse the segment was worse: it would stay in the sender's buffer,
-where `keyset list` cannot count it, and land after the operator has deleted the key. A segment that was sealed just before a storage outage can still land after the retirement.
-So can one that is sealed before storage or a relay has answered, which `KeyRecordTest.knownIssueWriterWithoutStorageAccessOrRelayUsesARetiredKey` shows.
+Refusing to write with an old record would have stopped every encrypted task on a node that relays. A segment that waits for storage is [checked again](bug-retired-key-after-outage.md).

@@ -328,27 +328,6 @@ class KeyRecordTest {
 
   @Test
   void writerWithoutStorageAccessRefusesAKeyThatItsRelayReportsAsRetired() {
-    WriteKeySelector selector = createCutOffSelectorWithRetiredKey();
-
-    selector.recordRetiredKeys(List.of((int) rotated.getPrimaryKeyId().value()));
-    selector.checkKey();
-
-    selector.recordRetiredKeys(List.of((int) original.getPrimaryKeyId().value()));
-
-    assertThatThrownBy(selector::createWriter).isInstanceOf(UnavailableException.class);
-  }
-
-  /** Expected to fail: until storage or a relay answers, a writer keeps the keys that it knows. */
-  @Test
-  void knownIssueWriterWithoutStorageAccessOrRelayUsesARetiredKey() {
-    WriteKeySelector selector = createCutOffSelectorWithRetiredKey();
-
-    assertThatThrownBy(() -> assertThatThrownBy(selector::createWriter))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("Expecting code to raise a throwable");
-  }
-
-  private WriteKeySelector createCutOffSelectorWithRetiredKey() {
     records.createRecord(original);
     var nowNanos = new AtomicLong();
     var ticker =
@@ -371,7 +350,13 @@ class KeyRecordTest {
               throw new UnavailableException("storage is unreachable");
             }));
     nowNanos.set(Duration.ofDays(1).toNanos());
-    return selector;
+
+    selector.recordRetiredKeys(List.of((int) rotated.getPrimaryKeyId().value()));
+    selector.checkKey();
+
+    selector.recordRetiredKeys(List.of((int) original.getPrimaryKeyId().value()));
+
+    assertThatThrownBy(selector::createWriter).isInstanceOf(UnavailableException.class);
   }
 
   /** Of 600 ciphertexts of a RAW key, about five start like the prefix of another key. */
