@@ -171,6 +171,8 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [A delayed request recreated the progress key after a restore](bug-delayed-progress-key.md)
 - [A delayed start registered a task after its removal](bug-delayed-start-undoes-removal.md)
 - [A deposed owner's write creates a deleted checkpoint again](bug-late-write-creates-deleted-checkpoint.md)
+- [A drain declared a running node lost](bug-drain-overrides-running-node.md)
+- [A full disk makes a metadata server exit](bug-metadata-full-disk.md)
 - [A group that had lost all replicas blocked every repair](bug-lost-group-blocks-repair.md)
 - [A group that was given up returned and erased committed writes](bug-skipped-group-erases-newer-rows.md)
 - [A hung follower put a rollback's commit minutes into the future](bug-hung-follower-delays-rollback.md)
@@ -261,6 +263,8 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [An etcd task that started in the past lacked up to 5 s of writes](bug-timeline-without-task.md)
 - [An etcd task vanished with an old metadata disk](bug-etcd-task-vanishes.md)
 - [An override lost moves, and a later move erased a healthy region](bug-lost-moves.md)
+- [An override never ended for the last survivor of two voters](bug-override-keeps-joint-configuration.md)
+- [An override of two empty replicas reported that nothing was lost](bug-empty-survivors-report-no-loss.md)
 - [Catching up on large values inflates the memory of the source etcd](bug-etcd-catch-up-memory.md)
 - [Clients that stopped reading could exhaust a node's memory](bug-stalled-clients-exhaust-node.md)
 - [Compaction deleted the only segment that proved the checkpoint](bug-compaction-deletes-final-watermark.md)
