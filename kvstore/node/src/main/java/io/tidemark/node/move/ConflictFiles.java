@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.node.group.HostedGroup;
+import io.tidemark.placement.metadata.LossyOverride;
 import io.tidemark.runtime.file.LocalFiles;
 import io.tidemark.runtime.text.Json;
 import java.io.IOException;
@@ -35,11 +36,14 @@ public record ConflictFiles(Path dataDirectory) {
    * Writes the applied rows of {@code ranges} durably as JSON lines, and returns the file.
    *
    * @param moveSequence the group's next move sequence. Each repair raises it, so a file is
-   *     replaced only if no repair has been applied since it was written.
+   *     replaced only by another attempt of the same repair, before which nothing was erased.
    */
-  Path saveRows(HostedGroup group, KeyRanges ranges, long moveSequence) {
+  Path saveRows(HostedGroup group, KeyRanges ranges, LossyOverride override, long moveSequence) {
     Path directory = dataDirectory.resolve("conflicts");
-    Path file = directory.resolve("group-%s-%d.jsonl".formatted(group.getId(), moveSequence));
+    Path file =
+        directory.resolve(
+            "group-%s-%d-%d-%d.jsonl"
+                .formatted(group.getId(), override.number(), override.revision(), moveSequence));
     Path temporaryFile = directory.resolve("group-%s.tmp".formatted(group.getId()));
     try {
       LocalFiles.createPrivateDirectories(directory);

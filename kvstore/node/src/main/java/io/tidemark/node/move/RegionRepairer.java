@@ -132,7 +132,7 @@ public record RegionRepairer(
     }
     long moveSequence = requireNonNull(claims.get(group.getId())).getNextMoveSequence();
     if (override.wasSkipped() && !plan.staleRanges().isEmpty()) {
-      saveConflictingRows(group, plan.staleRanges(), moveSequence);
+      saveConflictingRows(group, plan.staleRanges(), override, moveSequence);
     }
     var repair =
         RepairRegions.newBuilder()
@@ -167,10 +167,11 @@ public record RegionRepairer(
     finishRepair(override, plan.sourcesToRepair());
   }
 
-  private void saveConflictingRows(HostedGroup group, KeyRanges ranges, long moveSequence) {
+  private void saveConflictingRows(
+      HostedGroup group, KeyRanges ranges, LossyOverride override, long moveSequence) {
     // Another node may have answered for this group, so apply everything up to that answer.
     group.executeRepairCommand(Command.newBuilder().setListRegionClaims(true));
-    Path file = conflictFiles.saveRows(group, ranges, moveSequence);
+    Path file = conflictFiles.saveRows(group, ranges, override, moveSequence);
     logger.error(
         "Other groups have served {} while group {} was skipped, and may lack its writes. It saved its conflicting rows in {}; merge them and delete the file",
         ranges,
