@@ -4,12 +4,17 @@ import static io.tidemark.systemtests.fixture.TaskFaultFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
+import io.tidemark.api.Key;
 import io.tidemark.api.TaskName;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.client.CommitResult;
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.metadata.election.Election;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.TaskFaultFixture;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -84,6 +89,19 @@ class NodeCutOffIT {
                 .run("node", "list")
                 .stdout()
                 .contains("Node node-1: its link to placement-1 fails"));
+  }
+
+  @Test
+  void clientThatIsCutOffFromTheLeaderCommitsThroughARelay() throws IOException {
+    Key key = Key.ofUtf8("relayed");
+    String leader = fixture.client.getAdmin().findRegion(key).leader();
+    blockTraffic((sender, receiver) -> sender.equals("clients") && receiver.equals(leader));
+
+    try (var _ = fixture.faults.routeClients();
+        var client = TidemarkClient.connect(fixture.cluster.loadConfig())) {
+      assertThat(client.runTransaction(transaction -> transaction.put(key, ByteString.EMPTY)))
+          .isInstanceOf(CommitResult.Committed.class);
+    }
   }
 
   @Test

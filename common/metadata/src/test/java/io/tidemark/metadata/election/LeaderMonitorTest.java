@@ -2,8 +2,10 @@ package io.tidemark.metadata.election;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.metadata.TestZooKeeper;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.curator.test.TestingServer;
 import org.apache.zookeeper.CreateMode;
@@ -93,6 +96,37 @@ class LeaderMonitorTest implements ElectionListener {
 
     try (var _ = election.joinElection("standby", this, (_, _) -> true)) {
       assertThat(awaitStandbyTerm().confirmLeadership()).isTrue();
+    }
+  }
+
+  /** Expected to fail: the heartbeats do not depend on the thread that does the term's work. */
+  @Test
+  void knownIssueLeaderWhoseTermIsBlockedKeepsTheElection() {
+    assertThat(election.deposeLeader(leaderTerm.getEpoch())).isTrue();
+    var termStarted = new CountDownLatch(1);
+    var release = new CountDownLatch(1);
+    var blockedListener =
+        new ElectionListener() {
+          @Override
+          public void startTerm(Term term) {
+            termStarted.countDown();
+            Uninterruptibles.awaitUninterruptibly(release);
+          }
+
+          @Override
+          public void endTerm(Term term) {}
+        };
+
+    try (var _ = election.joinElection("blocked", blockedListener)) {
+      await().atMost(TIMEOUT).until(() -> termStarted.getCount() == 0);
+      try (var _ = election.joinElection("standby", this, (_, _) -> true)) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
+        assertThatThrownBy(() -> assertThat(standbyTerms).isNotEmpty())
+            .isInstanceOf(AssertionError.class)
+            .hasMessageContaining("not to be empty");
+      } finally {
+        release.countDown();
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package io.tidemark.runtime.leadership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import io.tidemark.runtime.leadership.ProgressRule.Handoff;
@@ -47,6 +48,17 @@ class ProgressRuleTest implements ProgressRule.Duties {
     assertThat(findHandoff()).isEmpty();
     leaderFailures.add("read");
     assertThat(findHandoff()).map(Handoff::successor).contains("a");
+  }
+
+  /** Expected to fail: a probe of one byte can pass where every segment fails. */
+  @Test
+  void knownIssueLeaderWhoseProbePassesKeepsAStalledDuty() {
+    failuresByCandidate.put("a", Set.of());
+    leaderFailures.clear();
+
+    assertThatThrownBy(() -> assertThat(findHandoff()).isPresent())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("but it was empty");
   }
 
   @Test

@@ -7,10 +7,12 @@ import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxy;
 import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.OutputStreamAppender;
 import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import ch.qos.logback.core.spi.FilterReply;
 import com.google.common.collect.ImmutableList;
+import java.time.Duration;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 
@@ -21,6 +23,9 @@ import org.slf4j.bridge.SLF4JBridgeHandler;
 public final class Logging extends ContextAwareBase implements Configurator {
   private static final int FATAL_EXIT_STATUS = 1;
 
+  /** Below the age at which a Raft entry marks its node as slow. */
+  private static final Duration WRITE_TIMEOUT = Duration.ofMillis(200);
+
   /** These handle only metadata. Others print requests, credentials and frames below INFO. */
   private static final ImmutableList<String> METADATA_LIBRARIES =
       ImmutableList.of("org.apache.zookeeper", "org.apache.curator");
@@ -30,14 +35,24 @@ public final class Logging extends ContextAwareBase implements Configurator {
   public ExecutionStatus configure(LoggerContext loggerContext) {
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();
-    applySettings(loggerContext, LogFormat.TEXT, Level.WARN, Level.OFF);
+    var appender = new ConsoleAppender<ILoggingEvent>();
+    appender.setTarget("System.err");
+    applySettings(loggerContext, appender, LogFormat.TEXT, Level.WARN, Level.OFF);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 
   /** Replaces the settings for commands with those for servers. */
   public static void configureServer(LogFormat format) {
     var loggerContext = (LoggerContext) LoggerFactory.getILoggerFactory();
-    applySettings(loggerContext, format, Level.INFO, Level.WARN);
+    var appender = new OutputStreamAppender<ILoggingEvent>();
+    appender.setOutputStream(
+        new TimeoutOutputStream(
+            System.err,
+            WRITE_TIMEOUT,
+            count ->
+                LoggerFactory.getLogger(Logging.class)
+                    .warn("Dropped {} log messages while stderr was blocked", count)));
+    applySettings(loggerContext, appender, format, Level.INFO, Level.WARN);
     // An orderly stop would need new threads, and the thread that was lost.
     var handler = new FatalErrorHandler(() -> Runtime.getRuntime().halt(FATAL_EXIT_STATUS));
     handler.setContext(loggerContext);
@@ -57,10 +72,12 @@ public final class Logging extends ContextAwareBase implements Configurator {
   }
 
   private static void applySettings(
-      LoggerContext loggerContext, LogFormat format, Level level, Level libraryLevel) {
-    var appender = new ConsoleAppender<ILoggingEvent>();
+      LoggerContext loggerContext,
+      OutputStreamAppender<ILoggingEvent> appender,
+      LogFormat format,
+      Level level,
+      Level libraryLevel) {
     appender.setContext(loggerContext);
-    appender.setTarget("System.err");
     appender.setEncoder(format.createEncoder());
     appender.addFilter(
         new Filter<>() {
