@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.IncarnationId;
 import io.tidemark.api.TaskName;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.storage.ObjectStore;
@@ -11,6 +12,7 @@ import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.archive.storage.ObjectSummary;
 import io.tidemark.cli.command.ExitCode;
 import io.tidemark.launcher.LocalCluster;
+import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.CliResult;
 import io.tidemark.systemtests.fixture.ClusterExtension;
@@ -18,6 +20,7 @@ import io.tidemark.testkit.restore.LedgerBackupGenerator;
 import io.tidemark.testkit.workload.LoadProfile;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -137,6 +140,25 @@ class BackupCommandsIT {
     runOnBackup("backup", "check", "--max-lag=1h").assertSuccess();
     assertThat(runOnBackup("backup", "check", "--max-lag=1ms").exitCode())
         .isEqualTo(ExitCode.FAILURE);
+  }
+
+  @Test
+  void describeWithoutAKeysetWarnsOfACompactedLogWithoutAWindow() {
+    JsonNode description = runOnBackup("backup", "describe").readJson();
+    var layout =
+        new BackupLayout(
+            new TaskName("drill"), new IncarnationId(description.get("incarnation").stringValue()));
+    String storage = "--storage=" + fixture.getCluster().getStorageUrl();
+    try (ObjectStore store = fixture.getCluster().openStorage()) {
+      long startTs = new BackupCatalog(store).readCheckpoint(layout).task().startTs();
+      String name = layout.generateCompactedLogDirectory(startTs, startTs + 1) + "manifest";
+      store.putImmutable(name, new byte[1]);
+
+      CliResult result = fixture.getCli().run("backup", "describe", storage, "--task=drill");
+
+      store.deleteObjects(List.of(name));
+      assertThat(result.assertSuccess().stderr()).contains("Pass --encryption-keyset");
+    }
   }
 
   @Test
