@@ -171,6 +171,10 @@ final class ClusterRollbackTarget implements RollbackTarget {
     return RollbackPlan.newBuilder()
         .addAllGroups(plan.groups().stream().map(GroupId::value).toList())
         .setLeadMillis(plan.expectedDuration().toMillis())
+        .addAllStagingPositions(
+            plan.dependencies().stream()
+                .map(dependency -> dependency.toMessage().getPosition())
+                .toList())
         .build();
   }
 

@@ -9,6 +9,7 @@ import io.tidemark.api.Key;
 import io.tidemark.api.Route;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.api.feed.Dependency;
 import io.tidemark.api.proto.Mutation;
 import io.tidemark.api.proto.RollbackProgress;
 import io.tidemark.api.proto.RollbackStep;
@@ -17,6 +18,7 @@ import io.tidemark.api.restore.RollbackTarget;
 import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.concurrent.Futures;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -144,6 +146,7 @@ final class RollbackStaging implements RollbackTarget.Staging {
   public RollbackTarget.CommitPlan finishStaging() {
     queuesByGroup.values().forEach(GroupQueue::sendBatch);
     double applyNanos = 0;
+    List<Dependency> dependencies = new ArrayList<>();
     for (GroupQueue queue : queuesByGroup.values()) {
       RollbackProgress progress = queue.awaitProgress();
       if (progress.getStagedWriteCount() != queue.writeCount) {
@@ -151,11 +154,16 @@ final class RollbackStaging implements RollbackTarget.Staging {
             "group %s has staged %d writes; expected %d"
                 .formatted(queue.group, progress.getStagedWriteCount(), queue.writeCount));
       }
+      if (progress.hasPosition()) {
+        dependencies.add(Dependency.of(progress.getPosition(), /* lastTs= */ 0));
+      }
       // The median leaves out the batches that waited for an election.
       double chunkNanos = APPLY_TIME_RATIO * Quantiles.median().compute(queue.batchNanos);
       applyNanos = Math.max(applyNanos, chunkNanos * progress.getPendingChunkCount());
     }
     return new RollbackTarget.CommitPlan(
-        List.copyOf(queuesByGroup.keySet()), MIN_COMMIT_TIME.plusMillis((long) (applyNanos / 1e6)));
+        List.copyOf(queuesByGroup.keySet()),
+        MIN_COMMIT_TIME.plusMillis((long) (applyNanos / 1e6)),
+        dependencies);
   }
 }

@@ -10,6 +10,8 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.CheckTransactionRequest;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.LockInfo;
+import io.tidemark.api.proto.LogPosition;
+import io.tidemark.api.proto.RecordDependencyRequest;
 import io.tidemark.api.proto.ResolveLocksRequest;
 import io.tidemark.api.proto.RollbackRequest;
 import io.tidemark.api.proto.TransactionStatus;
@@ -119,6 +121,21 @@ public final class LockResolver {
             .setStartTs(lock.getStartTs())
             .setPrimaryKey(lock.getPrimaryKey());
     return callPrimary(lock, () -> KvOperation.newBuilder().setRollback(rollback), deadline);
+  }
+
+  /** Makes the group of {@code primaryKey} depend on {@code position}. */
+  public void recordDependency(Key primaryKey, LogPosition position, Deadline deadline) {
+    var _ = dispatcher.executeAtKey(primaryKey, () -> buildDependency(position), deadline);
+  }
+
+  /** Makes {@code group} depend on {@code position}. */
+  public void recordDependency(GroupId group, LogPosition position, Deadline deadline) {
+    dispatcher.executeAtGroup(group, /* key= */ null, () -> buildDependency(position), deadline);
+  }
+
+  private static KvOperation.Builder buildDependency(LogPosition position) {
+    return KvOperation.newBuilder()
+        .setRecordDependency(RecordDependencyRequest.newBuilder().setPosition(position));
   }
 
   /**

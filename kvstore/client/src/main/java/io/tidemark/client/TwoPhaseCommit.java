@@ -200,6 +200,7 @@ final class TwoPhaseCommit {
   private KvOperation.Builder buildPrewrite(List<Key> keys, GroupId primaryGroup) {
     return priority
         .createOperation()
+        .setNamesPosition(true)
         .setPrewrite(
             PrewriteRequest.newBuilder()
                 .setStartTs(startTs)
@@ -275,6 +276,7 @@ final class TwoPhaseCommit {
     // A rollback unlocks the hot key. After a commit, no waiter depends on the other keys.
     return KvOperation.newBuilder()
         .setIsUrgent(priority.isUrgent() && !isCommitted)
+        .setNamesPosition(true)
         .setResolveLocks(
             ResolveLocksRequest.newBuilder()
                 .setStartTs(startTs)

@@ -50,8 +50,12 @@ final class CommandDispatcher {
         case BEGIN_RESTORE -> state.restoreIngester.beginRestore(command.getBeginRestore());
         case INGEST_FILE -> state.restoreIngester.ingestFile(command.getIngestFile(), sstFile);
         case END_RESTORE -> state.restoreIngester.endRestore(command.getEndRestore());
-        case ROLLBACK_STEP ->
-            result.setRollback(state.rollbackWriter.runStep(command.getRollbackStep()));
+        case ROLLBACK_STEP -> {
+          result.setRollback(state.rollbackWriter.runStep(command.getRollbackStep()));
+          if (version.isAtLeast(ProtocolVersion.V3)) {
+            result.getRollbackBuilder().setPosition(state.lineage.getPosition());
+          }
+        }
         case COMPUTE_DIGEST -> {} // The caller of applyBatch starts it, after the whole entry.
         // Skipping a command of a newer release would make this replica diverge, so it stops.
         case KIND_NOT_SET ->

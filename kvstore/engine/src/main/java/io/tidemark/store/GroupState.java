@@ -85,7 +85,7 @@ final class GroupState {
             dependencies,
             fences.getRollbacks(),
             snapshot);
-    floorReader = new FloorReader(timestamps, regions, locks, outcomes, watermarks);
+    floorReader = new FloorReader(timestamps, regions, locks, outcomes, watermarks, lineage);
     splitKeyFinder = new SplitKeyFinder(storage, regions);
 
     var access = new AccessChecker(regions, fences, timestamps);
@@ -107,6 +107,7 @@ final class GroupState {
             locks,
             outgoingMoves,
             new StagedChunks(storage),
+            dependencies,
             this::commitRollbackWrite);
     garbageCollector = new GarbageCollector(storage, timestamps, regions, versions, outgoingMoves);
   }

@@ -37,6 +37,7 @@ final class OperationEvaluator {
         case HEARTBEAT ->
             result.setStatus(resolver.extendExpiry(operation.getHeartbeat(), version));
         case FORGET_TRANSACTION -> resolver.forgetTransaction(operation.getForgetTransaction());
+        case RECORD_DEPENDENCY -> {}
         case GET, SCAN, CHECKSUM, RESERVE_KEY, RELEASE_KEY, REQUEST_NOT_SET ->
             throw new InvalidInputException(
                 "request " + operation.getRequestCase() + " is not a write");
@@ -67,6 +68,8 @@ final class OperationEvaluator {
       forget
           .getDependenciesList()
           .forEach(position -> tracker.recordDependency(position, forget.getStartTs()));
+    } else if (operation.hasRecordDependency()) {
+      tracker.recordDependency(operation.getRecordDependency().getPosition(), /* timestamp= */ 0);
     }
   }
 

@@ -42,16 +42,49 @@ class DependencyTest extends GroupTestBase {
     assertLossIsRevealed();
   }
 
-  /** Expected to fail: a client before release 0.6.0 names no prewrite in its commit. */
   @Test
-  void knownIssueCommitOfAnEarlierClientRevealsNoLostPrewrite() {
-    Command.Builder commit = prewriteAndCreateCommit().toBuilder();
-    commit.getKvBuilder().getCommitBuilder().clearDependencies();
-    intact.applyCommands(commit.build());
+  void forwardedPositionRevealsALostPrewrite() throws IOException {
+    Command.Builder command = prewriteAndCreateCommit().toBuilder();
+    LogPosition position = command.getKv().getCommit().getDependencies(0);
+    command.getKvBuilder().getRecordDependencyBuilder().setPosition(position);
+    intact.applyCommands(command.build());
+
+    assertLossIsRevealed();
+  }
+
+  /**
+   * Expected to fail: a client before release 0.6.0 names no prewrite, and no node forwards the
+   * position of a second prewrite in the primary's own group.
+   */
+  @Test
+  void knownIssueCommitOfAnEarlierClientRevealsNoLostPrewriteInThePrimarysGroup()
+      throws IOException {
+    original.applyCommands(createPrewrite(START_TS, "p", "p=1"));
+    oldCopy = copyReplica(original);
+    original.applyCommands(createPrewrite(START_TS, "p", "q=1"));
+
+    oldCopy.applyEntry(/* epochId= */ 2, createCommit(START_TS, "p", COMMIT_TS), createClose(30));
+
+    assertThat(oldCopy.readChangelog()).containsExactly("p=1@20");
+    assertThatThrownBy(
+            () ->
+                assertThat(oldCopy.machine().readWatermark().dependencies())
+                    .anyMatch(dependency -> dependency.conflictsWith(oldCopy.readLineage())))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("[]");
+  }
+
+  /** Expected to fail: the node that forgets a dead client's transaction names no resolution. */
+  @Test
+  void knownIssueForgetOfAnAbandonedTransactionRevealsNoLostResolution() throws IOException {
+    var status = intact.applyForStatus(prewriteAndCreateCommit());
+    oldCopy = copyReplica(original);
+    original.applyCommands(createResolve(START_TS, status));
+    intact.applyCommands(createForget(START_TS, "a"));
 
     assertThatThrownBy(this::assertLossIsRevealed)
         .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("Expected size: 1 but was: 0");
+        .hasMessageContaining("Expecting value to be true but was false");
   }
 
   @Test
@@ -99,6 +132,16 @@ class DependencyTest extends GroupTestBase {
     intact.applyCommands(createRetention(COMMIT_TS, 1));
 
     assertThat(intact.machine().readWatermark().dependencies()).isEmpty();
+  }
+
+  /** Expected to fail: a leader or an owner of release 0.5.0 knows no dependencies. */
+  @Test
+  void knownIssueCommitAtProtocolVersion2RevealsNoLostPrewrite() {
+    intact.applyEntry(/* epochId= */ 1, /* protocolVersion= */ 2, prewriteAndCreateCommit());
+
+    assertThatThrownBy(this::assertLossIsRevealed)
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("Expected size: 1 but was: 0");
   }
 
   @Test

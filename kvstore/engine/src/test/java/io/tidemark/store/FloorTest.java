@@ -68,6 +68,20 @@ class FloorTest extends GroupTestBase {
   }
 
   @Test
+  void resolutionFromAFloorRevealsALostCommit() throws IOException {
+    first.applyCommands(createLaterCommitPrewrite(10, "a", "a=1"));
+    TestGroup oldCopy = copyReplica(first);
+    first.applyCommands(createCommit(10, "a", 20), createClose(150));
+    assertThat(flushSecondGroup(200, first)).isEqualTo(200);
+
+    oldCopy.applyEntry(/* epochId= */ 2, createClose(300));
+
+    assertThat(second.machine().readWatermark().dependencies())
+        .anyMatch(dependency -> dependency.conflictsWith(oldCopy.readLineage()))
+        .noneMatch(dependency -> dependency.conflictsWith(first.readLineage()));
+  }
+
+  @Test
   void primaryOfAnEarlierClientRisesOnlyByAPush() {
     first.applyCommands(createClose(20), createPrewrite(10, "a", "a=1"), createClose(50));
 

@@ -14,6 +14,7 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.StateChecksum;
 import io.tidemark.api.TaskName;
+import io.tidemark.api.feed.Dependency;
 import io.tidemark.api.proto.RollbackPlan;
 import io.tidemark.api.proto.RollbackStep;
 import io.tidemark.api.restore.RollbackTarget;
@@ -86,6 +87,45 @@ class ClusterRollbackTargetTest {
     assertThat(abortRollbacks(tenant)).isZero();
     assertThat(scanTenant(tenant)).isEqualTo(expected);
     assertThat(writeTenant(tenant, 1)).isInstanceOf(CommitResult.Committed.class);
+  }
+
+  /** A loss of any of those entries then conflicts with the report of every other group. */
+  @Test
+  void everyGroupDependsOnTheStagingThePreparesAndTheCommitDecision() {
+    String tenant = "dependent";
+    RollbackTarget.Staging staging = target.fenceRanges(tenant, createRanges(tenant));
+    listPrefixes(tenant).forEach(prefix -> createValues(prefix, 1, 10).forEach(staging::addWrite));
+    CommitPlan plan = staging.finishStaging();
+    assertThat(plan.dependencies()).map(staged -> staged.epoch().group()).isEqualTo(GROUPS);
+
+    target.prepareRollback(tenant, plan);
+    plan.dependencies()
+        .forEach(
+            staged ->
+                assertThat(findDependencyIndex(GROUPS.getFirst(), staged.epoch().group(), 0))
+                    .isEqualTo(staged.index()));
+    long commitTs = target.commitRollback(tenant, plan);
+    target.finishRollback(tenant, plan);
+
+    for (GroupId group : GROUPS) {
+      for (Dependency staged : plan.dependencies()) {
+        assertThat(findDependencyIndex(group, staged.epoch().group(), commitTs))
+            .as("the entry of group %s on which group %s depends", staged.epoch().group(), group)
+            .isGreaterThan(staged.index());
+      }
+    }
+    assertThat(findDependencyIndex(GROUPS.getLast(), GROUPS.getFirst(), commitTs))
+        .as("the commit decision, which follows the prepare on which the first group depends")
+        .isGreaterThan(findDependencyIndex(GROUPS.getFirst(), GROUPS.getFirst(), commitTs));
+  }
+
+  private static long findDependencyIndex(GroupId group, GroupId referencedGroup, long minLastTs) {
+    return cluster.awaitLeaderReplica(group).getStore().readWatermark().dependencies().stream()
+        .filter(dependency -> dependency.epoch().group().equals(referencedGroup))
+        .filter(dependency -> dependency.lastTs() >= minLastTs)
+        .mapToLong(Dependency::index)
+        .max()
+        .orElse(0);
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.StateChecksum;
 import io.tidemark.api.TaskName;
+import io.tidemark.api.feed.Dependency;
 import io.tidemark.api.restore.RollbackTarget.CommitPlan;
 import io.tidemark.metadata.zookeeper.DocumentCodec;
 import io.tidemark.restore.read.RecoveryTarget;
@@ -66,6 +67,19 @@ class PendingRollbackTest {
     assertThat(
             DocumentCodec.decodeDocument("rollbacks", Files.readAllBytes(FIXTURE), Rollbacks.class))
         .isEqualTo(expected);
+  }
+
+  @Test
+  void planStoresItsDependenciesOnlyIfItHasAny() {
+    var dependency = new Dependency(new Dependency.GroupEpoch(new GroupId(3), -7), 15, 100, 0);
+    var plan = new CommitPlan(List.of(new GroupId(3)), Duration.ofSeconds(1), List.of(dependency));
+
+    assertThat(
+            DocumentCodec.decodeDocument(
+                "plan", DocumentCodec.encodeDocument("plan", plan), CommitPlan.class))
+        .isEqualTo(plan);
+    assertThat(new String(DocumentCodec.encodeDocument("plan", STAGED.plan()), UTF_8))
+        .doesNotContain("dependencies");
   }
 
   @Test

@@ -1,9 +1,13 @@
 package io.tidemark.api.restore;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.feed.Dependency;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -19,8 +23,21 @@ import org.jspecify.annotations.Nullable;
  * without success.
  */
 public interface RollbackTarget extends AutoCloseable {
-  /** What the store needs to commit the staged writes, and how long it expects that to take. */
-  record CommitPlan(List<GroupId> groups, Duration expectedDuration) {}
+  /**
+   * What the store needs to commit the staged writes, and how long it expects that to take.
+   *
+   * @param dependencies the entries that ended the staging. Empty before protocol version 3, whose
+   *     readers refuse the field.
+   */
+  record CommitPlan(
+      List<GroupId> groups,
+      Duration expectedDuration,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+          List<Dependency> dependencies) {
+    public CommitPlan(List<GroupId> groups, Duration expectedDuration) {
+      this(groups, expectedDuration, List.of());
+    }
+  }
 
   /**
    * An unfinished rollback, as the store knows it.

@@ -14,6 +14,7 @@ import io.tidemark.client.routing.LeaderCaller;
 import io.tidemark.runtime.concurrent.ConcurrentCalls;
 import io.tidemark.runtime.concurrent.Deadlines;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -63,13 +64,26 @@ public record RollbackAdmin(
   public long commitRollback(RollbackPlan plan) {
     List<GroupId> groups = plan.getGroupsList().stream().map(GroupId::new).toList();
     // An abort also reaches the first group before the others, so that group decides between them.
-    runStep(groups.subList(0, 1), RollbackStep.newBuilder().setPrepare(plan));
-    runStep(groups.subList(1, groups.size()), RollbackStep.newBuilder().setPrepare(plan));
+    List<RollbackProgress> answers =
+        new ArrayList<>(runStep(groups.subList(0, 1), RollbackStep.newBuilder().setPrepare(plan)));
+    answers.addAll(
+        runStep(groups.subList(1, groups.size()), createStepAfter(answers).setPrepare(plan)));
     long proposedTs =
         Timestamps.plus(timestamps.getAsLong(), Duration.ofMillis(plan.getLeadMillis()));
-    long commitTs =
-        runStep(groups.getFirst(), RollbackStep.newBuilder().setCommit(proposedTs)).getCommitTs();
-    runStep(groups, RollbackStep.newBuilder().setCommit(commitTs));
-    return commitTs;
+    RollbackProgress decision =
+        runStep(groups.getFirst(), createStepAfter(answers).setCommit(proposedTs));
+    answers.add(decision);
+    runStep(groups, createStepAfter(answers).setCommit(decision.getCommitTs()));
+    return decision.getCommitTs();
+  }
+
+  /** Returns a step that relies on the entries that gave {@code answers}. */
+  private static RollbackStep.Builder createStepAfter(List<RollbackProgress> answers) {
+    return RollbackStep.newBuilder()
+        .addAllDependencies(
+            answers.stream()
+                .filter(RollbackProgress::hasPosition)
+                .map(RollbackProgress::getPosition)
+                .toList());
   }
 }

@@ -21,6 +21,7 @@ import io.tidemark.store.region.RegionTable;
 import io.tidemark.store.region.RestoreFences;
 import io.tidemark.store.region.RollbackFences;
 import io.tidemark.store.transaction.LockTable;
+import io.tidemark.store.watermark.DependencyTracker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -53,6 +54,7 @@ public final class RollbackWriter {
   private final LockTable locks;
   private final OutgoingMoves moves;
   private final StagedChunks chunks;
+  private final DependencyTracker dependencies;
   private final CommitSink commitSink;
 
   /** Whether deleted chunks may still take disk space. Not replicated state. */
@@ -65,7 +67,9 @@ public final class RollbackWriter {
       LockTable locks,
       OutgoingMoves moves,
       StagedChunks chunks,
+      DependencyTracker dependencies,
       CommitSink commitSink) {
+    this.dependencies = dependencies;
     this.timestamps = timestamps;
     this.regions = regions;
     this.fences = fences;
@@ -91,8 +95,8 @@ public final class RollbackWriter {
         progress.addAllLocks(Iterables.limit(listLocks(rollback), MAX_REPORTED_LOCKS));
       }
       case STAGE -> stageWrites(rollback, step.getStage().getMutationsList());
-      case PREPARE -> prepareCommit(rollback, step.getPrepare());
-      case COMMIT -> setCommitTs(rollback, step.getCommit());
+      case PREPARE -> prepareCommit(rollback, step);
+      case COMMIT -> setCommitTs(rollback, step);
       case APPLY -> applyChunk(rollback, step.getApply());
       case FINISH, ABORT, KIND_NOT_SET -> {}
     }
@@ -201,14 +205,18 @@ public final class RollbackWriter {
     return newWrites;
   }
 
-  private void prepareCommit(RollbackState.Builder rollback, RollbackPlan plan) {
+  private void prepareCommit(RollbackState.Builder rollback, RollbackStep step) {
+    RollbackPlan plan = step.getPrepare();
     checkStep(plan.getGroupsCount() > 0, rollback.getRollbackId(), "has a plan without groups");
     if (!rollback.hasPlan()) {
       rollback.setPlan(plan).setMinCommitTs(timestamps.getClosedTs() + 1);
+      Iterables.concat(plan.getStagingPositionsList(), step.getDependenciesList())
+          .forEach(position -> dependencies.recordDependency(position, rollback.getMinCommitTs()));
     }
   }
 
-  private static void setCommitTs(RollbackState.Builder rollback, long commitTs) {
+  private void setCommitTs(RollbackState.Builder rollback, RollbackStep step) {
+    long commitTs = step.getCommit();
     AccessChecker.checkTimestamp("commit_ts", commitTs);
     if (rollback.getCommitTs() == 0) {
       checkStep(
@@ -216,6 +224,9 @@ public final class RollbackWriter {
           rollback.getRollbackId(),
           "is not prepared for commit_ts=" + commitTs);
       rollback.setCommitTs(commitTs).setMinCommitTs(commitTs);
+      // Those of the prepare end before commitTs, so the staging positions are repeated.
+      Iterables.concat(rollback.getPlan().getStagingPositionsList(), step.getDependenciesList())
+          .forEach(position -> dependencies.recordDependency(position, commitTs));
     }
   }
 

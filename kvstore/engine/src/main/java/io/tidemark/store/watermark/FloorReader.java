@@ -21,7 +21,8 @@ public record FloorReader(
     RegionTable regions,
     LockTable locks,
     OutcomeStore outcomes,
-    WatermarkTracker watermarks) {
+    WatermarkTracker watermarks,
+    LineageTracker lineage) {
   public FloorResponse readFloors(FloorRequest request) {
     long closedTs = timestamps.getClosedTs();
     var response =
@@ -37,6 +38,9 @@ public record FloorReader(
             .setFloorTs(pin.commitTs() - 1)
             .setIsCommitted(true);
       }
+    }
+    if (response.getExceptionsCount() > 0 && lineage.getLineage().isTracked()) {
+      response.setPosition(lineage.getPosition());
     }
     for (Lock primary : locks.findExactPrimaries(request.getMaxStartTs())) {
       response

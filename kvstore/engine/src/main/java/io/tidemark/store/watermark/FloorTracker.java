@@ -11,6 +11,7 @@ import io.tidemark.api.Key;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.LockInfo;
+import io.tidemark.api.proto.LogPosition;
 import io.tidemark.api.proto.ResolveLocksRequest;
 import io.tidemark.api.proto.TransactionStatus;
 import io.tidemark.store.proto.Command;
@@ -86,6 +87,9 @@ public final class FloorTracker {
 
     boolean isCommitted;
     boolean needsPush;
+
+    /** An entry of {@link #primaryGroup} at or after the commit, if {@link #isCommitted}. */
+    LogPosition commitPosition = LogPosition.getDefaultInstance();
 
     Entry(Lock lock) {
       this.lock = lock;
@@ -253,7 +257,7 @@ public final class FloorTracker {
           floorTsByStartTs.put(startTs, entry.floorTs);
           // The client is still resolving the locks of a more recent commit.
           if (entry.isCommitted && entry.floorTs < targetTs) {
-            commands.add(createResolveCommand(startTs, entry.floorTs + 1));
+            commands.add(createResolveCommand(entry));
           }
         });
     commands.add(Command.newBuilder().setCloseTimestamp(closedTs).build());
@@ -276,6 +280,7 @@ public final class FloorTracker {
     if (exception != null) {
       entry.isCommitted = exception.getIsCommitted();
       entry.needsPush = !entry.isCommitted;
+      entry.commitPosition = response.getPosition();
       entry.floorTs =
           entry.isCommitted
               ? exception.getFloorTs()
@@ -288,12 +293,13 @@ public final class FloorTracker {
     }
   }
 
-  private static Command createResolveCommand(long startTs, long commitTs) {
+  private static Command createResolveCommand(Entry entry) {
     var status =
         TransactionStatus.newBuilder()
             .setState(TransactionStatus.State.COMMITTED)
-            .setCommitTs(commitTs);
-    var request = ResolveLocksRequest.newBuilder().setStartTs(startTs).setStatus(status);
+            .setCommitTs(entry.floorTs + 1)
+            .setPosition(entry.commitPosition);
+    var request = ResolveLocksRequest.newBuilder().setStartTs(entry.startTs).setStatus(status);
     return Command.newBuilder().setKv(KvOperation.newBuilder().setResolveLocks(request)).build();
   }
 }

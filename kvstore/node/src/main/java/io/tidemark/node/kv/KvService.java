@@ -16,7 +16,11 @@ public final class KvService extends KvGrpc.KvImplBase implements AutoCloseable 
   private final AtomicLong totalUnsentBytes = new AtomicLong();
 
   public KvService(HostedGroups groups, TidemarkClient client) {
-    dispatcher = new OperationDispatcher(groups, client.getTimestampClient()::estimateCurrentTs);
+    dispatcher =
+        new OperationDispatcher(
+            groups,
+            client.getTimestampClient()::estimateCurrentTs,
+            new PositionForwarder(client.getLockResolver()));
     validator = new OperationValidator(groups, client, dispatcher);
   }
 

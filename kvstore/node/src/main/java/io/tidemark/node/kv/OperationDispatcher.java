@@ -35,6 +35,7 @@ final class OperationDispatcher implements AutoCloseable {
 
   private final HostedGroups groups;
   private final LockGracePeriod gracePeriod;
+  private final PositionForwarder forwarder;
   private final KeyReservations reservations = new KeyReservations();
 
   /** Keeps scans from delaying commits. The flow control of the sessions bounds its queue. */
@@ -43,7 +44,9 @@ final class OperationDispatcher implements AutoCloseable {
           Math.max(2, Runtime.getRuntime().availableProcessors() / 2),
           Thread.ofPlatform().name("kv-scan-", 0).daemon().factory());
 
-  OperationDispatcher(HostedGroups groups, LongSupplier currentTsEstimator) {
+  OperationDispatcher(
+      HostedGroups groups, LongSupplier currentTsEstimator, PositionForwarder forwarder) {
+    this.forwarder = forwarder;
     this.groups = groups;
     gracePeriod = new LockGracePeriod(currentTsEstimator);
   }
@@ -180,7 +183,8 @@ final class OperationDispatcher implements AutoCloseable {
     Iterator<CommandResult> results = writeResults.iterator();
     for (KvOperation operation : operations) {
       if (!GroupStateMachine.isRead(operation)) {
-        session.addResult(OperationValidator.addStatusChecksum(operation, results.next().getKv()));
+        KvResult result = OperationValidator.addStatusChecksum(operation, results.next().getKv());
+        forwarder.answerWrite(group, operation, result, session);
       }
     }
     for (KvOperation operation : operations) {

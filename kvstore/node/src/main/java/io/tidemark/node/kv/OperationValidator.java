@@ -143,6 +143,7 @@ final class OperationValidator {
           Math.max(
               operation.getForgetTransaction().getStartTs(),
               findLargestClosedTs(operation.getForgetTransaction().getDependenciesList()));
+      case RECORD_DEPENDENCY -> operation.getRecordDependency().getPosition().getClosedTs();
       default -> 0;
     };
   }

@@ -10,6 +10,7 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.Limits;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.feed.Dependency;
 import io.tidemark.api.proto.CheckTransactionRequest;
 import io.tidemark.api.proto.CommitRequest;
 import io.tidemark.api.proto.GetRequest;
@@ -100,6 +101,24 @@ class KvServiceTest {
             KvError.Code.INVALID_ARGUMENT, KvError.Code.INVALID_ARGUMENT, KvError.Code.NOT_LEADER);
     assertThat(results.get(1).getError().getMessage()).contains("the limit is 8388608 bytes");
     assertThat(results.get(3).hasGet()).isTrue();
+  }
+
+  /** Like a client before release 0.6.0, the test names no position. */
+  @Test
+  void primaryDependsOnTheOtherKeysOfAClientThatNamesNoPosition() {
+    String primaryKey = "earlier-client";
+    String secondaryKey = "unnamed-position";
+    long indexBeforePrewrite = readAppliedIndex(secondaryKey);
+    long startTs = prewriteKeys(primaryKey, secondaryKey);
+    assertThat(findDependencyIndex(primaryKey, secondaryKey)).isGreaterThan(indexBeforePrewrite);
+
+    long commitTs = cluster.getClient().fetchTimestamp();
+    KvResult commit = executeAtKey(primaryKey, createCommit(startTs, primaryKey, commitTs));
+    KvOperation.Builder resolve = createResolve(startTs, commit.getStatus());
+    resolve.getResolveLocksBuilder().addKeys(ByteString.copyFromUtf8(secondaryKey));
+    long resolutionIndex = executeAtKey(secondaryKey, resolve).getPosition().getIndex();
+
+    assertThat(findDependencyIndex(primaryKey, secondaryKey)).isEqualTo(resolutionIndex);
   }
 
   @Test
@@ -384,6 +403,27 @@ class KvServiceTest {
     KvError error = executeAtKey(key, operation).getError();
     assertThat(error.getCode()).isEqualTo(KvError.Code.INVALID_ARGUMENT);
     assertThat(error.getMessage()).contains(expectedMessage);
+  }
+
+  private static long readAppliedIndex(String key) {
+    return cluster.awaitLeaderReplica(findGroup(key)).getStore().readWatermark().lineage().index();
+  }
+
+  /**
+   * Returns the last entry in the group of {@code referencedKey} on which that of {@code key}
+   * depends.
+   */
+  private static long findDependencyIndex(String key, String referencedKey) {
+    return cluster
+        .awaitLeaderReplica(findGroup(key))
+        .getStore()
+        .readWatermark()
+        .dependencies()
+        .stream()
+        .filter(dependency -> dependency.epoch().group().equals(findGroup(referencedKey)))
+        .mapToLong(Dependency::index)
+        .max()
+        .orElse(0);
   }
 
   private static boolean isKeyLocked(String key) {
