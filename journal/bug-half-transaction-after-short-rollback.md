@@ -36,12 +36,29 @@ A task that starts after the loss gets no such dependency.
 **A second defect** showed in the design. An epoch began at its first command, but a new leader's configuration entry takes an index before that.
 A lost entry at such an index seemed to belong to the old epoch, so even an uploaded one was missed. An epoch now begins after the last command of its predecessor.
 
+## Four paths that the first fix missed
+
+| Path | Gap | Fix |
+|---|---|---|
+| A rollback of key ranges | A group that lost its prepare let its watermark pass the commit. One that lost a staged batch committed the rest. A deciding group that lost its commit step chose a second timestamp. | The plan holds each group's last stage entry. A prepare names those and the first group's prepare. A commit names them, every prepare, and the decision. |
+| A resolution from a floor | A leader that learned of a commit from a floor response resolved the lock without a position. | The response has the position if it lists a commit. |
+| A primary key outside the task's ranges | The minimum did not wait for that group, whose report is the only one that shows a lost commit or names the prewrites. | For 30 minutes after a leaderless rejoin, `ReferencedGroups` limits the checkpoint to that group's last report, until one has the entry and follows the rejoin. |
+| A client before 0.6.0 | It names no prewrite and no resolution. | The node sends the position to the primary's group before it answers. |
+
+The staging positions are in the plan, and not only in the first prepare, because a prepare that is retried across the restart would otherwise replace the lost one without them.
+A repeated step records nothing, so resuming the rollback does not fail the next task too.
+
+Two other designs for the outside primary were rejected. Copying the prewrites' positions into each resolution misses a lock that a floor of the new history lets pass.
+Waiting at all times would let any group's outage stall a task that holds none of its keys. A loss needs a leaderless rejoin, so only the period after one waits.
+If the awaited group never returns, status names it, and a new task does not depend on it.
+
 ## What remains
 
 - **A transaction that is lost as a whole** leaves no evidence outside its client: the disks equal those of a run in which it was never sent. The backup then equals the store.
-- Clients before 0.6.0 name no prewrites and no resolutions, and nothing is recorded before protocol version 3.
-- A rollback of key ranges, and a node that forgets the transaction of a dead client, name no positions.
-- The owner does not wait for the primary's group if that has none of the task's ranges.
+- **Below protocol version 3 no fix is possible.** Some server then runs 0.5.0. As a leader it answers without a position, and as the owner it ignores dependencies.
+  What it leaves on disk is the same as after an ordinary crash ([proof](disk-rollback.md#what-cannot-be-detected)). The only other choice is to fail every task at every leaderless restart.
+- A client before 0.6.0 that needs several prewrites in the primary's own group: the evidence would be lost with the entry.
+- A node that forgets the transaction of a dead client names no resolution.
 - A commit that arrives over a history window after the loss can name an epoch that the group no longer lists.
 
 ## Cost
@@ -52,7 +69,13 @@ for each group with which its group has shared a transaction since the previous 
 The owner holds about 88 bytes for each pair of groups, or 8 MB for a task of 300 groups. It counts them for a running task, but not when it admits one.
 While a task stalls, each leader change adds one dependency to every other group, and only the end of the stall or of the task drops them.
 
+A client before 0.6.0 pays one more Raft round for each prewrite outside the primary's group, and that group gets one more command for each prewrite and resolution.
+Each commit step of a rollback has about 27 bytes for each of its groups, and its plan as many.
+
 ## Tests
 
 `LostDisksIT.publishesNoPartOfATransactionWhoseUnrecordedCommitIsLost` was an expected failure. `DependencyTest` has each row of the table,
 `DependencyReportTest` the detector, and `LineageTest.lossOfASingleEntryConflicts` the second defect.
+
+The later paths have `ClusterRollbackTargetTest.everyGroupDependsOnTheStagingThePreparesAndTheCommitDecision`, `FloorTest.resolutionFromAFloorRevealsALostCommit`,
+`PublishAfterRejoinTest` and `KvServiceTest.primaryDependsOnTheOtherKeysOfAClientThatNamesNoPosition`. The `knownIssue` tests of `DependencyTest` show what remains.

@@ -12,12 +12,25 @@ Reading each run backward until every group has been seen was not enough: the ow
 Reading everything does not depend on how objects are named, so it also covers several upload teams. Only the longest lineage of
 each leader epoch is kept, and a hash of each name.
 
-## What remains
-A late PUT is detected, not prevented. The times that the owner published between the restart and the detection stay
-unrestorable. Preventing it needs a fence: the checkpoint would record which
-segments from before the restart count, and every reader, the compactor and the copier would skip the others before they read a
-record. That changes the format, and was not built. `LateSegmentTest` shows the gap as an expected failure.
+## The times published before a late PUT
+A late PUT is detected, not prevented, so the times that the owner published between the restart and the detection could not be restored.
+A list of the segments that count seemed to be needed, which would have changed the format. But the checkpoint already says which history was published: it has each group's lineage.
 
+A reader now omits a segment, before it reads a record, if one of its lineages conflicts with the published one **and has an earlier closed timestamp**. No published time relies on
+such a segment. The owner publishes no lineage that conflicts with a report or an earlier publish, and the crashed node's other groups upload again from their cursors.
+The other segments of a combined object still count. A proof holds for any subset of the log, so a wrong omission could only refuse a time.
+
+The second condition matters. A segment of the history *after* a published one must still reveal the fork, because another group's later report could otherwise stand in for a missing one.
+
+The checkpoint kept only the last epoch of each lineage, so one more election would have hidden the conflict. For 30 minutes after a leaderless rejoin it now keeps the earlier epochs,
+at about 18 bytes each. The watch fails the task within that time, which freezes them. Earlier releases read that checkpoint, and refuse those times as before.
+
+Restarting the read after it has met the fork was rejected: a read that ends at the late segment never meets it, and returns the lost history.
+
+A checkpoint that `backup repair` has rebuilt has no lineages, and ends before the fork. `LateSegmentTest`, `PublishAfterRejoinTest` and
+`LostDisksIT.timePublishedBeforeALateUploadOfALostCommitRestores` show the fix.
+
+## Other choices
 Deleting the late object instead was rejected. It can be a combined object in which another node's segment is valid and has been found, and it is the only copy of the lost commits.
 
 A new owner at first did not continue the watch, because it searched only after its checkpoint. It now watches again if its checkpoint is within 20 minutes after

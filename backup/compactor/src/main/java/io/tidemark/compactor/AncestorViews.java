@@ -44,7 +44,8 @@ final class AncestorViews {
             published.snapshot(),
             // The proof needs the first offsets. The last ones belong to the omitted times.
             Maps.transformValues(
-                published.streams(), offsets -> new OffsetRange(offsets.first(), offsets.first())));
+                published.streams(), offsets -> new OffsetRange(offsets.first(), offsets.first())),
+            published.lineages());
     // It is not closed and has the lowest revision, so the parent's checkpoint can replace it.
     Checkpoint checkpoint = Checkpoint.createSynthetic(parent.checkpoint().task(), publication);
     return new Backup(parent.store(), parent.layout(), parent.encryption(), checkpoint, window);

@@ -98,6 +98,16 @@ public final class ForkDetector {
     return Optional.ofNullable(earliestFork);
   }
 
+  /**
+   * Returns the longest lineages, with all their epochs and those of the recorded {@code prefixes}.
+   */
+  public Map<GroupId, Lineage> extendLineages(Map<GroupId, Lineage> prefixes) {
+    Map<GroupId, Lineage> lineages = new HashMap<>(longestLineages);
+    lineages.replaceAll(
+        (group, lineage) -> lineage.addEpochsOf(prefixes.getOrDefault(group, Lineage.UNTRACKED)));
+    return lineages;
+  }
+
   /** Returns the lineages that a successor must record to continue the detection. */
   public Map<GroupId, Lineage> exportLineages() {
     return ImmutableSortedMap.copyOf(

@@ -107,6 +107,10 @@ public final class TestBackup {
 
   /** Publishes {@code checkpointTs} whether or not the segments prove it. */
   public void publishCheckpoint(long checkpointTs) {
+    publishCheckpoint(checkpointTs, Map.of());
+  }
+
+  public void publishCheckpoint(long checkpointTs, Map<GroupId, Lineage> lineages) {
     var task =
         new TaskDescriptor(
             LAYOUT.task(),
@@ -117,7 +121,8 @@ public final class TestBackup {
             encryption.isEnabled());
     String snapshot = LAYOUT.toRelativeName(LAYOUT.getManifestName(START_TS));
     var checkpoint =
-        Checkpoint.createSynthetic(task, new Publication(checkpointTs, snapshot, flushedStreams));
+        Checkpoint.createSynthetic(
+            task, new Publication(checkpointTs, snapshot, flushedStreams, lineages));
     store.deleteObjects(List.of(LAYOUT.getCheckpointName()));
     store.putImmutable(LAYOUT.getCheckpointName(), CheckpointCodec.encodeCheckpoint(checkpoint));
   }
@@ -191,6 +196,11 @@ public final class TestBackup {
       target.predecessors.add(new Predecessor(region, id, changelog.size(), issueTimestamp()));
       regions = regions.without(region);
       target.regions = target.regions.with(region);
+    }
+
+    /** Returns the lineage of the last flush. */
+    public Lineage getLineage() {
+      return parent.streams().getFirst().watermark().lineage();
     }
 
     /** Starts a new run, which uploads the last {@code repeatedCount} flushed records again. */

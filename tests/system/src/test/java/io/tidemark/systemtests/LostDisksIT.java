@@ -31,6 +31,8 @@ import io.tidemark.placement.metadata.ReplicaProgress;
 import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.TaskFaultFixture;
+import io.tidemark.testkit.storage.StorageFault;
+import io.tidemark.testkit.storage.StorageRule;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +40,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AutoClose;
@@ -181,6 +186,53 @@ class LostDisksIT {
     assertThat(countExportedLostValues()).as("exported keys of the transaction").isIn(0L, 2L);
     assertThat(fixture.readCheckpoint(layout).lifecycle().failureReason().orElseThrow())
         .contains("group " + lost.group() + " forked");
+  }
+
+  /** Storage applies the upload of a lost commit after the owner has published a later time. */
+  @Test
+  void timePublishedBeforeALateUploadOfALostCommitRestores() throws IOException {
+    RegionLocation lost = fixture.client.getAdmin().listRegions(KeyRanges.ALL).getLast();
+    List<ProcessSpec> nodes = fixture.cluster.listProcesses(ProcessRole.NODE);
+    fixture.tasks.pauseTask(NAME, TIMEOUT);
+    await().atMost(TIMEOUT).during(Duration.ofSeconds(2)).until(this::hasNoRecentSegment);
+    Path oldDisks = copyPausedDisks(nodes);
+    ByteString value = ByteString.copyFromUtf8(LOST_VALUE);
+    assertThat(
+            fixture.client.runTransaction(
+                transaction -> transaction.put(lost.range().startKey(), value)))
+        .isInstanceOf(CommitResult.Committed.class);
+
+    var release = new CountDownLatch(1);
+    Set<String> heldNodes = ConcurrentHashMap.newKeySet();
+    var rule =
+        StorageRule.of(
+            request -> {
+              boolean isHeld =
+                  request.isPut() && BackupLayout.isSegmentName(request.getObjectName());
+              if (isHeld) {
+                heldNodes.add(request.source());
+              }
+              return isHeld;
+            },
+            new StorageFault.Hold(release));
+    fixture.faults.storage().addRule(rule);
+    fixture.tasks.resumeTask(NAME, TIMEOUT);
+    waitUntil(
+        "an upload of the group's leader",
+        () ->
+            heldNodes.contains(
+                fixture.client.getAdmin().findRegion(lost.range().startKey()).leader()));
+    nodes.forEach(node -> fixture.cluster.killProcess(node.name()));
+    fixture.faults.storage().removeRule(rule);
+    revertGroup(lost, nodes, oldDisks);
+    fixture.cluster.startCluster();
+    long restartTs = fixture.client.fetchTimestamp();
+    waitUntil("a publish", () -> fixture.readCheckpoint(layout).getFloorTs() > restartTs);
+
+    release.countDown();
+    waitUntil(
+        "the failure", () -> fixture.readCheckpoint(layout).getState() == CheckpointState.FAILED);
+    assertThat(countExportedLostValues()).isZero();
   }
 
   @Test

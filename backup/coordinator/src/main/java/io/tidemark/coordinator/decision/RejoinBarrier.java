@@ -20,6 +20,9 @@ public record RejoinBarrier(Optional<RejoinVersion> markerVersion, OptionalLong 
   /** The largest tolerated difference between the clocks of the rejoin time and the timestamps. */
   public static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(30);
 
+  /** Exceeds the 20 minutes for which an owner looks for late segments, and its last interval. */
+  private static final Duration MAX_REQUEST_DELAY = Duration.ofMinutes(30);
+
   /**
    * Returns whether the rejoin of {@code version} may be later than a checkpoint at {@code
    * floorTs}.
@@ -27,6 +30,15 @@ public record RejoinBarrier(Optional<RejoinVersion> markerVersion, OptionalLong 
   public static boolean isRequired(Optional<RejoinVersion> version, long floorTs) {
     Instant earliestTime = Timestamps.toInstant(floorTs).minus(MAX_CLOCK_SKEW);
     return version.filter(last -> last.time().isAfter(earliestTime)).isPresent();
+  }
+
+  /**
+   * Returns whether a request from before the rejoin may still take effect after {@code floorTs}.
+   */
+  boolean isRecentAt(long floorTs) {
+    Instant earliestTime =
+        Timestamps.toInstant(floorTs).minus(MAX_REQUEST_DELAY).minus(MAX_CLOCK_SKEW);
+    return markerVersion.filter(last -> last.time().isAfter(earliestTime)).isPresent();
   }
 
   public boolean admitsTimestamp(long minimumTs) {

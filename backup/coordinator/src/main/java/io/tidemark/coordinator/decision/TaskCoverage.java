@@ -73,6 +73,11 @@ public final class TaskCoverage {
     return advancer.findMinimumTs();
   }
 
+  /** See {@link ForkDetector#extendLineages}. */
+  synchronized Map<GroupId, Lineage> extendLineages(Map<GroupId, Lineage> prefixes) {
+    return advancer.getForkDetector().extendLineages(prefixes);
+  }
+
   synchronized Map<GroupId, Lineage> exportLineages() {
     return advancer.getForkDetector().exportLineages();
   }

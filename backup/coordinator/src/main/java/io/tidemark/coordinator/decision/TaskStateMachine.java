@@ -1,6 +1,8 @@
 package io.tidemark.coordinator.decision;
 
 import com.google.common.collect.ImmutableSortedMap;
+import io.tidemark.api.GroupId;
+import io.tidemark.api.feed.Lineage;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
@@ -53,6 +55,7 @@ public final class TaskStateMachine {
   private final LogScans logScans = new LogScans();
   private final UploadVerifier verifier;
   private final WriteActivity activity = new WriteActivity();
+  private final ReferencedGroups referencedGroups = new ReferencedGroups();
   private final PublishPacer pacer;
   private final SerialOperation write = new SerialOperation();
   private final SerialOperation recovery = new SerialOperation();
@@ -160,6 +163,14 @@ public final class TaskStateMachine {
     return Optional.ofNullable(barrier);
   }
 
+  /** Returns the group whose next report a publish awaits, although it may hold no task range. */
+  public Optional<GroupId> findAwaitedGroup() {
+    long minimumTs = coverage.findMinimumTs().orElse(0);
+    return findDependencyLimit()
+        .filter(limit -> limit.closedTs() < minimumTs)
+        .map(ReferencedGroups.Limit::group);
+  }
+
   /** Returns, by node, an object that it has reported and that the owner's location lacks. */
   public Map<String, String> listMissingObjects() {
     return verifier.listMissingObjects();
@@ -222,6 +233,9 @@ public final class TaskStateMachine {
     // A lineage reveals a fork even if the owner never finds the report's objects.
     uploads.report().ifPresent(coverage::recordLineages);
     uploads.report().ifPresent(activity::recordReport);
+    uploads.report().stream()
+        .flatMap(report -> report.streams().stream())
+        .forEach(stream -> referencedGroups.recordWatermark(stream.watermark()));
     if (stored == null) {
       uploadsBeforeClaim.put(uploads.node(), uploads);
     } else {
@@ -344,7 +358,7 @@ public final class TaskStateMachine {
   private Optional<Transition> selectPublish(
       Checkpoint checkpoint, RejoinBarrier currentBarrier, long nowNanos) {
     Optional<String> manifest = findManifestName(checkpoint);
-    OptionalLong minimumTs = coverage.findMinimumTs();
+    OptionalLong minimumTs = findPublishableTs();
     if (manifest.isEmpty()
         || minimumTs.isEmpty()
         || minimumTs.getAsLong() < spec.startTs()
@@ -357,9 +371,38 @@ public final class TaskStateMachine {
             minimumTs.getAsLong(),
             manifest.get(),
             verifier.getFoundStreams(),
-            coverage.exportLineages(),
+            exportLineages(checkpoint, currentBarrier),
             verifier.exportFoundSegments());
     return Optional.of(new Transition.Publish(spec.incarnation(), owner, publication));
+  }
+
+  private OptionalLong findPublishableTs() {
+    long limitTs =
+        findDependencyLimit().map(ReferencedGroups.Limit::closedTs).orElse(Long.MAX_VALUE);
+    return coverage.findMinimumTs().stream()
+        .map(minimumTs -> Math.min(minimumTs, limitTs))
+        .findAny();
+  }
+
+  /**
+   * Only a leaderless rejoin can lose entries, so at other times no task waits for other groups.
+   */
+  private Optional<ReferencedGroups.Limit> findDependencyLimit() {
+    return stored != null && barrier != null && barrier.isRecentAt(stored.getFloorTs())
+        ? referencedGroups.findLimit(stored.getFloorTs(), barrier)
+        : Optional.empty();
+  }
+
+  /**
+   * While storage can still apply an upload of lost entries, the lineages keep their earlier
+   * epochs. A reader recognizes such a segment by them.
+   */
+  private Map<GroupId, Lineage> exportLineages(
+      Checkpoint checkpoint, RejoinBarrier currentBarrier) {
+    return currentBarrier.isRecentAt(checkpoint.getFloorTs())
+        ? coverage.extendLineages(
+            checkpoint.publication().map(Publication::lineages).orElse(Map.of()))
+        : coverage.exportLineages();
   }
 
   /**

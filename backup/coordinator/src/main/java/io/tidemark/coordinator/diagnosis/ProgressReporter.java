@@ -3,6 +3,7 @@ package io.tidemark.coordinator.diagnosis;
 import static java.util.Comparator.comparing;
 
 import com.google.common.collect.Comparators;
+import io.tidemark.api.GroupId;
 import io.tidemark.api.proto.KeySpaceSummary;
 import io.tidemark.api.proto.TaskBlocker;
 import io.tidemark.api.proto.TaskBlocker.Reason;
@@ -36,6 +37,7 @@ public final class ProgressReporter {
    * @param checkpoint the last version known to be in storage; empty before the claim
    * @param writeError why the owner's own storage requests fail, if they do
    * @param isHeldByRejoin whether a leaderless rejoin forbids the publish of a timestamp
+   * @param awaitedGroup a group whose report the publish needs after such a rejoin
    * @param snapshot present while the base snapshot is being written
    * @param conditions by node name
    */
@@ -44,6 +46,7 @@ public final class ProgressReporter {
       Optional<Checkpoint> checkpoint,
       Optional<String> writeError,
       LongPredicate isHeldByRejoin,
+      Optional<GroupId> awaitedGroup,
       Optional<SnapshotProgress> snapshot,
       Map<String, NodeCondition> conditions) {}
 
@@ -102,6 +105,14 @@ public final class ProgressReporter {
         || minimumTs.isEmpty()
         || minimumTs.getAsLong() < stallTs) {
       return Optional.empty();
+    }
+    if (observation.awaitedGroup().isPresent()) {
+      return Optional.of(
+          TaskBlockers.createTaskBlocker(
+              spec,
+              Reason.NO_REPORT,
+              "a group has restarted without a leader, so the owner waits for the next flush of group %s, which shares a transaction with the task's ranges; if that group is lost, start a new task"
+                  .formatted(observation.awaitedGroup().get())));
     }
     return Optional.of(
         observation.isHeldByRejoin().test(minimumTs.getAsLong())

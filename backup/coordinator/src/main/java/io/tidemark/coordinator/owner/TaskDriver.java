@@ -231,6 +231,7 @@ final class TaskDriver implements AutoCloseable {
               storedCheckpoint,
               machine.findStorageError(System.nanoTime()),
               minimumTs -> barrier.filter(known -> !known.admitsTimestamp(minimumTs)).isPresent(),
+              machine.findAwaitedGroup(),
               executor.findSnapshotProgress(),
               conditions);
     }

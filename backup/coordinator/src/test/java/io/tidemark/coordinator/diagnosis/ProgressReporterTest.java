@@ -6,6 +6,7 @@ import static io.tidemark.coordinator.Fixtures.START_TS;
 import static io.tidemark.coordinator.Fixtures.createReport;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.GroupId;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.proto.TaskBlocker;
 import io.tidemark.api.proto.TaskBlocker.Reason;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 
 /** A new owner has claimed the checkpoint, and a group reports retention above the start time. */
 class ProgressReporterTest {
+  private Optional<GroupId> awaitedGroup = Optional.empty();
   private static final long RETENTION_TS = Timestamps.plus(START_TS, Duration.ofMinutes(1));
   private static final long NOW_TS = Timestamps.plus(START_TS, Duration.ofHours(1));
 
@@ -65,6 +67,9 @@ class ProgressReporterTest {
               assertThat(blocker.getReason()).isEqualTo(Reason.NO_REPORT);
               assertThat(blocker.getDetail()).contains("restarted without a leader");
             });
+
+    awaitedGroup = Optional.of(new GroupId(9));
+    assertThat(listBlockers(_ -> false).getFirst().getDetail()).contains("flush of group 9");
   }
 
   private List<Reason> listReasons() {
@@ -92,6 +97,7 @@ class ProgressReporterTest {
             Optional.of(checkpoint),
             Optional.empty(),
             isHeldByRejoin,
+            awaitedGroup,
             Optional.empty(),
             Map.of());
     return new ProgressReporter(SPEC, coverage, /* backlogLimitBytes= */ 1 << 30)

@@ -47,7 +47,7 @@ public final class BackupScan {
   public BackupScan(Backup backup, KeyRanges ranges, FileScanner scanner, ScanObserver observer) {
     this.backup = backup;
     this.ranges = ranges;
-    this.pipeline = new ScanPipeline(scanner);
+    this.pipeline = new ScanPipeline(scanner.omitLostSegments(backup.getPublication().lineages()));
     this.observer = observer;
     this.scanner = scanner;
   }

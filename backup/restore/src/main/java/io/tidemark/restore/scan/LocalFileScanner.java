@@ -2,12 +2,15 @@ package io.tidemark.restore.scan;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.IncarnationId;
+import io.tidemark.api.feed.Lineage;
+import io.tidemark.api.proto.LineageMessage;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.format.LogObjects;
 import io.tidemark.archive.format.RecordSummaries;
 import io.tidemark.archive.format.Records;
+import io.tidemark.archive.format.SegmentFooters;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.RecordSummary;
 import io.tidemark.archive.proto.SegmentFooter;
@@ -24,6 +27,7 @@ import io.tidemark.runtime.concurrent.ThreadPool;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -109,7 +113,7 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
                 file ->
                     isCanceled.getAsBoolean()
                         ? ScannedFile.getDefaultInstance()
-                        : scanFile(file, expected, filter)))
+                        : scanFile(file, expected, filter, request.getPublishedLineagesMap())))
         .build();
   }
 
@@ -117,13 +121,20 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
    * The intact blocks of a damaged file may have been delivered. That is harmless: they hold
    * committed writes, and the file contributes nothing to the proof.
    */
-  private ScannedFile scanFile(ScanInput file, IncarnationId expected, RecordFilter filter) {
+  private ScannedFile scanFile(
+      ScanInput file,
+      IncarnationId expected,
+      RecordFilter filter,
+      Map<Integer, LineageMessage> publishedLineages) {
     int permitCount = countDownloadPermits(file.getSizeBytes());
     downloadPermits.acquireUninterruptibly(permitCount); // Closing interrupts every holder.
     try {
       List<BlockFileReader> readers = openObject(file, expected, filter);
       List<ScannedFile> results =
-          readers.stream().map(reader -> scanBlockFile(file, reader, filter)).toList();
+          readers.stream()
+              .filter(reader -> !hasLostEntries(reader, publishedLineages))
+              .map(reader -> scanBlockFile(file, reader, filter))
+              .toList();
       return results.size() == 1
           ? results.getFirst()
           : ScannedFile.newBuilder()
@@ -135,6 +146,21 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
     } finally {
       downloadPermits.release(permitCount);
     }
+  }
+
+  /**
+   * No published time relies on such a segment: the owner publishes no lineage that conflicts with
+   * a report or with an earlier publish. The other groups' records in it were uploaded again.
+   */
+  private static boolean hasLostEntries(
+      BlockFileReader reader, Map<Integer, LineageMessage> publishedLineages) {
+    return SegmentFooters.getLineages(reader.getFooter().getSegment()).entrySet().stream()
+        .anyMatch(
+            entry -> {
+              LineageMessage published = publishedLineages.get(entry.getKey().value());
+              return published != null
+                  && entry.getValue().isSupersededBy(Lineage.fromMessage(published));
+            });
   }
 
   private int countDownloadPermits(long sizeBytes) {

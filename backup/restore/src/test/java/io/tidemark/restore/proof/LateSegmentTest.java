@@ -1,68 +1,131 @@
 package io.tidemark.restore.proof;
 
+import static io.tidemark.restore.TestBackup.LAYOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.Change;
 import io.tidemark.api.GroupId;
-import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
-import io.tidemark.api.RegionSet;
-import io.tidemark.api.feed.FlushReport;
-import io.tidemark.api.feed.Lineage;
-import io.tidemark.api.feed.Lineage.LeaderEpoch;
-import io.tidemark.api.feed.StreamFlush;
-import io.tidemark.api.feed.Watermark;
-import io.tidemark.archive.proto.ReplayState;
-import io.tidemark.archive.proto.SegmentFooter;
-import io.tidemark.coverage.ReportCodec;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.format.LogObjects;
+import io.tidemark.restore.TestBackup;
+import io.tidemark.restore.read.BackupReader;
+import io.tidemark.restore.sort.SortResources;
+import io.tidemark.restore.verify.BackupVerifier;
+import io.tidemark.restore.verify.VerificationRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A group loses its entries from 15 on, and the owner publishes a time after that loss. */
+/** The group {@link #low} loses an entry, and storage holds the upload of that entry. */
 class LateSegmentTest {
-  private static final IncarnationId INCARNATION = new IncarnationId("first");
-  private static final LeaderEpoch OLD_EPOCH = new LeaderEpoch(1, 1);
-  private static final long PUBLISHED_TS = 300;
-  private static final Lineage BEFORE_LOSS = new Lineage(10, 100, List.of(OLD_EPOCH));
-  private static final Lineage LOST = new Lineage(20, 200, List.of(OLD_EPOCH));
-  private static final Lineage AFTER_LOSS =
-      new Lineage(30, PUBLISHED_TS, List.of(OLD_EPOCH, new LeaderEpoch(2, 15)));
+  @TempDir private Path directory;
+  private TestBackup backup;
+  private TestBackup.Group low;
+  private TestBackup.Group high;
 
-  /** Expected to fail: no reader skips a segment of the lost entries that lands after a publish. */
-  @Test
-  void knownIssueLateSegmentMakesAPublishedTimeUnprovable() {
-    assertThat(proveSegments(BEFORE_LOSS, AFTER_LOSS)).isEqualTo(PUBLISHED_TS);
-
-    assertThatThrownBy(
-            () -> assertThat(proveSegments(BEFORE_LOSS, LOST, AFTER_LOSS)).isEqualTo(PUBLISHED_TS))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("but was: 200L");
+  @BeforeEach
+  void createBackup() {
+    backup = new TestBackup(directory, Encryption.NONE);
+    backup.writeSnapshot();
+    low = backup.addGroup(1, KeyRange.ofUtf8("", "m"));
+    high = backup.addGroup(2, KeyRange.ofUtf8("m", ""));
+    low.commitWrite("a", "before the loss");
+    low.flushSegment();
+    high.flushSegment();
   }
 
-  private static long proveSegments(Lineage... lineages) {
-    var proof =
-        new LogProof(INCARNATION, KeyRanges.ALL, 0, Map.of(), ReplayState.getDefaultInstance());
-    for (Lineage lineage : lineages) {
-      var watermark =
-          new Watermark(
-              new GroupId(1),
-              /* offset= */ 0,
-              lineage.closedTs(),
-              /* retentionTs= */ 0,
-              RegionSet.of(KeyRange.ALL),
-              List.of(),
-              List.of(),
-              List.of(),
-              lineage);
-      var report =
-          new FlushReport(
-              INCARNATION, "node-1", lineage.index(), 0, List.of(new StreamFlush(0, watermark)));
-      proof.addSegment(
-          "segment-" + lineage.index(),
-          SegmentFooter.newBuilder().setReport(ReportCodec.encodeReport(report, null)).build());
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void timesPublishedAfterTheLossRestoreWithoutTheLostEntry(boolean isCombined) throws IOException {
+    high.commitWrite("n", "only in the late object");
+    long lostTs = low.commitWrite("b", "lost");
+    List<String> lateSegments = List.of(high.flushSegment(), low.flushSegment());
+    if (isCombined) {
+      combineSegments(lateSegments);
     }
-    return proof.getProvenTs();
+    backup.getHistory().removeLast();
+    low.rollBackChangelog(1);
+    low.commitWrite("c", "at the same offset");
+    long checkpointTs = flushAndPublish();
+
+    for (long timestamp : List.of(lostTs - 1, lostTs, checkpointTs)) {
+      assertThat(exportState(timestamp)).isEqualTo(backup.getExpectedState(timestamp));
+    }
+    new BackupVerifier(VerificationRequest.FULL, createResources())
+        .verifyBackup(backup.openBackup());
+  }
+
+  @Test
+  void timePublishedBeforeTheLossKeepsTheLostEntry() {
+    low.commitWrite("b", "lost");
+    long checkpointTs = flushAndPublish();
+    low.rollBackChangelog(1);
+    low.flushSegment();
+
+    assertThat(exportState(checkpointTs))
+        .hasSize(2)
+        .isEqualTo(backup.getExpectedState(checkpointTs));
+  }
+
+  /** The other group's report after the loss must not replace the one that is missing. */
+  @Test
+  void segmentAfterThePublishedLineageStillRevealsTheFork() {
+    long checkpointTs =
+        low.commitWrite("b", "a primary, whose secondary is rolled back after the loss");
+    low.flushSegment();
+    backup.getStore().deleteObjects(List.of(high.flushSegment()));
+    backup.publishCheckpoint(checkpointTs, Map.of(new GroupId(1), low.getLineage()));
+    low.rollBackChangelog(1);
+    low.flushSegment();
+    high.changeLeader(0);
+    high.flushSegment();
+
+    assertThatThrownBy(() -> exportState(checkpointTs)).hasMessageContaining("group 1 forked");
+  }
+
+  private void combineSegments(List<String> names) throws IOException {
+    List<byte[]> segments = new ArrayList<>();
+    for (String name : names) {
+      segments.add(Files.readAllBytes(backup.getPath(name)));
+    }
+    backup.getStore().deleteObjects(names);
+    backup
+        .getStore()
+        .putImmutable(
+            LAYOUT.generateCombinedName(
+                LAYOUT.findSealTime(names.getLast()).orElseThrow(), "node-3", Set.of(0L, 1L)),
+            LogObjects.combineSegments(segments));
+  }
+
+  private long flushAndPublish() {
+    long checkpointTs = backup.issueTimestamp();
+    low.flushSegment();
+    high.flushSegment();
+    backup.publishCheckpoint(
+        checkpointTs, Map.of(new GroupId(1), low.getLineage(), new GroupId(2), high.getLineage()));
+    return checkpointTs;
+  }
+
+  private List<Change> exportState(long timestamp) {
+    List<Change> state = new ArrayList<>();
+    new BackupReader(backup.openBackup(), createResources())
+        .exportState(timestamp, KeyRanges.ALL, state::add);
+    return state;
+  }
+
+  private SortResources createResources() {
+    return new SortResources(directory, 16 << 10, 2);
   }
 }

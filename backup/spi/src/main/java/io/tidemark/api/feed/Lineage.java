@@ -5,6 +5,7 @@ import io.tidemark.api.proto.LeaderEpochMessage;
 import io.tidemark.api.proto.LineageMessage;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Identifies one prefix of a group's replicated log. A group that loses committed entries reuses
@@ -67,6 +68,25 @@ public record Lineage(long index, long closedTs, List<LeaderEpoch> epochs) {
     // The closed timestamp never falls along a log, and a group closes fresh ones after a loss.
     return closedTs > other.closedTs
         || other.findEpoch(index).filter(epoch -> epoch.id() != epochs.getLast().id()).isPresent();
+  }
+
+  /** Returns whether this lineage has entries that the later log of {@code other} has lost. */
+  public boolean isSupersededBy(Lineage other) {
+    return closedTs < other.closedTs && conflictsWith(other);
+  }
+
+  /**
+   * Returns this tracked lineage with the earlier epochs of {@code prefix}, unless an epoch between
+   * the two may be missing.
+   */
+  public Lineage addEpochsOf(Lineage prefix) {
+    long firstIndex = epochs.getFirst().firstIndex();
+    if (prefix.index + 1 < firstIndex) {
+      return this;
+    }
+    Stream<LeaderEpoch> earlierEpochs =
+        prefix.epochs.stream().filter(epoch -> epoch.firstIndex() < firstIndex);
+    return new Lineage(index, closedTs, Stream.concat(earlierEpochs, epochs.stream()).toList());
   }
 
   /** Returns the part of a tracked lineage that a comparison with a later one needs. */
