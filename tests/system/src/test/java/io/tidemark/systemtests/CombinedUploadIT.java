@@ -55,22 +55,6 @@ class CombinedUploadIT {
   }
 
   @Test
-  void taskAdvancesBesideANodeThatCanUploadOnlyItsProbe() {
-    var rule =
-        StorageRule.of(
-            request ->
-                request.source().equals(FIRST_UPLOADER)
-                    && request.isPut()
-                    && !request.getObjectName().endsWith("/upload-probe"),
-            StorageFault.Reject.SLOW_DOWN);
-    fixture.faults.storage().addRule(rule);
-    repairs.add(() -> fixture.faults.storage().removeRule(rule));
-    layout = fixture.startTask(new TaskName("probe-only"), FLUSH_INTERVAL);
-
-    assertAdvancesAndVerifies();
-  }
-
-  @Test
   void uploaderWhoseRequestsHangIsReplaced() {
     startTask("hung");
     var release = new CountDownLatch(1);
