@@ -53,6 +53,18 @@ Four more testers had 15 to 35 minutes for the fixes that followed. Their record
 The regressions are fixed, except that the move to a slower etcd member is only shorter. Only the fixes of the etcd regressions were tested again by
 a second model. The full test run then found [one more bug](bug-group-planned-in-empty-table.md).
 
+## Commit 2181894a
+
+Three new testers had 45 to 55 minutes each, on four cores of a saturated machine. None found lost data in the bundled store or its backup.
+
+| Part | Runs | Finds |
+|---|---|---|
+| The core | Eight recorded runs with about 143,000 writes: an upgrade from 0.5.0 with old clients, old disks, slow links, 19 nodes, and owner changes with full reports of 3,000 regions. Six short rollbacks of two disks each failed the task before half a transaction was published. A cold owner on saturated cores had a lag of up to 31 s. | A new task failed for an earlier loss |
+| Clients and etcd | Six rollbacks of 120,000 keys under faults; 13 exact etcd restores under faults; defragmentation, member replacement and a space alarm | 1 wrong wall time, 1 failed task, 1 stall, 1 crash |
+| The operator's tools | 21 upgrades with an unfinished restore, 87 procedures after an interrupted copy or truncation, MinIO with four servers, and the alert rules on a live Prometheus, of which two fired and six became pending | 2 minor ones |
+
+The scripts for the bugs of 0.5.0 ran on that commit too, once each: 104 of 108 held. Two show the known issues of an upgrade from 0.4.0, and two could not start with the installed S3 library.
+
 ## Cost
 
 Commits 98384d33 and 35578e81 ran alternately, three times each, on an otherwise idle machine with 32 AMD EPYC cores:
@@ -81,6 +93,14 @@ The later fixes were measured in the same way. They add entry positions to each 
 | CPU of the client | 1.22-1.28 cores | 1.30-1.32 cores |
 | CPU of the coordinators | 0.28-0.31 cores | 0.32-0.34 cores |
 
+A burst of 15 s at 12,000 writes a second, with five shared keys, ran in the same way before and after heartbeats got their own stream. All 186,907 payments committed in each run.
+
+| | 2181894a | 1a0ef9e5 |
+|---|---|---|
+| Lag, maximum | 0.51-0.57 s | 0.53 s |
+| Commit latency, p99 | 2.6-3.0 s | 2.7-2.8 s |
+| CPU of the client | 2.64-2.81 cores | 2.65-2.73 cores |
+
 Every run restored exactly. The first fixes show no cost beyond the spread of the runs. The later ones take about 5% more CPU in the client and 10% in the
 coordinators, and perhaps 15 to 30 ms of lag. Hot keys, encryption, several tasks, `file://` storage and etcd were not measured.
 
@@ -92,12 +112,11 @@ timestamps that seemed older than the history window of 30 s, one of them withou
 
 ## Leads that nobody has run
 
-- An override may report no risk if both survivors have empty disks and the progress records are lost.
-- Draining a node just after another had joined took the override path once, without harm. A race with the first election might fail the tasks.
 - Logging is synchronous, so a blocked `stderr` may stall a node or an active leader.
-- `task start` failed once after 1 s on intermittent errors of storage, and `backup start` once at its first deadline of 2 s, without using the timeout.
 - A rollback of healthy ranges now waits for a task that a dead group stalls. If only a second task holds its undo, the output does not name that task.
-- etcd: TLS files are not reloaded after `PERMISSION_DENIED`, and a URL of a load balancer may never leave a partitioned member.
 - A transaction of over 128 keys may keep a reservation for about 1 s.
-- A superseded move may create a range empty although its source still has the rows.
+- `restore --continue-backup` does not compare the command's keyset with the nodes', so a different primary key would stall the child.
+- A `restore --abort` that finishes a commit after a forced removal exits 1, but may not fail the child task.
+- A connection that carried requests of 1 MiB is replaced only after 10 s of silence, and a move's page can wait 2 minutes for a paused target.
+- An application's CPU-bound virtual threads could starve the heartbeats of its locks.
 - `OwnerChangeIT` exceeded its limit of file descriptors once, and `ContinuationIT` failed once in its last copy, both on overloaded cores. Neither cause is known.
