@@ -152,6 +152,7 @@ The other entries follow by topic.
 Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or why it is open.
 
 - [A backlog of over 4,096 segments was uploaded again and again](bug-large-backlog-uploaded-repeatedly.md)
+- [A blocked stderr stalled a server that still sent heartbeats](bug-blocked-stderr-stalls-server.md)
 - [A child of an etcd backup reported a false source version](bug-inherited-source-version.md)
 - [A child of some ranges never got a snapshot if its parent lacked a file of other ranges](bug-partial-child-needs-other-ranges.md)
 - [A client of 0.4.0 follows a reused address into another cluster](bug-old-client-follows-reused-address.md)
