@@ -47,7 +47,7 @@ class StandbyFaultIT {
     cluster.resumeProcess(name);
     await()
         .atMost(Duration.ofMinutes(2))
-        .until(() -> TextFiles.readText(cluster.getLogFile(name)).contains("without a copy in"));
+        .until(() -> TextFiles.readText(cluster.getLogFile(name)).contains("bound-copy failed"));
 
     assertStatusOmits(name);
   }
