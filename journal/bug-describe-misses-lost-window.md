@@ -9,3 +9,5 @@ It now uses it, and exits with status 3. Without a keyset it says that the windo
 Calling the state damaged would have made the choice of an incarnation refuse an intact backup after a killed compaction. Garbage collection now writes the one-byte object `segments-deleted` into the first log
 of an encrypted backup before it deletes those segments. A backup whose only log release 0.5.0 has collected lacks it, and still needs the keyset.
 `WindowRepairTest.summaryFindsTheLostWindowOfAnEncryptedBackupWithOneLog` shows it.
+
+The marker first broke `chaos`, whose checker decoded it as a block file. No restore reads it, so the checker now skips that name.

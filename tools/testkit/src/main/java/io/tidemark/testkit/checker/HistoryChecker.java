@@ -39,7 +39,7 @@ import java.util.regex.Pattern;
 public final class HistoryChecker {
   private static final String WINDOW_NAME = "window";
   private static final Pattern RESTORE_INPUT_NAME =
-      Pattern.compile("checkpoint\\.json|window|(log|snapshot|compacted)/.+");
+      Pattern.compile("checkpoint\\.json|window|(log|snapshot|compacted)/.+(?<!/segments-deleted)");
 
   private final Recording recording;
   private final Findings findings;
