@@ -16,4 +16,4 @@ within the reader would bypass the check of the history that follows each new co
 
 **Cost.** A switch discards the prefetched revisions, so the period doubles each time. Trying a slower member delays a catch-up.
 
-**Test.** `ReaderPaceTest`.
+**Test.** `ReaderPaceTest` and `EtcdConnectionTest.readerThatMostlyWaitsMovesTheClientToTheNextMember`.

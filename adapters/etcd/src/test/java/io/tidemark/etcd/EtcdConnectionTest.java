@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
@@ -127,6 +128,38 @@ class EtcdConnectionTest {
             .isInstanceOf(UnavailableException.class)
             .hasMessageContaining("has applied only revision " + revision);
       }
+    }
+  }
+
+  @Test
+  void readerThatMostlyWaitsMovesTheClientToTheNextMember() throws IOException {
+    long revision =
+        etcd.commitWrites(
+            Map.of(Key.ofUtf8("key"), Optional.of(ByteString.copyFrom(new byte[1 << 20]))));
+    var period = new GrowingTimeout(Duration.ofMillis(1));
+    period.recordExpiry(period.getTimeout());
+    try (var slowProxy = new FaultyProxy(etcd.getUrl(), 256 << 10);
+        var fastProxy = new FaultyProxy(etcd.getUrl(), Double.MAX_VALUE);
+        var client =
+            new EtcdClient(
+                EtcdUrl.parse(slowProxy.getUrl() + fastProxy.getUrl().replace("etcd://", ",")))) {
+      EtcdClient member = client.pinMember();
+      awaitResponse(member);
+      try (var reader =
+          new WatchReader(
+              member,
+              new Fingerprints(client),
+              new LargeRevisions(Long.MAX_VALUE),
+              new ReaderPace(period, Ticker.systemTicker()),
+              () -> client.avoidMember(member),
+              revision - 1)) {
+        assertThat(reader.readCommit(revision)).isPresent();
+        assertThat(fastProxy.getForwardedBytes()).isZero();
+
+        assertThat(reader.shouldReopen()).isTrue();
+      }
+      awaitResponse(client.pinMember());
+      assertThat(fastProxy.getForwardedBytes()).isPositive();
     }
   }
 
