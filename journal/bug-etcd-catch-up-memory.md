@@ -14,4 +14,7 @@ of etcd above the last revision read, and give the new writes earlier times.
 
 **Left to try.** Take the fingerprint from the reader's own watch.
 
+**The catch-up ends.** After an outage of 201,000 revisions of 1 KB, the load went on for another 30 s, and the checkpoint did not move. It reached all 239,909 revisions
+13 s after the load had ended, and the export was exact. That was one run on four shared cores.
+
 **Test.** `EtcdConnectionTest.knownIssueCatchUpMakesEtcdSendTheBacklogOnce` counts the bytes that etcd builds for one process.

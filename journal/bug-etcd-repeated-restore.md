@@ -20,11 +20,15 @@ which fails the tasks. A restart, a compaction and a defragmentation do not chan
 
 A new connection needs no scan while an earlier one to another member still answers. Otherwise a move to a slow member would first read all of etcd from it.
 
+A model that retested this put 40 MB behind a slow link. One closed connection then failed the task, because etcd compacted during the scan, and connections that lived
+for 25 s never let a scan end. The scans since the last confirmation now get 5 s in all, after which the sidecar continues without the comparison.
+
 ## Rejected
 
 - [`HashKV`, the Raft term, a key count and a window of revisions](other-stores.md) each miss some forks. A marker key or lease would write to the source.
 - Previous values in the watch, instead of a table of hashes. They double the backlog in etcd's memory, and a range delete would send every value.
 - Comparing etcd with a restore of the backup. That reads the whole backup too.
+- Scanning in the background and holding back only the watermark. That would cover any size, but the checkpoint would stall for as long, or for good on short connections.
 - A stall once the hashes exceed a quarter of the heap. etcd would compact its history meanwhile, and end a backup that release 0.5.0 kept.
 - A checksum in each watermark. Every coordinator would have to read every revision.
 
@@ -36,9 +40,9 @@ of heap for each key. Three metadata reads and one write for each flush.
 ## Remaining
 
 One state is compared, that of the highest revision read. If both histories have the same keys and values there, a task that is further behind, such as
-a paused one, can still mix them. Past a quarter of the heap, the sidecar warns and compares nothing. A proxy that keeps the sidecar's connection while etcd restarts hides the restart. A sidecar of 0.5.0 stores no checksum.
+a paused one, can still mix them. Past 5 s or a quarter of the heap, the sidecar warns and compares nothing until it restarts. A proxy that keeps the sidecar's connection while etcd restarts hides the restart. A sidecar of 0.5.0 stores no checksum.
 
 ## Test
 
-`SidecarRecoveryTest.failsTheTaskAfterASecondRestoreOfOneSnapshot` and `continuesAfterRestartsCompactionsAndDefragmentation`. `knownIssueFailsALaggingTaskAfterARestoreThatReachesTheSameState`
+`SidecarRecoveryTest.failsTheTaskAfterASecondRestoreOfOneSnapshot`, `abandonsASlowScanAndContinuesTheTask` and `continuesAfterRestartsCompactionsAndDefragmentation`. `knownIssueFailsALaggingTaskAfterARestoreThatReachesTheSameState`
 and `knownIssueDetectsASecondRestoreWithMoreKeysThanTheHeapHolds` show what remains.

@@ -40,7 +40,8 @@ rebuilds lacks the periods, and release 0.5.0 neither records nor refuses them.
 
 ## Cost
 
-Each coordinator reads one document a second. A period can begin at the start of an outage that adjoins the step ahead.
+Each coordinator reads one document a second. A clock that is 8 s behind twice makes the exact times in between refused, as a model that retested this showed. Its readings are those of a clock that was
+ahead, corrected, ahead again and corrected again, in which those times lack writes. Their decimal timestamps still restore. A period can begin at the start of an outage that adjoins the step ahead.
 
 ## Test
 

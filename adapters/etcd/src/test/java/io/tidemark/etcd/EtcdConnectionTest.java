@@ -102,6 +102,9 @@ class EtcdConnectionTest {
           .atMost(Duration.ofMinutes(1))
           .ignoreExceptionsInstanceOf(UnavailableException.class)
           .until(readFirstRevision, revision -> revision == 2);
+      assertThat(client.getWatchTimeout().getTimeout())
+          .as("a timeout that is too short for the whole response")
+          .isLessThan(Duration.ofSeconds(10));
     }
   }
 

@@ -261,6 +261,26 @@ class SidecarRecoveryTest {
         .hasMessageContaining("the refusal of the read");
   }
 
+  /** The whole scan would take 16 s, in which etcd could compact what the task needs. */
+  @Test
+  void abandonsASlowScanAndContinuesTheTask() throws IOException {
+    var value = Optional.of(ByteString.copyFrom(new byte[64 << 10]));
+    for (int index = 0; index < 512; index++) {
+      etcd.commitWrites(Map.of(Key.ofUtf8("large" + index), value));
+    }
+    startTask();
+    long offset = feed.closeTimestamp(GROUP).offset();
+    var proxy = new FaultyProxy(etcd.getUrl(), 2 << 20);
+    resources.register(proxy::close);
+    restartFeed(proxy.getUrl());
+    putValue("later", "");
+
+    assertThat(readUntilNow(offset)).isGreaterThan(offset);
+
+    assertThat(proxy.getForwardedBytes()).isLessThan(32 << 20);
+    assertThat(readTask().hasFailed()).isFalse();
+  }
+
   @Test
   void damagedLastSegmentDoesNotHideALostTimestamp() throws IOException {
     startTask();
@@ -348,7 +368,7 @@ class SidecarRecoveryTest {
       etcd.compactHistory(etcd.readRevision());
     }
     if (restartsSidecar) {
-      restartFeed();
+      restartFeed(etcd.getUrl());
     }
     assertThat(awaitAvailable(timeline::advanceTimeline).originTs())
         .as("the watermarks show no restore")
@@ -397,7 +417,7 @@ class SidecarRecoveryTest {
       etcd.restartMembers();
       etcd.readRevision();
       if (round >= 2) {
-        restartFeed();
+        restartFeed(etcd.getUrl());
       }
 
       assertThat(readUntilNow(offset)).isEqualTo(offset);
@@ -423,8 +443,8 @@ class SidecarRecoveryTest {
     }
   }
 
-  private void restartFeed() {
-    ChangeSource newSource = new EtcdAdapter().openSource(etcd.getUrl());
+  private void restartFeed(String url) {
+    ChangeSource newSource = new EtcdAdapter().openSource(url);
     resources.register(newSource::close);
     feed.close();
     feed = new SourceFeed(metadata, newSource, "restarted");

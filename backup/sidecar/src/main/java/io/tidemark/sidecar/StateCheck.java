@@ -1,5 +1,6 @@
 package io.tidemark.sidecar;
 
+import com.google.common.base.Stopwatch;
 import io.tidemark.api.Change;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.StateChecksum;
@@ -12,6 +13,7 @@ import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.timeline.Timeline;
 import io.tidemark.metadata.timeline.TimelinePage;
 import io.tidemark.metadata.zookeeper.Document;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,7 +29,10 @@ import org.slf4j.LoggerFactory;
  */
 final class StateCheck {
   private static final Logger logger = LoggerFactory.getLogger(StateCheck.class);
-  private static final int PAGE_BYTES = 8 << 20;
+  private static final int PAGE_BYTES = 4 << 20;
+
+  /** No commit is read during a scan, and the source discards its history meanwhile. */
+  private static final Duration MAX_SCAN_TIME = Duration.ofSeconds(5);
 
   static final long DEFAULT_MAX_KEY_COUNT =
       Runtime.getRuntime().maxMemory() / 4 / RowHashes.MAX_ROW_BYTES;
@@ -37,21 +42,26 @@ final class StateCheck {
     static final SourceState NONE = new SourceState(0, 0, "");
   }
 
-  private static final class TooManyKeysException extends RuntimeException {}
+  private static final class LimitException extends RuntimeException {}
 
   private final ChangeSource source;
   private final Timeline timeline;
   private final Document<SourceState> storedState;
   private final long maxKeyCount;
 
+  /** The time of all scans since the last confirmation, also of those that failed. */
+  private final Stopwatch scanTime = Stopwatch.createUnstarted();
+
   /** The rows of {@link #state}, which the source had in {@link #confirmedEpoch}. */
   private RowHashes rows = new RowHashes();
 
   private @Nullable SourceState state;
   private long confirmedEpoch;
-  private boolean hasTooManyKeys;
+  private boolean hasEnded;
 
-  /** Ends its comparisons once the source has more than {@code maxKeyCount} keys. */
+  /**
+   * Ends its comparisons once the source has more than {@code maxKeyCount} keys, or is too slow.
+   */
   StateCheck(MetadataClient metadata, ChangeSource source, Timeline timeline, long maxKeyCount) {
     this.maxKeyCount = maxKeyCount;
     this.source = source;
@@ -65,12 +75,12 @@ final class StateCheck {
    */
   synchronized long confirmState(long minVersion) {
     long epoch = source.getConnectionEpoch();
-    if (epoch == ChangeSource.NO_EPOCH || hasTooManyKeys) {
+    if (epoch == ChangeSource.NO_EPOCH || hasEnded) {
       return epoch;
     }
     try {
       return loadState(epoch, minVersion);
-    } catch (TooManyKeysException _) {
+    } catch (LimitException _) {
       endComparisons();
       return source.getConnectionEpoch();
     }
@@ -96,6 +106,7 @@ final class StateCheck {
       state = stored;
     }
     confirmedEpoch = epoch;
+    scanTime.reset();
     return epoch;
   }
 
@@ -111,7 +122,7 @@ final class StateCheck {
     checkEpoch(epoch);
     SourceState previous = state;
     if (epoch == ChangeSource.NO_EPOCH
-        || hasTooManyKeys
+        || hasEnded
         || (previous != null && batch.nextOffset() <= previous.offset())) {
       return;
     }
@@ -128,7 +139,7 @@ final class StateCheck {
         rows.applyWrite(change.key(), change.value());
       }
     }
-    if (exceedsKeyLimit()) {
+    if (exceedsLimit()) {
       endComparisons();
       return;
     }
@@ -171,17 +182,27 @@ final class StateCheck {
   private StateChecksum scanRows(long version, long epoch) {
     logger.info("Scanning the source at version {} for its checksum", version);
     rows = new RowHashes();
-    List<Row> page = source.scanSnapshot(version, KeyRange.ALL, PAGE_BYTES);
-    while (!page.isEmpty()) {
-      page.forEach(row -> rows.applyWrite(row.key(), row.value()));
-      if (exceedsKeyLimit()) {
-        throw new TooManyKeysException();
+    scanTime.start();
+    try {
+      List<Row> page = scanPage(version, KeyRange.ALL);
+      while (!page.isEmpty()) {
+        page.forEach(row -> rows.applyWrite(row.key(), row.value()));
+        page =
+            scanPage(
+                version, new KeyRange(page.getLast().key().getSuccessor(), KeyRange.ALL.endKey()));
       }
-      var rest = new KeyRange(page.getLast().key().getSuccessor(), KeyRange.ALL.endKey());
-      page = source.scanSnapshot(version, rest, PAGE_BYTES);
+    } finally {
+      scanTime.stop();
     }
     checkEpoch(epoch);
     return rows.getChecksum();
+  }
+
+  private List<Row> scanPage(long version, KeyRange range) {
+    if (exceedsLimit()) {
+      throw new LimitException();
+    }
+    return source.scanSnapshot(version, range, PAGE_BYTES);
   }
 
   private void storeState(SourceState expected, SourceState next) {
@@ -191,16 +212,20 @@ final class StateCheck {
     state = next;
   }
 
-  private boolean exceedsKeyLimit() {
-    return rows.getChecksum().keyCount() > maxKeyCount;
+  private boolean exceedsLimit() {
+    return rows.getChecksum().keyCount() > maxKeyCount
+        || scanTime.elapsed().compareTo(MAX_SCAN_TIME) > 0;
   }
 
   /** A stall would end the backup at the source's next compaction, so it continues unchecked. */
   private void endComparisons() {
-    hasTooManyKeys = true;
-    rows = new RowHashes();
     logger.warn(
-        "The source has more than the {} keys whose hashes fit into the heap, so a restore of it that repeats the last commit goes unnoticed; restart the sidecars with a higher -Xmx",
+        "Until this sidecar restarts, it misses a restore of the source that repeats the last commit: it has scanned for {} ms and has {} keys; the limits are {} ms and {} keys, which -Xmx raises",
+        scanTime.elapsed().toMillis(),
+        rows.getChecksum().keyCount(),
+        MAX_SCAN_TIME.toMillis(),
         maxKeyCount);
+    hasEnded = true;
+    rows = new RowHashes();
   }
 }
