@@ -49,7 +49,8 @@ The next owner creates the missing one from it. That answers both objections abo
 The test is `CheckpointLossIT.nextOwnerRestoresALostCheckpoint`.
 
 ## What remains
-Readers fail until the next owner has claimed the task. If the cluster is gone too, they need the repair, which cannot recover the cluster ID or the retention.
+Readers fail until an owner writes, or `backup repair` restores the object. At first that command ignored the copies, as a model that tested the mirror found: it
+ended a paused task, and stored a lower checkpoint if the newest segments were missing too. `CheckpointLossIT.repairRestoresTheCopyOfAPausedOrRemovedTask` shows the fix.
 An unversioned MinIO with several servers can still lose `window` or `keys` to a killed writer.
 
 ## Cost and tests

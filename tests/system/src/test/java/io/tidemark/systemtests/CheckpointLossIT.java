@@ -1,5 +1,6 @@
 package io.tidemark.systemtests;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -57,6 +58,21 @@ class CheckpointLossIT {
 
     cli.run("task", "wait", "lost", "--until=now").assertSuccess();
     cli.run("backup", "verify", storage, "--task=lost").assertSuccess();
+  }
+
+  @Test
+  void repairRestoresTheCopyOfAPausedOrRemovedTask() {
+    String name = startTask("repaired").getCheckpointName();
+    for (String command : List.of("pause", "remove")) {
+      cli.run("task", command, "repaired").assertSuccess();
+      byte[] expected = store.getObject(name).orElseThrow().content();
+      store.deleteObjects(List.of(name));
+
+      cli.run("backup", "repair", storage, "--task=repaired", "--yes").assertSuccess();
+
+      assertThat(new String(store.getObject(name).orElseThrow().content(), UTF_8))
+          .isEqualTo(new String(expected, UTF_8));
+    }
   }
 
   @Test

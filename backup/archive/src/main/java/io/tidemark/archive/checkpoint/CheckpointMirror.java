@@ -49,6 +49,29 @@ public final class CheckpointMirror {
             .orElse(stored);
   }
 
+  /** Returns the version that a missing checkpoint object had, if another object has it. */
+  public Optional<Checkpoint> findLostVersion() {
+    return store.containsObject(layout.getCheckpointName())
+        ? Optional.empty()
+        : new FinalCheckpoint(store, layout).findCopy().or(this::findCheckpoint);
+  }
+
+  /**
+   * Creates the checkpoint object unless it exists. If the write is delayed, the mirror prevails.
+   *
+   * @param lost the result of {@link #findLostVersion}
+   * @throws UnavailableException if the outcome is unknown
+   */
+  public void restoreObject(Checkpoint lost) {
+    String name = layout.getCheckpointName();
+    logger.warn("Creating the missing {} from its copy, at revision {}", name, lost.revision());
+    if (store.createObject(name, CheckpointCodec.encodeCheckpoint(lost))
+        instanceof WriteResult.Unknown(Exception cause)) {
+      throw new UnavailableException(
+          "cannot create %s: %s".formatted(name, cause.getMessage()), cause);
+    }
+  }
+
   /** Reads the mirror. Returns empty if it is absent or damaged. */
   Optional<Checkpoint> findCheckpoint() {
     return findVersion().flatMap(Version::checkpoint);

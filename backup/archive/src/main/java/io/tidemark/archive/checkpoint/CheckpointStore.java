@@ -15,8 +15,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Reads and conditionally writes one incarnation's checkpoint. It remembers the last version that
@@ -24,7 +22,6 @@ import org.slf4j.LoggerFactory;
  * thread-safe.
  */
 public final class CheckpointStore {
-  private static final Logger logger = LoggerFactory.getLogger(CheckpointStore.class);
   private static final int MAX_WRITE_ATTEMPTS = 3;
 
   /** An update competes with an owner that publishes several times a second. */
@@ -190,24 +187,14 @@ public final class CheckpointStore {
     return failure;
   }
 
-  /** Creates a missing object from its mirror, which prevails if that write is delayed. */
+  /** Creates a missing object again, if it has a copy. */
   private Version readOrRestoreVersion() {
     return Rereads.readIntact(this::findVersion)
         .orElseGet(
             () -> {
-              mirror.findCheckpoint().ifPresent(this::restoreObject);
+              mirror.findLostVersion().ifPresent(mirror::restoreObject);
               return readVersion();
             });
-  }
-
-  private void restoreObject(Checkpoint mirrored) {
-    logger.warn(
-        "Creating the missing {} from its mirror, at revision {}", objectName, mirrored.revision());
-    if (store.createObject(objectName, CheckpointCodec.encodeCheckpoint(mirrored))
-        instanceof WriteResult.Unknown(Exception cause)) {
-      throw new UnavailableException(
-          "cannot create %s: %s".formatted(objectName, cause.getMessage()), cause);
-    }
   }
 
   private Version readVersion() {

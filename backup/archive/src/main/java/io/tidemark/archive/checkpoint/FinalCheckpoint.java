@@ -34,11 +34,13 @@ public record FinalCheckpoint(ObjectStore store, BackupLayout layout) {
 
   /** Returns {@code stored}, or the copy if {@code stored} precedes the removal. */
   public Checkpoint resolveCheckpoint(Checkpoint stored) {
-    if (stored.getState() == CheckpointState.REMOVED || !store.mayReplaceMissingObjects()) {
-      return stored;
-    }
-    Optional<StoredObject> copy = store.getObject(layout.getFinalCheckpointName());
-    return copy.map(this::decodeCopy).orElse(stored);
+    return stored.getState() == CheckpointState.REMOVED ? stored : findCopy().orElse(stored);
+  }
+
+  Optional<Checkpoint> findCopy() {
+    return store.mayReplaceMissingObjects()
+        ? store.getObject(layout.getFinalCheckpointName()).map(this::decodeCopy)
+        : Optional.empty();
   }
 
   private Checkpoint decodeCopy(StoredObject object) {

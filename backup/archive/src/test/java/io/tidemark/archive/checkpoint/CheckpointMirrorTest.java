@@ -130,6 +130,22 @@ class CheckpointMirrorTest {
     assertThat(new CheckpointMirror(store, LAYOUT).findCheckpoint()).hasValue(readCheckpoint());
   }
 
+  /** Expected to fail: readers see a version before its writer has stored it in the mirror. */
+  @Test
+  void knownIssueLossBetweenBothWritesLowersTheCheckpoint() {
+    isMirrorFailing = true;
+    var _ = ownerStore.applyTransition(createPublish(OWNER, 200));
+    long observedTs = readCheckpoint().getFloorTs();
+    deleteCheckpoint();
+    isMirrorFailing = false;
+
+    assertApplied(openOwnerStore().applyTransition(createClaim(SUCCESSOR)));
+
+    assertThatThrownBy(() -> assertThat(readCheckpoint().getFloorTs()).isEqualTo(observedTs))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("but was: 100L");
+  }
+
   @Test
   void damagedMirrorIsIgnoredAndReplaced() {
     store.deleteObjects(List.of(LAYOUT.getMirrorCheckpointName()));

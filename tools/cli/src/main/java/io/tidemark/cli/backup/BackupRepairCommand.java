@@ -4,6 +4,9 @@ import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.audit.AuditLog;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.CheckpointMirror;
+import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.storage.ObjectStore;
@@ -48,6 +51,13 @@ final class BackupRepairCommand extends BaseCommand {
       int compactedLogCount,
       List<String> problems) {}
 
+  /** Restoring the checkpoint from its copy reads no window. */
+  private record CopyResult(
+      String incarnation,
+      boolean dryRun,
+      String defect,
+      @JsonTimestamp @Nullable Long checkpointTs) {}
+
   @Mixin private BackupOptions backupOptions;
   @Mixin private TemporaryDirectoryOption temporaryDirectory;
 
@@ -66,6 +76,11 @@ final class BackupRepairCommand extends BaseCommand {
       BackupLocation location = backupOptions.selectLocation(store, OptionalLong.empty());
       BackupLayout layout = location.layout();
       Encryption encryption = Encryption.load(location.keysetFile());
+      Optional<Checkpoint> lost = new CheckpointMirror(store, layout).findLostVersion();
+      if (lost.isPresent()) {
+        restoreCheckpoint(store, layout, lost.get());
+        return;
+      }
       var checkpointRepairer = new CheckpointRepairer(store, location);
       Optional<CheckpointRepairer.Plan> rebuilt = checkpointRepairer.planRepair();
       if (rebuilt.isPresent()) {
@@ -112,6 +127,31 @@ final class BackupRepairCommand extends BaseCommand {
                 isConfirmed
                     ? "They are rebuilt from their segments. Check them with 'tidemark backup verify'."
                     : "Dry run; add --yes to rebuild them from their segments."));
+  }
+
+  /** A rebuilt checkpoint could be lower than the copy, and would end the task. */
+  private void restoreCheckpoint(ObjectStore store, BackupLayout layout, Checkpoint lost) {
+    if (isConfirmed) {
+      new CheckpointMirror(store, layout).restoreObject(lost);
+      new AuditLog(store, layout)
+          .recordLocalCommand("backup repair", "restored the missing checkpoint from its copy");
+    }
+    printResult(
+        new CopyResult(
+            layout.incarnation().value(),
+            !isConfirmed,
+            "missing checkpoint",
+            lost.publication().map(Publication::checkpointTs).orElse(null)),
+        """
+        The checkpoint of incarnation %s %s missing. Its copy is intact, and has the state %s.
+        %s"""
+            .formatted(
+                layout.incarnation(),
+                isConfirmed ? "was" : "is",
+                lost.getState(),
+                isConfirmed
+                    ? "It is restored. Run this command again to check the window, then 'tidemark backup verify'."
+                    : "Dry run; add --yes to restore it."));
   }
 
   private void repairCheckpoint(CheckpointRepairer repairer, CheckpointRepairer.Plan plan) {
