@@ -43,9 +43,11 @@ an object that none of its writes creates again: the manifest of any snapshot. W
 `checkpoint.json` itself is still lower until the owner's next write, which misleads release 0.5.0 and a program that reads only that object. So does a removal's stale
 object, which only the old `backup close` rewrites. If both objects are deleted, a delayed write can still create an earlier checkpoint.
 
-A reader also sees a version just before it reaches the mirror. If the writer stops in between and the object is deleted, the checkpoint falls by that publish. A run of
-the original script on a saturated machine showed that, by 247 ms. Reading only the mirror would move the same gap to a deletion of the mirror, and would refuse
+A reader also sees a version just before it reaches the mirror. If the writer stops in between and the object is deleted, the checkpoint falls by that publish. The original
+script stops the standby just after a publish, and showed that in two of four runs on a saturated machine, by 0.25 s and 4 s. Reading only the mirror would move the same gap to a deletion of the mirror, and would refuse
 a time that `checkpoint.json` already shows. `CheckpointMirrorTest.knownIssueLossBetweenBothWritesLowersTheCheckpoint` fails as expected.
+
+The `backup close` of release 0.5.0 writes neither copy. If `checkpoint.json` is lost afterward, a returning owner restores the running mirror and publishes again.
 
 ## Cost and tests
 On S3, a publish takes two PUTs and a GET instead of one PUT. The GET precedes the publish and adds to the lag. The second PUT follows it, and delays only the next one.

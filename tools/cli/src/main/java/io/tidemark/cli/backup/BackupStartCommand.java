@@ -1,5 +1,6 @@
 package io.tidemark.cli.backup;
 
+import com.google.common.collect.Comparators;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
@@ -17,6 +18,7 @@ import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.text.Durations;
 import io.tidemark.runtime.text.JsonTimestamp;
@@ -45,6 +47,7 @@ import picocli.CommandLine.Option;
     })
 final class BackupStartCommand extends BaseCommand {
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(250);
 
   private record Result(String name, @JsonTimestamp long checkpointTs, Path configFile) {}
 
@@ -83,14 +86,17 @@ final class BackupStartCommand extends BaseCommand {
   @Option(
       names = "--timeout",
       paramLabel = "DURATION",
-      description = "How long to wait for the base snapshot. Default: 1h.")
+      description =
+          "How long to wait for the base snapshot, and up to 1m for the source. Default: 1h.")
   private Duration timeout = Duration.ofHours(1);
 
   @Override
   protected void execute() {
     var _ = StorageUrl.parse(storageUrl);
     try (ChangeSource source = SidecarAdapter.loadAdapter(sourceUrl).openSource(sourceUrl)) {
-      printProgress("The source is at version %d.".formatted(source.readWatermark().version()));
+      printProgress(
+          "The source is at version %d."
+              .formatted(readVersion(source, Comparators.min(timeout, REQUEST_TIMEOUT))));
     }
     LocalCluster cluster = openCluster();
     printProgress("Starting %d processes...".formatted(cluster.listProcesses().size()));
@@ -132,6 +138,14 @@ final class BackupStartCommand extends BaseCommand {
     TaskOptions options = TaskOptions.of(task, storageUrl);
     options = retention == null ? options : options.withRetention(retention);
     return keysetFile.map(options::withEncryptionKeyset).orElse(options);
+  }
+
+  /** One attempt has a timeout of seconds, which a new connection on a busy machine can exceed. */
+  static long readVersion(ChangeSource source, Duration timeout) {
+    return RetryPolicy.ofFixedDelay(RETRY_DELAY)
+        .withTimeout(timeout)
+        .callWithRetries(source::readWatermark)
+        .version();
   }
 
   private Optional<TaskSpec> findTask(ClusterConfig config) {
