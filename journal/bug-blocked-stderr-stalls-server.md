@@ -21,6 +21,6 @@ Logback's `AsyncAppender` was rejected. A server halts on a fatal error, and the
 | Fault | Result | Test |
 |---|---|---|
 | Clients are cut off from only the leader | No stall with the defaults: any server relays. | `NodeCutOffIT.clientThatIsCutOffFromTheLeaderCommitsThroughARelay` |
-| Segments fail while the 1-byte probe passes | Open. Segments are relayed, but a task that started during this fault published nothing in 2 minutes. Snapshot files are not relayed. | An expected failure in `ProgressRuleTest` |
+| Segments fail while the 1-byte probe passes | Open. Segments are relayed, but a task that started during this fault published nothing in 2 minutes. Snapshot files are not relayed. | `CombinedUploadIT.nodeWhoseProbePassesRelaysItsFailingSegments`; an expected failure in `ProgressRuleTest` |
 | A leader's thread blocks for another reason | Open. No such reason is known. Heartbeats that depended on that thread would depose a leader for each slow probe. | An expected failure in `LeaderMonitorTest` |
 | Slow `fsync` on two of three nodes | No choice of leader helps: every majority has a slow disk, and a commit without its sync could be lost. Replacing a replica also takes commits. | [Measured](slow-nodes.md) |

@@ -55,6 +55,22 @@ class CombinedUploadIT {
   }
 
   @Test
+  void nodeWhoseProbePassesRelaysItsFailingSegments() {
+    startTask("probe-passes");
+    var rule =
+        StorageRule.of(
+            request ->
+                request.source().equals(FIRST_UPLOADER)
+                    && request.isPut()
+                    && BackupLayout.isSegmentName(request.getObjectName()),
+            StorageFault.Reject.SLOW_DOWN);
+    fixture.faults.storage().addRule(rule);
+    repairs.add(() -> fixture.faults.storage().removeRule(rule));
+
+    assertAdvancesAndVerifies();
+  }
+
+  @Test
   void uploaderWhoseRequestsHangIsReplaced() {
     startTask("hung");
     var release = new CountDownLatch(1);
