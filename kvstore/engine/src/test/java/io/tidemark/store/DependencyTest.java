@@ -123,6 +123,27 @@ class DependencyTest extends GroupTestBase {
   }
 
   @Test
+  void lateCommitOfAnIntactPrewriteRevealsNoLossToALaterTask() throws IOException {
+    intact.applyCommands(createPrewrite(START_TS - 1, "b", "b=1"));
+    KvResult prewrite = original.applyCommands(createPrewrite(START_TS - 1, "b", "q=1")).getKv();
+    oldCopy = copyReplica(original);
+    intact.applyCommands(prewriteAndCreateCommit());
+    oldCopy.applyEntry(/* epochId= */ 2, createClose(30));
+
+    Command.Builder lateCommit = createCommit(START_TS - 1, "b", 50).toBuilder();
+    lateCommit.getKvBuilder().getCommitBuilder().addDependencies(prewrite.getPosition());
+    intact.applyCommands(lateCommit.build());
+
+    var watermark = copyReplica(intact).machine().readWatermark();
+    assertThat(watermark.dropDependenciesUpTo(40).dependencies())
+        .singleElement()
+        .matches(dependency -> !dependency.conflictsWith(oldCopy.readLineage()));
+    assertThat(watermark.dropDependenciesUpTo(START_TS).dependencies())
+        .singleElement()
+        .matches(dependency -> dependency.conflictsWith(oldCopy.readLineage()));
+  }
+
+  @Test
   void dependencyEndsAtItsCommitTimestamp() {
     intact.applyCommands(prewriteAndCreateCommit(), createRetention(COMMIT_TS - 1, 1));
     var watermark = intact.machine().readWatermark();

@@ -162,6 +162,7 @@ public final class FlushRun {
     flushWatermarks =
         regionFilter.filterWatermarks(watermarks).stream()
             .filter(watermark -> watermark.offset() >= getSealedOffsets(watermark).first())
+            .map(watermark -> watermark.dropDependenciesUpTo(settings.startTs()))
             .sorted(Comparator.comparing(Watermark::group))
             .toList();
     flushWatermarks.forEach(watermark -> closedTs = Math.max(closedTs, watermark.closedTs()));

@@ -6,7 +6,9 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.RegionSet;
 import io.tidemark.api.Timestamps;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
@@ -26,8 +28,8 @@ import java.util.function.UnaryOperator;
  * @param predecessors the predecessors of {@code regions}; each gates only its own range
  * @param releasedRegions recently released regions
  * @param lineage the applied position, by which a backup detects that the group has lost entries
- * @param dependencies entries of other groups, by which it detects that those have; at most one for
- *     each epoch
+ * @param dependencies entries of other groups, by which it detects that those have. A report has at
+ *     most one for each epoch.
  */
 public record Watermark(
     GroupId group,
@@ -155,8 +157,15 @@ public record Watermark(
         dependencies);
   }
 
-  /** Returns this watermark without the dependencies that only times up to {@code floorTs} have. */
+  /**
+   * Returns this watermark without the dependencies that only times up to {@code floorTs} have, and
+   * with the others merged into one for each epoch.
+   */
   public Watermark dropDependenciesUpTo(long floorTs) {
+    Map<Dependency.GroupEpoch, Dependency> merged = new LinkedHashMap<>();
+    dependencies.stream()
+        .filter(dependency -> dependency.lastTs() > floorTs)
+        .forEach(dependency -> merged.merge(dependency.epoch(), dependency, Dependency::mergeWith));
     return new Watermark(
         group,
         offset,
@@ -167,7 +176,7 @@ public record Watermark(
         predecessors,
         releasedRegions,
         lineage,
-        dependencies.stream().filter(dependency -> dependency.lastTs() > floorTs).toList());
+        List.copyOf(merged.values()));
   }
 
   public Watermark withRegions(RegionSet regions) {

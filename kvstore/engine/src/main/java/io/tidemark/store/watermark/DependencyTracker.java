@@ -1,21 +1,22 @@
 package io.tidemark.store.watermark;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import com.google.common.primitives.Longs;
 import io.tidemark.api.feed.Dependency;
 import io.tidemark.api.proto.LogPosition;
 import io.tidemark.store.mvcc.GroupTimestamps;
 import io.tidemark.store.proto.GroupSnapshot;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
- * Keeps, for each leader epoch of each group, the last entry on which this group's entries rely. No
- * result of a command depends on it.
+ * Keeps, for each leader epoch of each group, the last entry on which this group's entries rely,
+ * and each earlier one that is needed for longer. No result of a command depends on them.
  */
 public final class DependencyTracker {
   private final GroupTimestamps timestamps;
-  private final Map<Dependency.GroupEpoch, Dependency> dependencies = new LinkedHashMap<>();
+  private final ListMultimap<Dependency.GroupEpoch, Dependency> dependencies =
+      MultimapBuilder.linkedHashKeys().arrayListValues(1).build();
 
   public DependencyTracker(GroupTimestamps timestamps, GroupSnapshot snapshot) {
     this.timestamps = timestamps;
@@ -48,7 +49,18 @@ public final class DependencyTracker {
     dependencies.values().forEach(dependency -> snapshot.addDependencies(dependency.toMessage()));
   }
 
+  /**
+   * In the list of an epoch, the indexes fall and {@code lastTs} rises. An intact entry must not
+   * extend the dependency on a later, lost one, which would fail a task that starts after the loss.
+   */
   private void mergeDependency(Dependency dependency) {
-    dependencies.merge(dependency.epoch(), dependency, Dependency::mergeWith);
+    List<Dependency> known = dependencies.get(dependency.epoch());
+    Dependency merged = dependency;
+    while (!known.isEmpty() && known.getLast().index() <= dependency.index()) {
+      merged = merged.mergeWith(known.removeLast());
+    }
+    if (known.isEmpty() || known.getLast().lastTs() < merged.lastTs()) {
+      known.add(merged);
+    }
   }
 }
