@@ -48,6 +48,9 @@ A lost entry at such an index seemed to belong to the old epoch, so even an uplo
 The staging positions are in the plan, and not only in the first prepare, because a prepare that is retried across the restart would otherwise replace the lost one without them.
 A repeated step records nothing, so resuming the rollback does not fail the next task too.
 
+The node's request at first named no key. After a region move its stale route led to the primary's former group, which accepted it, and a model that tested the
+change exported half of a transaction. The request now names the primary key, so that group refuses it (`ForwardedPositionTest`).
+
 Two other designs for the outside primary were rejected. Copying the prewrites' positions into each resolution misses a lock that a floor of the new history lets pass.
 Waiting at all times would let any group's outage stall a task that holds none of its keys. A loss needs a leaderless rejoin, so only the period after one waits.
 If the awaited group never returns, status names it, and a new task does not depend on it.

@@ -125,17 +125,23 @@ public final class LockResolver {
 
   /** Makes the group of {@code primaryKey} depend on {@code position}. */
   public void recordDependency(Key primaryKey, LogPosition position, Deadline deadline) {
-    var _ = dispatcher.executeAtKey(primaryKey, () -> buildDependency(position), deadline);
+    var request =
+        RecordDependencyRequest.newBuilder()
+            .setPosition(position)
+            .setPrimaryKey(primaryKey.toByteString());
+    var _ =
+        dispatcher.executeAtKey(
+            primaryKey, () -> KvOperation.newBuilder().setRecordDependency(request), deadline);
   }
 
   /** Makes {@code group} depend on {@code position}. */
   public void recordDependency(GroupId group, LogPosition position, Deadline deadline) {
-    dispatcher.executeAtGroup(group, /* key= */ null, () -> buildDependency(position), deadline);
-  }
-
-  private static KvOperation.Builder buildDependency(LogPosition position) {
-    return KvOperation.newBuilder()
-        .setRecordDependency(RecordDependencyRequest.newBuilder().setPosition(position));
+    var request = RecordDependencyRequest.newBuilder().setPosition(position);
+    dispatcher.executeAtGroup(
+        group,
+        /* key= */ null,
+        () -> KvOperation.newBuilder().setRecordDependency(request),
+        deadline);
   }
 
   /**

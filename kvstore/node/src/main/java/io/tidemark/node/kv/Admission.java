@@ -100,6 +100,10 @@ final class Admission {
           Lists.transform(operation.getPrewrite().getMutationsList(), Mutation::getKey);
       case COMMIT -> List.of(operation.getCommit().getPrimaryKey());
       case RESOLVE_LOCKS -> operation.getResolveLocks().getKeysList();
+      case RECORD_DEPENDENCY ->
+          operation.getRecordDependency().getPrimaryKey().isEmpty()
+              ? List.of()
+              : List.of(operation.getRecordDependency().getPrimaryKey());
       case RESERVE_KEY ->
           operation.getReserveKey().hasKey()
               ? List.of(operation.getReserveKey().getKey())
