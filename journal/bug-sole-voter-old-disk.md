@@ -23,4 +23,8 @@ replica no longer serves from a disk that lacks a recorded entry. It waits for t
 **The way out.** A model that retested the fix found that such a replica had no override, because `node remove --force` refuses a last replica.
 `group override` now declares its disk lost and keeps the node, which starts the same override.
 
+**A gap in that command.** A model that retested it started the node on the disk that had been declared lost. Its discarded log was longer than the recorded index, so it led at once, and 50 of 50 later writes
+were gone. The record named the node as a survivor, and both disks have that name. Such an override now names no survivor, and the disk that continues gets its number. An only replica
+with an earlier number waits like any old disk, and one with other members sets its files aside.
+
 **Tests.** `SoleVoterTest`, `OnlyReplicaOverrideTest`.

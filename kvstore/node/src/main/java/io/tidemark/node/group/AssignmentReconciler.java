@@ -9,6 +9,7 @@ import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.GroupTable;
 import io.tidemark.placement.metadata.LossEvidence;
+import io.tidemark.placement.metadata.LossyOverrides;
 import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.rejoin.LossDeclaration;
@@ -168,12 +169,19 @@ public final class AssignmentReconciler implements AutoCloseable {
 
   private void recordLossyOverride(GroupAssignment assignment) {
     long nowMillis = System.currentTimeMillis();
-    StoreMetadata.of(metadata)
-        .getLossyOverrides()
-        .updateValue(
-            overrides ->
-                overrides.withOverride(assignment.group(), assignment.replicas(), nowMillis));
+    // An only replica whose other disk is lost has its name in common with that disk. So it is
+    // recorded as no survivor, and the number identifies the disk that continues the group.
+    boolean hasLostDisk = assignment.getLostNodes().contains(nodeName);
+    List<String> survivors = hasLostDisk ? List.of() : assignment.replicas();
+    LossyOverrides recorded =
+        StoreMetadata.of(metadata)
+            .getLossyOverrides()
+            .updateValue(
+                overrides -> overrides.withOverride(assignment.group(), survivors, nowMillis));
     overrideCopier.copyRecord();
+    if (hasLostDisk) {
+      overrideCopier.writeNumber(recorded.findOverride(assignment.group()).orElseThrow());
+    }
   }
 
   /**

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.placement.metadata.LossyOverride;
 import io.tidemark.placement.metadata.LossyOverrides;
 import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.replication.ReplicaHost;
@@ -61,6 +62,11 @@ public final class OverrideCopier {
     if (!merged.equals(LossyOverrides.EMPTY)) {
       restoreRecord(record, merged);
     }
+  }
+
+  /** Marks this disk as one that {@code override} does not exclude. */
+  void writeNumber(LossyOverride override) {
+    files.writeNumber(override.group(), override.number());
   }
 
   /** Adds what {@code record} lacks of {@code copy}, and returns its current value. */

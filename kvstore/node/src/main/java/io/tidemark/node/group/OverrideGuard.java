@@ -51,8 +51,10 @@ final class OverrideGuard {
   /**
    * Sets aside the files of a group if they may predate an override that excluded this node. Raft
    * cannot repair them: it never truncates a snapshot, and the group may reuse their terms.
+   *
+   * @return false if such files stay, because no other member could rebuild the replica
    */
-  void prepareStart(GroupAssignment assignment) {
+  boolean prepareStart(GroupAssignment assignment) {
     GroupId group = assignment.group();
     // Only a failed replica relies on the cache, so that it can restart while ZooKeeper is down.
     if (!checkedGroups.contains(group) || !groups.listStoppedGroups().contains(group)) {
@@ -64,6 +66,9 @@ final class OverrideGuard {
     Optional<LossyOverride> override = overrides.getCachedValue().findOverride(group);
     if (override.isPresent()
         && override.get().excludesReplica(nodeName, files.findNumber(group).orElse(0))) {
+      if (!hasOtherMember(assignment)) {
+        return false;
+      }
       setAsideReplica(group);
       progress.forgetGroup(group);
       files.writeNumber(group, override.get().number());
@@ -75,6 +80,14 @@ final class OverrideGuard {
       setAsideReplica(group);
       files.writeNumber(group, 0);
     }
+    return true;
+  }
+
+  /** A joining node may have no entry yet. */
+  private boolean hasOtherMember(GroupAssignment assignment) {
+    return assignment.listReplicasWithout(nodeName).stream()
+        .anyMatch(
+            node -> assignment.change() == null || !node.equals(assignment.change().joiningNode()));
   }
 
   private void setAsideReplica(GroupId group) {

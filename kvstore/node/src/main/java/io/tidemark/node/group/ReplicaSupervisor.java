@@ -14,6 +14,8 @@ import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.protocol.DamagedFileException;
 import io.tidemark.replication.ReplicaHost;
 import io.tidemark.replication.ReplicaListener;
+import io.tidemark.replication.StoredLog;
+import io.tidemark.replication.rejoin.RejoinRecords;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.config.StoreConfig;
 import java.io.IOException;
@@ -219,11 +221,12 @@ public final class ReplicaSupervisor implements AutoCloseable {
         repairer.repairReplica(assignment, progress.readRecordedIndex(id));
       }
       if (groups.findGroup(id).isEmpty()) {
-        overrideGuard.prepareStart(assignment);
+        boolean isCurrentDisk = overrideGuard.prepareStart(assignment);
+        RejoinRecords records = shutdownRecorder.takeRecords(id, readExpectedIndex(assignment));
         groups.addGroup(
             factory.startReplica(
                 assignment,
-                shutdownRecorder.takeRecords(id, readExpectedIndex(assignment)),
+                isCurrentDisk ? records : markEntriesLost(id, records),
                 new Listener(id)));
       } else if (isHealthy(assignment)) {
         replicaHost.deleteDamagedFiles(id);
@@ -241,6 +244,21 @@ public final class ReplicaSupervisor implements AutoCloseable {
     boolean hasEntries =
         assignment.findLossEvidence().filter(evidence -> evidence.recordedIndex() > 0).isPresent();
     return Math.max(progress.readRecordedIndex(assignment.group()), hasEntries ? 1 : 0);
+  }
+
+  /**
+   * Makes a replica from before an override wait like one on an old disk. Its discarded log can
+   * exceed both the recorded index and the shutdown record.
+   */
+  private RejoinRecords markEntriesLost(GroupId id, RejoinRecords records) {
+    logger.error(
+        "The only replica of group {} is from before an override, and waits for the disk that continued the group",
+        id);
+    long lastIndex = replicaHost.findStoredLog(id).map(StoredLog::lastIndex).orElse(0L);
+    return new RejoinRecords(
+        Math.max(records.recordedIndex(), lastIndex + 1),
+        /* shutdownState= */ null,
+        records.shutdownStateReader());
   }
 
   /** Adds the free space, because SOFAJRaft reports a failed write without its cause. */

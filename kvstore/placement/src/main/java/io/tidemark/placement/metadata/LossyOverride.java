@@ -9,7 +9,8 @@ import java.util.List;
  * @param number greater than that of every earlier override of the group. It is 0 if the group has
  *     had none, and was only skipped or enqueued by the repair of another.
  * @param survivors the nodes whose replicas continue the group. A replica that any other node
- *     stored before the override can hold discarded entries.
+ *     stored before the override can hold discarded entries. Empty if an only replica continued on
+ *     another disk, which then has {@code number}.
  * @param revision counts the changes of {@code state}, so that the newer of two copies is known
  * @param wasSkipped whether the group has been skipped since its last repair. Other groups may then
  *     have served its keys from older copies.

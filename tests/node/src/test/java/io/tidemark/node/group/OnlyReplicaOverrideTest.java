@@ -44,6 +44,31 @@ class OnlyReplicaOverrideTest {
     metadata.getShutdownRecords().consumeRecords("node-3"); // The stop then leaves no record.
     cluster.stopNode("node-3");
     metadata.writeReplicaProgress("node-3", new ReplicaProgress(Map.of(GROUP.value(), 1_000_000L)));
+    startWaitingReplicaAndOverride();
+
+    assertThat(cluster.scanPrefix("a/")).isEqualTo(values);
+    assertThat(
+            TaskRegistry.of(cluster.getMetadata()).readState().findTask(task.spec().incarnation()))
+        .get()
+        .asString()
+        .contains("no remaining log holds the committed entry 1000000");
+
+    cluster.stopNode("node-3");
+    cluster.startNode("node-3");
+    cluster.awaitLeader(GROUP);
+
+    // Like the disk that was declared lost: it has every recorded index, but an earlier number.
+    fleet.waitUntilSettled(TIMEOUT);
+    cluster.stopNode("node-3");
+    var files = new OverrideFiles(cluster.getDataDirectory("node-3"));
+    files.writeNumber(GROUP, 0);
+    startWaitingReplicaAndOverride();
+
+    assertThat(cluster.scanPrefix("a/")).isEqualTo(values);
+    assertThat(files.findNumber(GROUP).orElseThrow()).isPositive();
+  }
+
+  private void startWaitingReplicaAndOverride() throws IOException {
     cluster.startNode("node-3");
     HostedGroups groups = cluster.getNode("node-3").getGroups();
     waitUpToTimeout()
@@ -53,11 +78,5 @@ class OnlyReplicaOverrideTest {
     waitUpToTimeout().ignoreExceptions().untilAsserted(() -> fleet.overrideGroup(GROUP));
 
     cluster.awaitLeader(GROUP);
-    assertThat(cluster.scanPrefix("a/")).isEqualTo(values);
-    assertThat(
-            TaskRegistry.of(cluster.getMetadata()).readState().findTask(task.spec().incarnation()))
-        .get()
-        .asString()
-        .contains("no remaining log holds the committed entry 1000000");
   }
 }
