@@ -10,6 +10,8 @@ also encrypts the retention into `keys`: at `task start`, at `task update`, and 
 
 Falling back to the checkpoint when nothing is sealed would have made the fix void, because the same writer can delete `keys`. A child or a copy then keeps everything, and warns.
 
+A model that retested this found that `backup truncate` still checked only the cleartext value. It now takes the longer of the two.
+
 ## Cost and limits
 
 That also happens to an encrypted backup that no coordinator of 0.6.0 has owned. A registry from an old disk can keep history longer until the next `task update`. The owner reads `keys` once more every 10 s.

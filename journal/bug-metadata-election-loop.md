@@ -31,3 +31,6 @@ One request after each election. It adds its timeout of 1 s if the elected peer 
 
 `VoteGateTest.followerWaitsForALeaderThatIsSlowToOpenItsQuorumPort` delays the successor's connections by 600 ms. Without the fix, no
 leader served within its minute. The runs on two cores were not repeated.
+
+The test tries again if the other follower wins. An assertion that the loser then has an older epoch failed in a full run, with equal epochs, and was removed:
+ZooKeeper also prefers the longer log. Without the fix nobody is elected, so the retry cannot hide the bug.

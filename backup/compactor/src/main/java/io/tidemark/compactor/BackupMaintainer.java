@@ -23,11 +23,13 @@ import io.tidemark.runtime.text.Durations;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The maintenance operations, which an operator or the {@link MaintenanceSchedule} requests. Each
@@ -265,7 +267,7 @@ public final class BackupMaintainer {
 
   /** All clocks can jump together, and a relative {@code beforeTs} then jumps with them. */
   private void checkRetentionByLog(Backup backup, long beforeTs) {
-    Optional<Duration> retention = backup.checkpoint().task().retention();
+    Optional<Duration> retention = readRetention(backup);
     boolean isRemoved = backup.checkpoint().getState() == CheckpointState.REMOVED;
     // A removed task cannot shorten its retention, and no wrong clock yields its exact checkpoint.
     if (retention.isEmpty() || (isRemoved && beforeTs == backup.getCheckpointTs())) {
@@ -289,7 +291,7 @@ public final class BackupMaintainer {
 
   private static void checkRetention(
       Backup backup, long beforeTs, String clockName, InstantSource clock) {
-    Optional<Duration> retention = backup.checkpoint().task().retention();
+    Optional<Duration> retention = readRetention(backup);
     if (retention.isEmpty() || beforeTs <= backup.getEarliestTs()) {
       return;
     }
@@ -300,13 +302,21 @@ public final class BackupMaintainer {
     }
   }
 
+  /** Returns the longer of the cleartext retention and the one that the keyset authenticates. */
+  private static Optional<Duration> readRetention(Backup backup) {
+    return Stream.concat(
+            backup.checkpoint().task().retention().stream(),
+            backup.readMinRetention().filter(Duration::isPositive).stream())
+        .max(Comparator.naturalOrder());
+  }
+
   private static String describeRetention(
       Backup backup, long beforeTs, String timeSource, Instant limitTime) {
     return "cannot truncate before %s: task '%s' has a retention of %s, which by %s keeps every time since %s"
         .formatted(
             Timestamps.format(beforeTs),
             backup.layout().task(),
-            Durations.formatDuration(backup.checkpoint().task().retention().orElseThrow()),
+            Durations.formatDuration(readRetention(backup).orElseThrow()),
             timeSource,
             limitTime);
   }

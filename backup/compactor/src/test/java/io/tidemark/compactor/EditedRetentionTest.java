@@ -76,6 +76,17 @@ class EditedRetentionTest extends MaintenanceFixture {
     assertEarliestSecond(runCopyRounds(Optional.of(Duration.ofSeconds(5))), 25);
   }
 
+  @Test
+  void truncationKeepsTheSealedRetention() {
+    source.runWorkload(5, 1);
+    BackupMaintainer maintainer = createMaintainer();
+    var _ = maintainer.addSnapshot(maintainer.compactLog(source.openBackup()));
+    source.runWorkload(3, 1);
+
+    assertThatThrownBy(() -> maintainer.truncateWindow(source.openBackup(), getTimestamp(5)))
+        .hasMessageContaining("has a retention of 10s");
+  }
+
   /** Expected to fail: nothing authenticates the window, from which maintenance deletes. */
   @Test
   void knownIssueEditedWindowExpiresHistory() {

@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -160,13 +159,6 @@ final class TestEnsemble implements AutoCloseable {
   boolean isLeader(int id) throws Exception {
     int port = Addresses.parseAddress(clientAddresses.get(id)).getPort();
     return FourLetterWordMain.send4LetterWord("127.0.0.1", port, "srvr").contains("Mode: leader");
-  }
-
-  /** Returns the epoch of the last leader that the server has synchronized with. */
-  long readCurrentEpoch(int id) throws IOException {
-    Path file =
-        getDataDirectory(id).resolve("version-2").resolve(QuorumPeer.CURRENT_EPOCH_FILENAME);
-    return Long.parseLong(Files.readString(file).strip());
   }
 
   private Ensemble createEnsemble(int processId, String localPeer) throws IOException {

@@ -165,7 +165,7 @@ class VoteGateTest {
   void followerWaitsForALeaderThatIsSlowToOpenItsQuorumPort() throws Exception {
     try (var network = new TestNetwork();
         var ensemble = new TestEnsemble(directory, 3, network)) {
-      // If the other follower has the newer epoch, it wins, and the slow port is not tested.
+      // If the other follower has a newer epoch or log, it wins, and the slow port is not tested.
       int attemptCount = 1;
       while (!tryElectSlowLeader(ensemble, network)) {
         assertThat(attemptCount++).isLessThan(3);
@@ -187,8 +187,6 @@ class VoteGateTest {
     }
     // With equal logs the higher ID wins, and then calls its peer before it opens the port.
     int successorId = followerIds.getLast();
-    long successorEpoch = ensemble.readCurrentEpoch(successorId);
-    long leaderEpoch = ensemble.readCurrentEpoch(leaderId);
     network.delayConnections(successorId, Duration.ofMillis(600));
 
     ensemble.crashServers(leaderId);
@@ -201,7 +199,6 @@ class VoteGateTest {
     if (ensemble.isLeader(successorId)) {
       return true;
     }
-    assertThat(successorEpoch).as("the epoch of the server that has lost").isLessThan(leaderEpoch);
     network.delayConnections(successorId, Duration.ZERO);
     ensemble.startServers(leaderId);
     ensemble.awaitState(SERVING, 1, 2, 3);
