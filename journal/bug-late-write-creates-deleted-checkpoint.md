@@ -48,6 +48,7 @@ script stops the standby just after a publish, and showed that in two of four ru
 a time that `checkpoint.json` already shows. `CheckpointMirrorTest.knownIssueLossBetweenBothWritesLowersTheCheckpoint` fails as expected.
 
 The `backup close` of release 0.5.0 writes neither copy. If `checkpoint.json` is lost afterward, a returning owner restores the running mirror and publishes again.
+Closing it again with 0.6.0 stores the final copy. `CheckpointMirrorTest.knownIssueLossUndoesACloseOfRelease050` fails as expected.
 
 ## Cost and tests
 On S3, a publish takes two PUTs and a GET instead of one PUT. The GET precedes the publish and adds to the lag. The second PUT follows it, and delays only the next one.

@@ -118,6 +118,20 @@ class CheckpointMirrorTest {
         .isEqualTo(new TransitionResult.Rejected(RejectionReason.ILLEGAL_STATE, removed));
   }
 
+  /** Expected to fail: the {@code backup close} of release 0.5.0 stores no final copy. */
+  @Test
+  void knownIssueLossUndoesACloseOfRelease050() {
+    new CheckpointStore(store, LAYOUT)
+        .updateCheckpoint(current -> CheckpointTransitions.closeCheckpoint(current, current));
+    deleteCheckpoint();
+
+    TransitionResult result = openOwnerStore().applyTransition(createClaim(SUCCESSOR));
+
+    assertThatThrownBy(() -> assertThat(result).isInstanceOf(TransitionResult.Rejected.class))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("Applied");
+  }
+
   @Test
   void acknowledgesAWriteOnlyOnceTheMirrorHasIt() {
     isMirrorFailing = true;
