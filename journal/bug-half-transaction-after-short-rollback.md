@@ -73,6 +73,7 @@ The owner holds about 88 bytes for each pair of groups, or 8 MB for a task of 30
 While a task stalls, each leader change adds one dependency to every other group, and only the end of the stall or of the task drops them.
 
 A client before 0.6.0 pays one more Raft round for each prewrite outside the primary's group, and that group gets one more command for each prewrite and resolution.
+While the primary's group has no leader, such a request fails after 2 s and is repeated. A model that tested the change suspected that this also slows that client on healthy groups; that was not established.
 Each commit step of a rollback has about 27 bytes for each of its groups, and its plan as many.
 
 ## Tests

@@ -27,6 +27,9 @@ at about 18 bytes each. The watch fails the task within that time, which freezes
 
 Restarting the read after it has met the fork was rejected: a read that ends at the late segment never meets it, and returns the lost history.
 
+Compaction omits the segment too, so garbage collection can delete it between two searches of the owner. The task then does not fail. By the code, the backup is the same as if
+storage had never applied the PUT: it equals the store, but nothing reports the lost commits. This was not run.
+
 A checkpoint that `backup repair` has rebuilt has no lineages, and ends before the fork. `LateSegmentTest`, `PublishAfterRejoinTest` and
 `LostDisksIT.timePublishedBeforeALateUploadOfALostCommitRestores` show the fix.
 
