@@ -13,6 +13,9 @@ A replica that starts while the table has such evidence expects that entry too, 
 
 **Limit.** A group that has received only a part of its first regions still relies on the progress records, which follow within 10 s.
 
-**Cost.** A forced removal during the very first election of a cluster is now a lossy override.
+**A regression.** At first, a forced removal during `cluster initialize` was lossy too, which seemed harmless. A model that retested the fix showed that the repair then created the whole key space in
+one group, beside the initial regions of the others. Scans returned 40 of 120 writes. While the initialization is in progress, the removal now assumes no entry, and no repair creates a range.
 
-**Test.** `EmptySurvivorsTest`.
+**Cost.** One read of the metadata for each removal and repair.
+
+**Tests.** `EmptySurvivorsTest`, `OverrideDuringInitializationTest`.

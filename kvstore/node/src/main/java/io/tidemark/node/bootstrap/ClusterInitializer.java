@@ -17,6 +17,7 @@ import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.node.peer.PeerLeaderCaller;
+import io.tidemark.placement.metadata.BootstrapState;
 import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.GroupTable;
 import io.tidemark.placement.metadata.StoreMetadata;
@@ -52,7 +53,7 @@ public final class ClusterInitializer {
     this.metadata = metadata;
     this.caller = caller;
     this.groupsPerNode = groupsPerNode;
-    state = metadata.openDocument("bootstrap", BootstrapState.class, BootstrapState.NOT_STARTED);
+    state = BootstrapState.openDocument(metadata);
   }
 
   /**

@@ -16,6 +16,7 @@ import io.tidemark.node.group.PeerProbe;
 import io.tidemark.node.move.ConflictFiles;
 import io.tidemark.node.move.RegionRepairer;
 import io.tidemark.node.peer.PeerLeaderCaller;
+import io.tidemark.placement.metadata.BootstrapState;
 import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.concurrent.Deadlines;
@@ -68,7 +69,8 @@ public final class NodeMaintenance implements AutoCloseable {
             caller,
             probe,
             client::fetchTimestamp,
-            new ConflictFiles(context.getDataDirectory()));
+            new ConflictFiles(context.getDataDirectory()),
+            BootstrapState.openDocument(metadata));
     PeriodicTask repairTask =
         PeriodicTask.start("region-repair", SHORT_INTERVAL, repairer::repairNextGroup);
     storeMetadata.getLossyOverrides().addListener(repairTask::requestRun);

@@ -17,6 +17,7 @@ import io.tidemark.node.peer.PeerLeaderCaller;
 import io.tidemark.node.proto.ListClaimsRequest;
 import io.tidemark.node.proto.ListClaimsResponse;
 import io.tidemark.node.proto.MoveTargetGrpc;
+import io.tidemark.placement.metadata.BootstrapState;
 import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.GroupTable;
 import io.tidemark.placement.metadata.LossyOverride;
@@ -47,7 +48,8 @@ public record RegionRepairer(
     PeerLeaderCaller caller,
     PeerProbe probe,
     LongSupplier timestampSource,
-    ConflictFiles conflictFiles) {
+    ConflictFiles conflictFiles,
+    Document<BootstrapState> bootstrapState) {
   private static final Logger logger = LoggerFactory.getLogger(RegionRepairer.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
@@ -93,6 +95,8 @@ public record RegionRepairer(
 
   private void repairGroup(HostedGroup group, LossyOverrides overrides) {
     LossyOverride override = overrides.findOverride(group.getId()).orElseThrow();
+    // Read before the claims, which lack the regions that the initialization assigns later.
+    boolean isInitializing = bootstrapState.readValue().isInProgress();
     Map<GroupId, RegionClaims> earlierClaims =
         fetchAllClaims(metadata.getGroupTable().readValue(), overrides);
     // Another leader may have repaired the group since the caller's read, and let it serve.
@@ -116,6 +120,10 @@ public record RegionRepairer(
             .toList();
     skippedGroups.forEach(this::skipGroup);
     RegionRepairPlan plan = RegionRepairPlan.createPlan(group.getId(), claims);
+    if (!plan.missingRanges().isEmpty() && isInitializing) {
+      logger.warn("No group holds {} yet; repeat 'cluster initialize'", plan.missingRanges());
+      plan = plan.withoutMissingRanges();
+    }
     if (!plan.missingRanges().isEmpty() && !skippedGroups.isEmpty()) {
       logger.error(
           "No group holds {}, but a group that has lost all replicas may have; restore a backup into a new cluster",

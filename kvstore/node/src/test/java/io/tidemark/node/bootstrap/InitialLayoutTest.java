@@ -9,6 +9,7 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.placement.metadata.BootstrapState;
 import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.GroupTable;
 import java.util.ArrayList;

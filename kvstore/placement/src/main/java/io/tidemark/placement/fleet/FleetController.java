@@ -14,6 +14,7 @@ import io.tidemark.client.admin.ClusterAdmin;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.placement.metadata.BootstrapState;
 import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.GroupTable;
 import io.tidemark.placement.metadata.LossEvidence;
@@ -46,6 +47,7 @@ public final class FleetController implements AutoCloseable {
   private final MetadataClient metadata;
   private final Document<GroupTable> groupTable;
   private final RoutingTable routingTable;
+  private final Document<BootstrapState> bootstrapState;
   private final DrainList drainList;
   private final FleetObserver observer;
   private final NodeProbe probe;
@@ -67,6 +69,7 @@ public final class FleetController implements AutoCloseable {
     this.metadata = metadata;
     this.routingTable = routingTable;
     groupTable = StoreMetadata.of(metadata).getGroupTable();
+    bootstrapState = BootstrapState.openDocument(metadata);
     drainList = new DrainList(metadata);
     observer = new FleetObserver(metadata, drainList, routingTable, config.replacementDelay());
     probe = new NodeProbe(context.getChannelPool());
@@ -381,7 +384,7 @@ public final class FleetController implements AutoCloseable {
     // A group that has had regions has committed an entry, even if no progress record is left.
     long knownIndex =
         Math.max(
-            group.needsRegions() ? 0 : 1,
+            group.needsRegions() || bootstrapState.readValue().isInProgress() ? 0 : 1,
             group.findLossEvidence().map(LossEvidence::recordedIndex).orElse(0L));
     long recordedIndex =
         group.replicas().stream()

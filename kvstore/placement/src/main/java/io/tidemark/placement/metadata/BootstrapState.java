@@ -1,6 +1,8 @@
-package io.tidemark.node.bootstrap;
+package io.tidemark.placement.metadata;
 
 import io.tidemark.api.InvalidInputException;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.zookeeper.Document;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,10 +13,19 @@ import org.jspecify.annotations.Nullable;
  * @param complete whether every initial group has its regions
  */
 public record BootstrapState(@Nullable String layoutDigest, boolean complete) {
-  static final BootstrapState NOT_STARTED = new BootstrapState(null, false);
+  public static final BootstrapState NOT_STARTED = new BootstrapState(null, false);
+
+  public static Document<BootstrapState> openDocument(MetadataClient metadata) {
+    return metadata.openDocument("bootstrap", BootstrapState.class, NOT_STARTED);
+  }
+
+  /** Returns whether an initial group may still be waiting for its first election or regions. */
+  public boolean isInProgress() {
+    return layoutDigest != null && !complete;
+  }
 
   /** Begins or continues an initialization with the layout that {@code digest} identifies. */
-  BootstrapState pinLayout(String digest) {
+  public BootstrapState pinLayout(String digest) {
     if (layoutDigest == null) {
       return new BootstrapState(digest, false);
     }
@@ -26,7 +37,7 @@ public record BootstrapState(@Nullable String layoutDigest, boolean complete) {
     return this;
   }
 
-  BootstrapState markComplete() {
+  public BootstrapState markComplete() {
     return new BootstrapState(layoutDigest, true);
   }
 }
