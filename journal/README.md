@@ -192,6 +192,7 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [A metadata clone formed a second quorum](bug-metadata-clone-second-quorum.md)
 - [A missing segment below a cursor can stall a task for good](bug-hole-below-cursor.md)
 - [A move never ended on a slow link](bug-move-on-a-slow-link.md)
+- [A new task failed for a loss before its start](bug-new-task-fails-for-earlier-loss.md)
 - [A new task failed for another task's backlog](bug-new-task-fails-for-another-backlog.md)
 - [A node that died before its group's first election could not be drained](bug-new-node-dies.md)
 - [A node without metadata stalled every started or resumed task](bug-cut-off-node-misses-task-commands.md)
@@ -267,6 +268,7 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [An override never ended for the last survivor of two voters](bug-override-keeps-joint-configuration.md)
 - [An override of two empty replicas reported that nothing was lost](bug-empty-survivors-report-no-loss.md)
 - [Catching up on large values inflates the memory of the source etcd](bug-etcd-catch-up-memory.md)
+- [Checkpoint versions accumulate on a versioned MinIO](bug-checkpoint-versions-accumulate.md)
 - [Clients that stopped reading could exhaust a node's memory](bug-stalled-clients-exhaust-node.md)
 - [Compaction deleted the only segment that proved the checkpoint](bug-compaction-deletes-final-watermark.md)
 - [Damage to an SST file's sequence number stopped every replica](bug-sst-sequence-number.md)

@@ -65,6 +65,18 @@ Three new testers had 45 to 55 minutes each, on four cores of a saturated machin
 
 The scripts for the bugs of 0.5.0 ran on that commit too, once each: 104 of 108 held. Two show the known issues of an upgrade from 0.4.0, and two could not start with the installed S3 library.
 
+Five more testers had 18 to 35 minutes for the fixes that followed. Three recorded fault runs with old and new clients and 16 rollback commands matched the clients' record.
+
+| Fixes | Finds |
+|---|---|
+| Overrides | A regression that lost writes: a forced removal during `cluster initialize` put keys in two groups. The disk that `group override` had declared lost served again, or never rejoined. All are fixed. |
+| The checkpoint's mirror | `backup repair` ignored it, in two ways that are fixed. It still undoes a `backup close` of 0.5.0 if `checkpoint.json` is lost too, which is a regression. |
+| etcd | Three regressions. The new scan could fail or stall a healthy task, so it is now limited to 5 s. Some exact wall times stay refused after a clock was behind twice. |
+| Dependencies | A position went to a stale route. That is fixed. |
+| Retention | `backup truncate` ignored the sealed retention, and still does if `keys` is deleted. |
+
+The 74 planted bugs whose files had changed since 0.5.0 ran on ae6537ce. One no longer compiled and was rewritten, and the others were caught.
+
 ## Cost
 
 Commits 98384d33 and 35578e81 ran alternately, three times each, on an otherwise idle machine with 32 AMD EPYC cores:
@@ -93,6 +105,15 @@ The later fixes were measured in the same way. They add entry positions to each 
 | CPU of the client | 1.22-1.28 cores | 1.30-1.32 cores |
 | CPU of the coordinators | 0.28-0.31 cores | 0.32-0.34 cores |
 
+The mirror of the checkpoint and the further dependencies were measured in the same way. They take about 10% more CPU in the coordinators, and a third more in MinIO.
+
+| | 2181894a | d5423fb4 |
+|---|---|---|
+| Lag, p99 | 0.366-0.391 s | 0.368-0.379 s |
+| Commit latency, p99 | 79.1-82.6 ms | 80.0-85.5 ms |
+| CPU of the coordinators | 0.33-0.37 cores | 0.37-0.41 cores |
+| CPU of MinIO | 0.11-0.12 cores | 0.16-0.17 cores |
+
 A burst of 15 s at 12,000 writes a second, with five shared keys, ran in the same way before and after heartbeats got their own stream. All 186,907 payments committed in each run.
 
 | | 2181894a | 1a0ef9e5 |
@@ -112,11 +133,13 @@ timestamps that seemed older than the history window of 30 s, one of them withou
 
 ## Leads that nobody has run
 
-- Logging is synchronous, so a blocked `stderr` may stall a node or an active leader.
+- After a loss of the metadata, the compactor may stop extending the Object Lock of removed tasks.
+- `metadata rebuild` reads each stopped log in full within 20 s, which large logs may exceed. It also forgets that a group still waits for its first regions.
+- A client before 0.6.0 may slow down on healthy groups while another group has no quorum.
 - A rollback of healthy ranges now waits for a task that a dead group stalls. If only a second task holds its undo, the output does not name that task.
 - A transaction of over 128 keys may keep a reservation for about 1 s.
 - `restore --continue-backup` does not compare the command's keyset with the nodes', so a different primary key would stall the child.
 - A `restore --abort` that finishes a commit after a forced removal exits 1, but may not fail the child task.
 - A connection that carried requests of 1 MiB is replaced only after 10 s of silence, and a move's page can wait 2 minutes for a paused target.
 - An application's CPU-bound virtual threads could starve the heartbeats of its locks.
-- `OwnerChangeIT` exceeded its limit of file descriptors once, and `ContinuationIT` failed once in its last copy, both on overloaded cores. Neither cause is known.
+- `OwnerChangeIT` exceeded its limit of file descriptors once, and `ContinuationIT` failed once in its last copy, both on overloaded cores. Neither cause is known. The descriptors fell from 447 to 401 over 50 terms in another run, so there is no sign of a leak.

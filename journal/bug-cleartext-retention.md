@@ -11,6 +11,7 @@ also encrypts the retention into `keys`: at `task start`, at `task update`, and 
 Falling back to the checkpoint when nothing is sealed would have made the fix void, because the same writer can delete `keys`. A child or a copy then keeps everything, and warns.
 
 A model that retested this found that `backup truncate` still checked only the cleartext value. It now takes the longer of the two.
+Another then deleted `keys` as well, and the command truncated again. That stays: nothing sealed is also the state of every backup of 0.5.0, which an operator must be able to truncate.
 
 ## Cost and limits
 
