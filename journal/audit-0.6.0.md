@@ -70,8 +70,8 @@ Five more testers had 18 to 35 minutes for the fixes that followed. Three record
 | Fixes | Finds |
 |---|---|
 | Overrides | A regression that lost writes: a forced removal during `cluster initialize` put keys in two groups. The disk that `group override` had declared lost served again, or never rejoined. All are fixed. |
-| The checkpoint's mirror | `backup repair` ignored it, in two ways that are fixed. It still undoes a `backup close` of 0.5.0 if `checkpoint.json` is lost too, which is a regression. |
-| etcd | Three regressions. The new scan could fail or stall a healthy task, so it is now limited to 5 s. Some exact wall times stay refused after a clock was behind twice. |
+| The checkpoint's mirror | `backup repair` ignored it, in two ways that are fixed, and still fails beside a damaged final copy. It still undoes a `backup close` of 0.5.0 if `checkpoint.json` is lost too, which is a regression. |
+| etcd | Three regressions. The new scan could fail or stall a healthy task, so it is now limited to 5 s, after a second attempt. Some exact wall times stay refused after a clock was behind twice. |
 | Dependencies | A position went to a stale route. That is fixed. |
 | Retention | `backup truncate` ignored the sealed retention, and still does if `keys` is deleted. |
 
@@ -135,6 +135,8 @@ timestamps that seemed older than the history window of 30 s, one of them withou
 
 - After a loss of the metadata, the compactor may stop extending the Object Lock of removed tasks.
 - `metadata rebuild` reads each stopped log in full within 20 s, which large logs may exceed. It also forgets that a group still waits for its first regions.
+- A forwarded position is checked against the route only at admission, so a move just then may leave it in the former group.
+- A later override replaces the record of `group override`, so the lost disk may count as a survivor again.
 - A client before 0.6.0 may slow down on healthy groups while another group has no quorum.
 - A rollback of healthy ranges now waits for a task that a dead group stalls. If only a second task holds its undo, the output does not name that task.
 - A transaction of over 128 keys may keep a reservation for about 1 s.

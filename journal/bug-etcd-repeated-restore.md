@@ -22,6 +22,8 @@ A new connection needs no scan while an earlier one to another member still answ
 
 A model that retested this put 40 MB behind a slow link. One closed connection then failed the task, because etcd compacted during the scan, and connections that lived
 for 25 s never let a scan end. The scans since the last confirmation now get 5 s in all, after which the sidecar continues without the comparison.
+At first that limit was checked only between pages. Another model lowered the link to 2 Mbit/s, where one page took 21 s and the task failed again. The limit now also ends a page.
+Failed scans count too, so a stall of etcd during a scan can end the comparisons of even a small store.
 
 ## Rejected
 

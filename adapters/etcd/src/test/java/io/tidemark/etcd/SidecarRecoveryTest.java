@@ -281,6 +281,25 @@ class SidecarRecoveryTest {
     assertThat(readTask().hasFailed()).isFalse();
   }
 
+  /** The first page alone would take 16 s. */
+  @Test
+  void abandonsAScanWithinASlowPage() throws IOException {
+    var value = Optional.of(ByteString.copyFrom(new byte[1 << 20]));
+    etcd.commitWrites(Map.of(Key.ofUtf8("large"), value));
+    putValue("small", "");
+    startTask();
+    long offset = feed.closeTimestamp(GROUP).offset();
+    var proxy = new FaultyProxy(etcd.getUrl(), 64 << 10);
+    resources.register(proxy::close);
+    restartFeed(proxy.getUrl());
+
+    assertThat(awaitAvailable(() -> feed.closeTimestamp(GROUP).offset()))
+        .isGreaterThanOrEqualTo(offset);
+
+    // The cancelled response still crosses the link, but the page is not requested again.
+    assertThat(proxy.getForwardedBytes()).isLessThan(2 << 20);
+  }
+
   @Test
   void damagedLastSegmentDoesNotHideALostTimestamp() throws IOException {
     startTask();

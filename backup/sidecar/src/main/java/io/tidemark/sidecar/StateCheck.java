@@ -13,8 +13,10 @@ import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.timeline.Timeline;
 import io.tidemark.metadata.timeline.TimelinePage;
 import io.tidemark.metadata.zookeeper.Document;
+import io.tidemark.runtime.concurrent.Deadlines;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -202,7 +204,16 @@ final class StateCheck {
     if (exceedsLimit()) {
       throw new LimitException();
     }
-    return source.scanSnapshot(version, range, PAGE_BYTES);
+    // One page can take many times the limit on a slow link.
+    var page = new FutureTask<>(() -> source.scanSnapshot(version, range, PAGE_BYTES));
+    Thread reader = Thread.startVirtualThread(page);
+    try {
+      Duration timeout = MAX_SCAN_TIME.minus(scanTime.elapsed());
+      return Deadlines.awaitResult(page, Deadlines.createDeadline(timeout))
+          .orElseThrow(LimitException::new);
+    } finally {
+      reader.interrupt();
+    }
   }
 
   private void storeState(SourceState expected, SourceState next) {
