@@ -42,6 +42,7 @@ final class EtcdCluster implements AutoCloseable {
   private final List<String> clientAddresses = new ArrayList<>();
   private final List<String> peerUrls = new ArrayList<>();
   private final Map<Integer, Process> processes = new HashMap<>();
+  private final List<Process> proxies = new ArrayList<>();
   private final EtcdClient client;
   private List<String> options;
 
@@ -108,6 +109,23 @@ final class EtcdCluster implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Starts etcd's gRPC proxy, which outlives restarts of the members, and returns its URL. */
+  String startGrpcProxy() throws IOException {
+    String address = findFreeAddress();
+    proxies.add(
+        new ProcessBuilder(
+                "etcd",
+                "grpc-proxy",
+                "start",
+                "--endpoints=" + String.join(",", clientAddresses),
+                "--listen-addr=" + address,
+                "--data-dir=" + directory.resolve("proxy"))
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("proxy.log").toFile())
+            .start());
+    return "etcd://" + address;
   }
 
   /** Kills the leader, and returns its index. */
@@ -248,6 +266,7 @@ final class EtcdCluster implements AutoCloseable {
   @Override
   public void close() {
     client.close();
+    proxies.forEach(process -> process.destroyForcibly().onExit().join());
     killMembers();
   }
 }

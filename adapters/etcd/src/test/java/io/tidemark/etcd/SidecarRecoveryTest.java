@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.io.Closer;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
@@ -18,6 +19,7 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.source.ChangeSource;
+import io.tidemark.api.source.Row;
 import io.tidemark.api.source.VersionRecords;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
@@ -36,8 +38,10 @@ import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.metadata.timeline.Timeline;
 import io.tidemark.metadata.timeline.TimelinePage;
+import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.ServerSettings;
+import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.sidecar.Sidecar;
 import io.tidemark.sidecar.SourceFeed;
@@ -51,6 +55,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.apache.curator.test.InstanceSpec;
 import org.apache.curator.test.TestingServer;
 import org.junit.jupiter.api.AfterEach;
@@ -291,13 +299,127 @@ class SidecarRecoveryTest {
     long offset = feed.closeTimestamp(GROUP).offset();
     var proxy = new FaultyProxy(etcd.getUrl(), 64 << 10);
     resources.register(proxy::close);
-    restartFeed(proxy.getUrl());
+    record PageResult(Duration duration, boolean isInterrupted) {}
+    List<PageResult> pageResults = new CopyOnWriteArrayList<>();
+    restartFeed(proxy.getUrl())
+        .setScanInterceptor(
+            request -> {
+              var stopwatch = Stopwatch.createStarted();
+              try {
+                return request.get();
+              } finally {
+                pageResults.add(
+                    new PageResult(stopwatch.elapsed(), Thread.currentThread().isInterrupted()));
+              }
+            });
 
     assertThat(awaitAvailable(() -> feed.closeTimestamp(GROUP).offset()))
         .isGreaterThanOrEqualTo(offset);
 
+    await().atMost(Duration.ofSeconds(30)).until(() -> !pageResults.isEmpty());
+    assertThat(pageResults).singleElement().matches(PageResult::isInterrupted);
+    assertThat(pageResults.getFirst().duration()).isLessThan(EtcdClient.LONG_TIMEOUT);
+
     // The cancelled response still crosses the link, but the page is not requested again.
     assertThat(proxy.getForwardedBytes()).isLessThan(2 << 20);
+  }
+
+  @Test
+  void detectsASecondRestoreAfterAStalledScan() throws IOException {
+    Path snapshot = restoreEmptySnapshot();
+    InterceptedSource intercepted = restartFeed(etcd.getUrl());
+    intercepted.setScanInterceptor(SidecarRecoveryTest::delayPage);
+    putValue("unchecked", "");
+    long uncheckedOffset = readUntilNow(startPage.originTs());
+
+    // The retry's scan of the latest revision continues only after the feed has read later ones.
+    var scanStart = new CompletableFuture<Boolean>();
+    CompletableFuture<Long> lastOffset =
+        scanStart.thenApplyAsync(
+            _ -> {
+              putValue("balance", "undone");
+              putValue("heartbeat", "");
+              return readUntilNow(uncheckedOffset);
+            },
+            Thread::startVirtualThread);
+    intercepted.setScanInterceptor(
+        request -> {
+          List<Row> rows = request.get();
+          if (!rows.isEmpty()) {
+            scanStart.complete(true);
+            var _ = lastOffset.join();
+          }
+          return rows;
+        });
+    record SourceState(long offset, long version, String checksum) {}
+    Document<SourceState> storedState =
+        metadata.openDocument("source-state", SourceState.class, new SourceState(0, 0, ""));
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .ignoreExceptionsInstanceOf(UnavailableException.class)
+        .until(
+            () -> {
+              feed.resumeComparisons();
+              return storedState.readValue().offset() == lastOffset.getNow(-1L);
+            });
+    etcd.restoreSnapshot(snapshot);
+    etcd.readRevision();
+    putValue("unchecked", "");
+    putValue("balance", "diverged");
+    putValue("heartbeat", "");
+    raiseRaftIndex();
+
+    assertThatThrownBy(() -> readUntilNow(lastOffset.join()))
+        .isInstanceOf(HistoryUnavailableException.class)
+        .hasMessageContaining("restored from a snapshot");
+  }
+
+  /** The stall hides the restore at first. */
+  @Test
+  void sidecarFailsTheTaskAfterItsScanOfARestoredEtcdHasStalled() throws IOException {
+    restoreDivergedHistory(restoreEmptySnapshot());
+    feed.close();
+    var intercepted = new InterceptedSource(etcd.getUrl());
+    var hasStalled = new AtomicBoolean();
+    intercepted.setScanInterceptor(
+        request -> hasStalled.getAndSet(true) ? request.get() : delayPage(request));
+    ServerContext context =
+        ServerContext.open(
+            ServerSettings.onLoopback("sidecar", config, directory.resolve("sidecar")));
+    resources.register(context::close);
+    resources.register(new Sidecar(context, intercepted));
+
+    await().atMost(Duration.ofMinutes(1)).until(() -> readTask().hasFailed());
+
+    assertThat(hasStalled).isTrue();
+  }
+
+  /** Expected to fail: the sidecar continues without the comparison after a scan of 5 s. */
+  @Test
+  void knownIssueDetectsASecondRestoreOfAnEtcdThatIsSlowToScan() throws IOException {
+    long offset = restoreDivergedHistory(restoreEmptySnapshot());
+    restartFeed(etcd.getUrl()).setScanInterceptor(SidecarRecoveryTest::delayPage);
+
+    Throwable refusal = catchThrowable(() -> readUntilNow(offset));
+
+    assertThatThrownBy(() -> assertThat(refusal).as("the refusal of the read").isNotNull())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("the refusal of the read");
+  }
+
+  /** Expected to fail: the proxy keeps the connection, so nothing makes the sidecar scan. */
+  @Test
+  void knownIssueDetectsASecondRestoreBehindAGrpcProxy() throws IOException {
+    Path snapshot = restoreEmptySnapshot();
+    restartFeed(etcd.startGrpcProxy());
+    long offset = restoreDivergedHistory(snapshot);
+
+    Throwable refusal =
+        catchThrowable(() -> awaitAvailable(() -> feed.closeTimestamp(GROUP, offset)));
+
+    assertThatThrownBy(() -> assertThat(refusal).as("the refusal of the watermark").isNotNull())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("the refusal of the watermark");
   }
 
   @Test
@@ -455,6 +577,33 @@ class SidecarRecoveryTest {
     return snapshot;
   }
 
+  /**
+   * Reads two revisions, restores {@code snapshot}, and repeats only the second. Returns its
+   * offset.
+   */
+  @CanIgnoreReturnValue
+  private long restoreDivergedHistory(Path snapshot) throws IOException {
+    putValue("balance", "undone");
+    putValue("heartbeat", "");
+    long offset = readUntilNow(startPage.originTs());
+    etcd.restoreSnapshot(snapshot);
+    etcd.readRevision();
+    putValue("balance", "diverged");
+    putValue("heartbeat", "");
+    raiseRaftIndex();
+    return offset;
+  }
+
+  /** Delays {@code request} beyond the time limit of a scan. */
+  private static List<Row> delayPage(Supplier<List<Row>> request) {
+    try {
+      Thread.sleep(Duration.ofSeconds(10));
+    } catch (InterruptedException e) {
+      throw Deadlines.propagateInterrupt(e);
+    }
+    return request.get();
+  }
+
   /** Adds entries without a revision, so that an additional election cannot reveal a restore. */
   private void raiseRaftIndex() {
     for (int index = 0; index < 20; index++) {
@@ -462,12 +611,14 @@ class SidecarRecoveryTest {
     }
   }
 
-  private void restartFeed(String url) {
-    ChangeSource newSource = new EtcdAdapter().openSource(url);
+  @CanIgnoreReturnValue
+  private InterceptedSource restartFeed(String url) {
+    var newSource = new InterceptedSource(url);
     resources.register(newSource::close);
     feed.close();
     feed = new SourceFeed(metadata, newSource, "restarted");
     resources.register(feed::close);
+    return newSource;
   }
 
   private void putValue(String key, String value) {

@@ -36,6 +36,7 @@ public final class Sidecar implements Closeable {
     parts.register(BackupAgent.start(context, metadata, feed, feed));
     startTask("advance-timeline", ADVANCE_INTERVAL, feed::advanceTimeline);
     startTask("check-history", CHECK_INTERVAL, feed::checkTasks);
+    startTask("resume-comparisons", CHECK_INTERVAL, feed::resumeComparisons);
     startTask("release-history", RELEASE_INTERVAL, feed::releaseHistory);
     // No sidecar predates protocol version 2, so every removed task has a record of its end.
     var taskCopy = new TaskRecordCopy(TaskRegistry.of(metadata), context.getDataDirectory());

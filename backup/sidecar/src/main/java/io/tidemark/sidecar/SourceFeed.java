@@ -231,6 +231,16 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
     streams.checkTasks(assignment.listGroups());
   }
 
+  /**
+   * Retries suspended comparisons of the source's state. A standby does not, because its checksum
+   * would make the active sidecar scan again. Only one thread may call it.
+   */
+  public void resumeComparisons() {
+    if (!assignment.listGroups().isEmpty()) {
+      stateCheck.resumeComparisons();
+    }
+  }
+
   void releaseHistory() {
     readers.closeIdleReaders();
     if (assignment.listGroups().contains(PartitionAssignment.toGroup(0))

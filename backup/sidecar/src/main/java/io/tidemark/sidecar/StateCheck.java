@@ -1,6 +1,8 @@
 package io.tidemark.sidecar;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
+import io.grpc.Deadline;
 import io.tidemark.api.Change;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.StateChecksum;
@@ -28,6 +30,9 @@ import org.slf4j.LoggerFactory;
  * record exceeds. After each possible restart of the source, a scan at that version must have that
  * checksum, or the timeline begins a new history. A caller uses what it has read from the source
  * only if {@link #confirmState} and {@link #checkEpoch} enclose the read.
+ *
+ * <p>A scan that exceeds a limit suspends the comparisons. Until {@link #resumeComparisons} has
+ * succeeded, only its thread uses the rows, the state and the scan time.
  */
 final class StateCheck {
   private static final Logger logger = LoggerFactory.getLogger(StateCheck.class);
@@ -35,6 +40,14 @@ final class StateCheck {
 
   /** No commit is read during a scan, and the source discards its history meanwhile. */
   private static final Duration MAX_SCAN_TIME = Duration.ofSeconds(5);
+
+  /** A retry's pages grow only while they are fast, because reads of commits share their link. */
+  private static final Duration FAST_PAGE_TIME = Duration.ofMillis(250);
+
+  /** Lets the readers catch up after an abandoned page has crossed a slow link. */
+  private static final Duration MIN_RETRY_DELAY = Duration.ofSeconds(10);
+
+  private static final Duration MAX_RETRY_DELAY = Duration.ofHours(1);
 
   static final long DEFAULT_MAX_KEY_COUNT =
       Runtime.getRuntime().maxMemory() / 4 / RowHashes.MAX_ROW_BYTES;
@@ -59,10 +72,13 @@ final class StateCheck {
 
   private @Nullable SourceState state;
   private long confirmedEpoch;
-  private boolean hasEnded;
+  private Duration retryDelay = MIN_RETRY_DELAY;
+
+  /** Null unless the comparisons are suspended. */
+  private volatile @Nullable Deadline retryDeadline;
 
   /**
-   * Ends its comparisons once the source has more than {@code maxKeyCount} keys, or is too slow.
+   * Suspends its comparisons while the source has over {@code maxKeyCount} keys, or is too slow.
    */
   StateCheck(MetadataClient metadata, ChangeSource source, Timeline timeline, long maxKeyCount) {
     this.maxKeyCount = maxKeyCount;
@@ -77,15 +93,42 @@ final class StateCheck {
    */
   synchronized long confirmState(long minVersion) {
     long epoch = source.getConnectionEpoch();
-    if (epoch == ChangeSource.NO_EPOCH || hasEnded) {
+    if (epoch == ChangeSource.NO_EPOCH || isSuspended()) {
       return epoch;
     }
     try {
       return loadState(epoch, minVersion);
     } catch (LimitException _) {
-      endComparisons();
+      suspendComparisons();
       return source.getConnectionEpoch();
     }
+  }
+
+  /** Retries suspended comparisons once their delay has passed. Only one thread may call it. */
+  void resumeComparisons() {
+    Deadline deadline = retryDeadline;
+    if (deadline == null || !deadline.isExpired()) {
+      return;
+    }
+    try {
+      // These scans do not block the readers, so a source that is still too slow stalls no task.
+      var _ = loadState(source.getConnectionEpoch(), /* minVersion= */ 0);
+      loadLatestState();
+      synchronized (this) {
+        // The checksum must cover what was read during those scans.
+        loadLatestState();
+        retryDelay = MIN_RETRY_DELAY;
+        retryDeadline = null;
+      }
+      logger.info("This sidecar compares the source's state again");
+    } catch (LimitException _) {
+      suspendComparisons();
+    }
+  }
+
+  private void loadLatestState() {
+    long version = timeline.advanceTimeline().getLastEntry().version();
+    var _ = loadState(source.getConnectionEpoch(), version);
   }
 
   private long loadState(long initialEpoch, long minVersion) {
@@ -124,7 +167,7 @@ final class StateCheck {
     checkEpoch(epoch);
     SourceState previous = state;
     if (epoch == ChangeSource.NO_EPOCH
-        || hasEnded
+        || isSuspended()
         || (previous != null && batch.nextOffset() <= previous.offset())) {
       return;
     }
@@ -142,7 +185,7 @@ final class StateCheck {
       }
     }
     if (exceedsLimit()) {
-      endComparisons();
+      suspendComparisons();
       return;
     }
     storeState(
@@ -186,12 +229,18 @@ final class StateCheck {
     rows = new RowHashes();
     scanTime.start();
     try {
-      List<Row> page = scanPage(version, KeyRange.ALL);
+      // A retry begins with one row, because a source may only estimate the size of a page.
+      int pageBytes = isSuspended() ? 1 : PAGE_BYTES;
+      var pageTime = Stopwatch.createStarted();
+      List<Row> page = scanPage(version, KeyRange.ALL, pageBytes);
       while (!page.isEmpty()) {
+        if (pageTime.elapsed().compareTo(FAST_PAGE_TIME) < 0) {
+          pageBytes = Math.min(4 * pageBytes, PAGE_BYTES);
+        }
         page.forEach(row -> rows.applyWrite(row.key(), row.value()));
-        page =
-            scanPage(
-                version, new KeyRange(page.getLast().key().getSuccessor(), KeyRange.ALL.endKey()));
+        var range = new KeyRange(page.getLast().key().getSuccessor(), KeyRange.ALL.endKey());
+        pageTime.reset().start();
+        page = scanPage(version, range, pageBytes);
       }
     } finally {
       scanTime.stop();
@@ -200,12 +249,12 @@ final class StateCheck {
     return rows.getChecksum();
   }
 
-  private List<Row> scanPage(long version, KeyRange range) {
+  private List<Row> scanPage(long version, KeyRange range, int pageBytes) {
     if (exceedsLimit()) {
       throw new LimitException();
     }
     // One page can take many times the limit on a slow link.
-    var page = new FutureTask<>(() -> source.scanSnapshot(version, range, PAGE_BYTES));
+    var page = new FutureTask<>(() -> source.scanSnapshot(version, range, pageBytes));
     Thread reader = Thread.startVirtualThread(page);
     try {
       Duration timeout = MAX_SCAN_TIME.minus(scanTime.elapsed());
@@ -228,15 +277,24 @@ final class StateCheck {
         || scanTime.elapsed().compareTo(MAX_SCAN_TIME) > 0;
   }
 
+  private boolean isSuspended() {
+    return retryDeadline != null;
+  }
+
   /** A stall would end the backup at the source's next compaction, so it continues unchecked. */
-  private void endComparisons() {
+  private synchronized void suspendComparisons() {
     logger.warn(
-        "Until this sidecar restarts, it misses a restore of the source that repeats the last commit: it has scanned for {} ms and has {} keys; the limits are {} ms and {} keys, which -Xmx raises",
+        "Until a scan succeeds, this sidecar can miss a restore of the source that repeats the last commit; it retries in {} s. It has scanned for {} ms and has {} keys; the limits are {} ms and {} keys, which -Xmx raises",
+        retryDelay.toSeconds(),
         scanTime.elapsed().toMillis(),
         rows.getChecksum().keyCount(),
         MAX_SCAN_TIME.toMillis(),
         maxKeyCount);
-    hasEnded = true;
+    state = null;
     rows = new RowHashes();
+    scanTime.reset();
+    Deadline deadline = Deadlines.createDeadline(retryDelay);
+    retryDelay = Comparators.min(retryDelay.multipliedBy(4), MAX_RETRY_DELAY);
+    retryDeadline = deadline;
   }
 }
