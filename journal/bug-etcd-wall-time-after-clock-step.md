@@ -38,10 +38,23 @@ The step back must be seen: if the backup never runs between it and the end of t
 rest of the period is not recorded either. A checkpoint that `backup repair`
 rebuilds lacks the periods, and release 0.5.0 neither records nor refuses them.
 
+`TimelineTest` has a `knownIssue...` test also for a clock that is still ahead, one that returns in two steps, and a backup that stops for good.
+
+### A clock that is behind twice
+
+The exact times in between are refused, as a model that retested this showed. It proposed to let a step ahead cancel an earlier step back of the same length. That would give wrong answers, because two clocks have the same readings:
+
+| Steps | First | After -8 s | After +8 s | After -8 s |
+|---|---|---|---|---|
+| Behind twice | Correct | Behind | Correct, so its times are exact | Behind |
+| Ahead twice | Ahead | Correct | Ahead, so its times lack 8 s of writes | Correct |
+
+The backup has only that clock and monotonic ones, which measure steps but no offset. Both rows occur when the leadership alternates between two metadata servers whose clocks differ. A refusal loses nothing,
+because decimal timestamps still restore. `TimelineTest.knownIssueRecordsNoExactTimeOfAClockThatWasBehindTwice` and `recordsTheTimesOfAClockThatWasAheadTwice` share their readings.
+
 ## Cost
 
-Each coordinator reads one document a second. A clock that is 8 s behind twice makes the exact times in between refused, as a model that retested this showed. Its readings are those of a clock that was
-ahead, corrected, ahead again and corrected again, in which those times lack writes. Their decimal timestamps still restore. A period can begin at the start of an outage that adjoins the step ahead.
+Each coordinator reads one document a second. A period can begin at the start of an outage that adjoins the step ahead.
 
 ## Test
 

@@ -140,6 +140,37 @@ class TransactionTest {
     }
   }
 
+  /** Expected to fail: the client cannot tell a slow link from a leader that has failed. */
+  @Test
+  void knownIssueSendsALargePrewriteOnceOverASlowLink() {
+    var secondCopy = new CountDownLatch(1);
+    cluster.handler =
+        (node, operation) -> {
+          if (node.equals("second")) {
+            if (operation.hasPrewrite()) {
+              secondCopy.countDown();
+            }
+            return createError(KvError.Code.NOT_LEADER, error -> error.setLeaderNode("first"));
+          }
+          if (operation.hasPrewrite()) {
+            // The delay is the transfer time of the value at 1 Mbit/s.
+            var _ = Uninterruptibles.awaitUninterruptibly(secondCopy, Duration.ofSeconds(8));
+          }
+          return createSuccess(operation);
+        };
+    ByteString value = ByteString.copyFrom(new byte[1_000_000]);
+
+    try (var client = cluster.connectClient(Map.of())) {
+      assertThat(client.runTransaction(transaction -> transaction.put(PRIMARY, value)))
+          .isInstanceOf(CommitResult.Committed.class);
+    }
+
+    int copyCount = cluster.listOperations(KvOperation::hasPrewrite).size();
+    assertThatThrownBy(() -> assertThat(copyCount).as("the copies of the prewrite").isOne())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("the copies of the prewrite");
+  }
+
   @Test
   void heartbeatDoesNotWaitBehindAPrewrite() {
     var heartbeat = new CountDownLatch(1);

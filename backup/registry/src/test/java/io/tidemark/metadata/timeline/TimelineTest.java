@@ -36,6 +36,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TimelineTest {
+  /** The source had committed {@code version} at the wall time {@code timestamp}. */
+  private record WallTime(long timestamp, long version) {}
+
   /** Each runs once, after the source has answered and before the timeline reads the clock. */
   private final Queue<Runnable> concurrentActions = new ArrayDeque<>();
 
@@ -208,6 +211,56 @@ class TimelineTest {
         .hasMessageContaining("the time that lacks commits");
   }
 
+  /** Expected to fail: a step ahead may also have corrected a clock that was behind. */
+  @Test
+  void knownIssueRecordsTheTimesOfAClockThatIsStillAhead() {
+    assertLackingTimeIsNotRecorded(runClockAhead());
+  }
+
+  /** Expected to fail: only one step back of the same length is matched with a step ahead. */
+  @Test
+  void knownIssueRecordsTheTimesOfAClockThatReturnedInTwoSteps() {
+    WallTime lackingTime = runClockAhead();
+    for (int count = 0; count < 2; count++) {
+      now = now.minusMillis(7500);
+      appendEachSecond(10);
+    }
+
+    assertLackingTimeIsNotRecorded(lackingTime);
+  }
+
+  /** Expected to fail: no process sees whether the clock passes the remaining closed times. */
+  @Test
+  void knownIssueRecordsTheTimesThatAClockPassesAgainAfterTheLastReading() {
+    appendEachSecond(60);
+    now = now.minusSeconds(60);
+    appendEachSecond(1);
+    passTime(Duration.ofSeconds(40));
+
+    assertLackingTimeIsNotRecorded(new WallTime(Timestamps.fromInstant(now), version));
+  }
+
+  /**
+   * Expected to fail: the readings are those of {@link #recordsTheTimesOfAClockThatWasAheadTwice}.
+   */
+  @Test
+  void knownIssueRecordsNoExactTimeOfAClockThatWasBehindTwice() {
+    long exactTs = stepClockBackTwice();
+    boolean isRecorded = isInClockStep(exactTs);
+
+    assertThatThrownBy(() -> assertThat(isRecorded).as("the exact time is refused").isFalse())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("the exact time is refused");
+  }
+
+  /** The clock is ahead from the start, so each step back is a correction. */
+  @Test
+  void recordsTheTimesOfAClockThatWasAheadTwice() {
+    long lackingTs = Timestamps.minus(stepClockBackTwice(), Duration.ofSeconds(8));
+
+    assertThat(isInClockStep(lackingTs)).isTrue();
+  }
+
   @Test
   void recordsNoClockStepWithinTheTolerance() {
     appendEntries(1);
@@ -313,6 +366,41 @@ class TimelineTest {
     assertThat(interval.start())
         .isEqualTo(new SourceWatermark("ab", 1, List.of(ByteString.fromHex("01"))));
     assertThat(interval.getVersion(199)).isEqualTo(4);
+  }
+
+  /** Sets the clock 15 s ahead for 60 s, and returns a correct time in that period. */
+  private WallTime runClockAhead() {
+    appendEntries(1);
+    now = now.plusSeconds(15);
+    appendEachSecond(20);
+    var time = new WallTime(Timestamps.fromInstant(now.minusSeconds(15)), version);
+    appendEachSecond(40);
+    return time;
+  }
+
+  /** Steps the clock back, ahead and back by 8 s, and returns a reading between the last two. */
+  private long stepClockBackTwice() {
+    appendEntries(1);
+    now = now.minusSeconds(8);
+    appendEachSecond(20);
+    now = now.plusSeconds(8);
+    long middleTs = appendEachSecond(20);
+    appendEachSecond(20);
+    now = now.minusSeconds(8);
+    appendEachSecond(1);
+    return middleTs;
+  }
+
+  private void assertLackingTimeIsNotRecorded(WallTime time) {
+    assertThat(readVersion(time.timestamp())).isLessThan(time.version());
+    boolean isRecorded = isInClockStep(time.timestamp());
+    assertThatThrownBy(() -> assertThat(isRecorded).as("the time that lacks commits").isTrue())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("the time that lacks commits");
+  }
+
+  private boolean isInClockStep(long timestamp) {
+    return timeline.readClockSteps().stream().anyMatch(step -> step.containsTimestamp(timestamp));
   }
 
   private void assertEndsHistory(Runnable replacement) {

@@ -1,10 +1,12 @@
 package io.tidemark.metadata.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +35,38 @@ class MovedAddressTest {
       await().atMost(TIMEOUT).until(ensemble::isAnyCloneServing);
       ensemble.awaitState(GateStatus.State.ELECTING, movedId);
       assertThat(ensemble.readValue(movedId % 3 + 1)).isEqualTo("old");
+    }
+  }
+
+  /** Expected to fail: three peers admit the clone, and the leader need not be one of them. */
+  @Test
+  void knownIssueOneOfFiveServersLeavesTheQuorumThatItsCloneJoins(@TempDir Path directory)
+      throws Exception {
+    try (var network = new TestNetwork();
+        var ensemble = new TestEnsemble(directory, 5, network)) {
+      // The leader keeps an election connection that the clone opens only if its own ID is lower.
+      int movedId = 5;
+      ensemble.stopServer(movedId);
+      ensemble.writeValue(1, "old");
+      ensemble.startServers(movedId);
+      ensemble.awaitState(GateStatus.State.SERVING, 1, 2, 3, 4, movedId);
+      int leaderId = 1;
+      while (!ensemble.isLeader(leaderId)) {
+        leaderId++;
+      }
+      // The delay extends the 2 s until the server's next check of its address.
+      network.delayConnections(movedId, TIMEOUT.multipliedBy(3));
+      network.delayConnections(leaderId, TIMEOUT.multipliedBy(3));
+
+      ensemble.moveAddressToClone(movedId);
+      var _ = ensemble.startClone(movedId);
+      await().atMost(TIMEOUT).until(ensemble::isAnyCloneServing);
+
+      GateStatus.State state = ensemble.fetchStatus(movedId).state();
+      assertThatThrownBy(
+              () -> assertThat(state).as("the original").isNotEqualTo(GateStatus.State.SERVING))
+          .isInstanceOf(AssertionError.class)
+          .hasMessageContaining("the original");
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.node.kv;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.KeyRange;
@@ -51,6 +52,18 @@ class AdmissionTest {
     assertThat(countAdmitted(createPrewrite(HELD_KEY), 5000)).isEqualTo(4096);
     assertThat(countAdmitted(get.setIsUrgent(true), 5000)).isEqualTo(2048);
     assertThat(countAdmitted(createPrewrite(HELD_KEY).setIsUrgent(true), 5000)).isZero();
+  }
+
+  /** Expected to fail: the node does not check that an urgent operation has reserved a hot key. */
+  @Test
+  void knownIssueUrgentReadWithoutAReservationStaysWithinTheLimit() {
+    var get = KvOperation.newBuilder().setGet(GetRequest.newBuilder().setKey(HELD_KEY));
+
+    long admittedCount = countAdmitted(get.setIsUrgent(true), 10_000);
+
+    assertThatThrownBy(() -> assertThat(admittedCount).isLessThanOrEqualTo(2048))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("6144");
   }
 
   @Test

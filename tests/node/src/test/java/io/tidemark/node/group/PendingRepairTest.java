@@ -329,6 +329,34 @@ class PendingRepairTest {
     }
   }
 
+  /** Expected to fail: the group that has served the range meanwhile keeps its own rows. */
+  @Test
+  @Order(2) // Before other tests add groups that slow each repair.
+  void knownIssueKeysHaveTheWritesOfASkippedGroupThatReturns() {
+    var group = new GroupId(3);
+    Map<Key, ByteString> values = createValues("x/", 3, 10);
+    cluster.putValues(values);
+    // Group 1 takes an empty copy of the range, as after a repair without group 3.
+    applyRepair(
+        new GroupId(1),
+        RepairRegions.newBuilder()
+            .setTimestamp(cluster.getClient().fetchTimestamp())
+            .addMissingRanges(KeyRange.ofPrefix(Key.ofUtf8("x/")).toMessage()));
+    Document<LossyOverrides> record = StoreMetadata.of(cluster.getMetadata()).getLossyOverrides();
+
+    record.updateValue(current -> current.withSkippedGroup(group));
+    waitUpToTimeout()
+        .until(
+            () ->
+                record.readValue().findOverride(group).orElseThrow().state()
+                    == RepairState.REPAIRED);
+
+    Map<Key, ByteString> actual = cluster.scanPrefix("x/");
+    assertThatThrownBy(() -> assertThat(actual).as("the returned group's rows").isEqualTo(values))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("the returned group's rows");
+  }
+
   /** Sends one request, without the retries of a client. */
   private static void requestMove(Key key, int sourceGroup, int targetGroup) {
     var request =
