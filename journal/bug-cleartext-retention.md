@@ -11,14 +11,14 @@ also encrypts the retention into `keys`: at `task start`, at `task update`, and 
 Falling back to the checkpoint when nothing is sealed would have made the fix void, because the same writer can delete `keys`. A child or a copy then keeps everything, and warns.
 
 A model that retested this found that `backup truncate` still checked only the cleartext value. It now takes the longer of the two.
-Another then deleted `keys` as well, and the command truncated again. That stays: nothing sealed is also the state of every backup of 0.5.0, which an operator must be able to truncate.
+Another then deleted `keys` as well, and the command truncated again. That was first left, because nothing sealed is also the state of every backup of 0.5.0, which an operator must be able to truncate.
+The command now refuses, and prints the cleartext retention. The operator seals one, or confirms that value with `--accept-unsealed-retention`, which never overrides a sealed one.
 
 ## Cost and limits
 
 That also happens to an encrypted backup that no coordinator of 0.6.0 has owned. A registry from an old disk can keep history longer until the next `task update`. The owner reads `keys` once more every 10 s.
 
 The writer can still put back an older `keys`, and so choose among the retentions that the task once had: storage alone cannot show that a newer version existed.
-It can also edit `window`, which is in clear, and maintenance then deletes what that window no longer needs. Authenticating it needs a format that compactors of 0.5.0 would refuse, and was not attempted.
-Such a writer can overwrite the same objects itself, and versioning with Object Lock protects against both.
+Such a writer can overwrite the same objects itself, and versioning with Object Lock protects against both. An [edit of `window`](bug-edited-window-deletes-history.md) has its own fix.
 
-**Test.** `ChildRetentionTest` and `EditedRetentionTest`, whose `knownIssueEditedWindowExpiresHistory` shows the edit of `window`.
+**Test.** `ChildRetentionTest` and `EditedRetentionTest`. Each has an expected failure for the older `keys`.

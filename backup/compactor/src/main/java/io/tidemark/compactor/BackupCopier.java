@@ -354,7 +354,10 @@ public record BackupCopier(
     Window next =
         current
             .map(window -> CopyTransitions.extendWindow(window, staged.window()))
-            .orElse(staged.window());
+            // An interrupted first round can have stored objects that the source has since expired.
+            .orElseGet(
+                () ->
+                    new ExpirySeal(staged).sealExpiredTs(staged.window(), staged.getEarliestTs()));
     if (CopyTransitions.getCompactedTs(next) < staged.getCompactedTs()) {
       throw new UnavailableException("the copy's window was changed concurrently");
     }

@@ -7,6 +7,7 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.keys.SealedRetention;
 import io.tidemark.archive.proto.Retirement;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
@@ -97,16 +98,24 @@ public final class BackupMaintainer {
     return SnapshotBuilder.addSnapshot(backup, snapshotTs, operations);
   }
 
+  public TruncationPlan planTruncation(Backup backup, long beforeTs) {
+    return planTruncation(backup, beforeTs, /* acceptsUnsealedRetention= */ false);
+  }
+
   /**
-   * Describes the truncation of the times before {@code beforeTs}, without I/O.
+   * Describes the truncation of the times before {@code beforeTs}. It only reads.
    *
+   * @param acceptsUnsealedRetention whether the checkpoint alone decides if an encrypted backup has
+   *     no sealed retention
    * @throws InvalidInputException if it would pass the checkpoint or cut into the task's retention
    */
-  public TruncationPlan planTruncation(Backup backup, long beforeTs) {
+  public TruncationPlan planTruncation(
+      Backup backup, long beforeTs, boolean acceptsUnsealedRetention) {
     long earliestTs = Math.max(beforeTs, backup.getEarliestTs());
     backup.checkTimestamp(earliestTs);
-    checkRetention(backup, beforeTs, "this machine's clock", clock);
-    checkRetentionByLog(backup, beforeTs);
+    if (expiresHistory(backup, beforeTs)) {
+      checkRetention(backup, beforeTs, acceptsUnsealedRetention, "this machine's clock", clock);
+    }
     WindowTransitions.checkUnpinned(backup.window().getPinsList(), beforeTs);
     boolean buildsSnapshot =
         beforeTs == earliestTs && beforeTs > WindowTransitions.getNewestSnapshotTs(backup.window());
@@ -118,22 +127,38 @@ public final class BackupMaintainer {
     return new TruncationPlan(earliestTs, buildsSnapshot, (int) retiredCount, baseTs);
   }
 
+  public Backup truncateWindow(Backup backup, long beforeTs) {
+    return truncateWindow(backup, beforeTs, /* acceptsUnsealedRetention= */ false);
+  }
+
   /**
    * Carries out {@link #planTruncation}, if the storage's clock agrees that the retention allows
    * it. {@link #collectGarbage} later deletes what it retires.
    */
-  public Backup truncateWindow(Backup backup, long beforeTs) {
-    TruncationPlan plan = planTruncation(backup, beforeTs);
+  public Backup truncateWindow(Backup backup, long beforeTs, boolean acceptsUnsealedRetention) {
+    if (backup.checkpoint().task().encrypted()) {
+      // Throws for an absent or wrong keyset, which can neither read nor write a sealed value.
+      var _ = backup.readTaskRanges();
+    }
+    TruncationPlan plan = planTruncation(backup, beforeTs, acceptsUnsealedRetention);
     WindowTransitions.checkUnpinned(Pins.listNeededPins(backup.store(), backup.layout()), beforeTs);
-    checkRetention(backup, beforeTs, "the storage's clock", () -> StorageClock.readTime(backup));
+    boolean expiresHistory = expiresHistory(backup, beforeTs);
+    if (expiresHistory) {
+      checkRetention(
+          backup,
+          beforeTs,
+          acceptsUnsealedRetention,
+          "the storage's clock",
+          () -> StorageClock.readTime(backup));
+    }
     if (plan.buildsSnapshot()) {
       var _ = addSnapshot(compactor.compactLog(backup, beforeTs), beforeTs);
     }
-    Backup result = raiseEarliestTs(backup, plan.earliestTs());
+    Backup result = raiseEarliestTs(backup, expiresHistory ? beforeTs : Long.MIN_VALUE);
     // A snapshot can take hours, and 'task update' may have changed the retention meanwhile.
     return result.getEarliestTs() < plan.earliestTs()
             && !hasSameRetention(backup, result.checkpoint())
-        ? truncateWindow(result, beforeTs)
+        ? truncateWindow(result, beforeTs, acceptsUnsealedRetention)
         : result;
   }
 
@@ -156,12 +181,17 @@ public final class BackupMaintainer {
     return compactor.compactNextSpan(backup);
   }
 
-  /** Changes nothing if the stored retention is no longer that of {@code backup}. */
+  /**
+   * Expires the times before {@code earliestTs}, which the retention must permit. Changes nothing
+   * if the stored retention is no longer that of {@code backup}.
+   */
   static Backup raiseEarliestTs(Backup backup, long earliestTs) {
     return BackupWrites.updateWindow(
         backup,
         window -> {
-          Window next = WindowTransitions.raiseEarliestTs(window, earliestTs);
+          Window next =
+              new ExpirySeal(backup)
+                  .sealExpiredTs(WindowTransitions.raiseEarliestTs(window, earliestTs), earliestTs);
           // No write is conditional on both objects, so this read directly precedes the write.
           return next.equals(window)
                   || hasSameRetention(
@@ -265,23 +295,50 @@ public final class BackupMaintainer {
                     .map(new ObjectGarbageCollector(current, operations)::deleteSurplusObjects)));
   }
 
+  /** Returns whether a truncation gives up a time, or confirms an expiry that is not sealed. */
+  private static boolean expiresHistory(Backup backup, long beforeTs) {
+    return beforeTs > backup.getEarliestTs()
+        || new ExpirySeal(backup).findUnsealedExpiry().isPresent();
+  }
+
+  private void checkRetention(
+      Backup backup,
+      long beforeTs,
+      boolean acceptsUnsealedRetention,
+      String clockName,
+      InstantSource referenceClock) {
+    Optional<Duration> retention = readRetention(backup, acceptsUnsealedRetention);
+    if (retention.isEmpty()) {
+      return;
+    }
+    Instant now = referenceClock.instant();
+    if (Duration.between(Timestamps.toInstant(beforeTs), now).compareTo(retention.get()) < 0) {
+      throw new InvalidInputException(
+          describeRetention(
+              backup, beforeTs, retention.get(), clockName, now.minus(retention.get())));
+    }
+    checkRetentionByLog(backup, beforeTs, retention.get());
+  }
+
   /** All clocks can jump together, and a relative {@code beforeTs} then jumps with them. */
-  private void checkRetentionByLog(Backup backup, long beforeTs) {
-    Optional<Duration> retention = readRetention(backup);
+  private void checkRetentionByLog(Backup backup, long beforeTs, Duration retention) {
     boolean isRemoved = backup.checkpoint().getState() == CheckpointState.REMOVED;
     // A removed task cannot shorten its retention, and no wrong clock yields its exact checkpoint.
-    if (retention.isEmpty() || (isRemoved && beforeTs == backup.getCheckpointTs())) {
+    if (isRemoved && beforeTs == backup.getCheckpointTs()) {
       return;
     }
     long limitTs =
         Math.max(
             backup.getEarliestTs(),
-            new RetentionLimit(retention.get(), config.compactionInterval())
-                .countFromCheckpoint(backup));
+            new RetentionLimit(retention, config.compactionInterval()).countFromCheckpoint(backup));
     if (beforeTs > limitTs) {
       throw new InvalidInputException(
           describeRetention(
-                  backup, beforeTs, "the length of its log", Timestamps.toInstant(limitTs))
+                  backup,
+                  beforeTs,
+                  retention,
+                  "the length of its log",
+                  Timestamps.toInstant(limitTs))
               + ". Outages, clock jumps and a long uncompacted log do not count; run 'backup compact', or "
               + (isRemoved
                   ? "keep only the final state with --before " + backup.getCheckpointTs()
@@ -289,34 +346,39 @@ public final class BackupMaintainer {
     }
   }
 
-  private static void checkRetention(
-      Backup backup, long beforeTs, String clockName, InstantSource clock) {
-    Optional<Duration> retention = readRetention(backup);
-    if (retention.isEmpty() || beforeTs <= backup.getEarliestTs()) {
-      return;
-    }
-    Instant now = clock.instant();
-    if (Duration.between(Timestamps.toInstant(beforeTs), now).compareTo(retention.get()) < 0) {
-      throw new InvalidInputException(
-          describeRetention(backup, beforeTs, clockName, now.minus(retention.get())));
-    }
-  }
-
   /** Returns the longer of the cleartext retention and the one that the keyset authenticates. */
-  private static Optional<Duration> readRetention(Backup backup) {
+  private static Optional<Duration> readRetention(Backup backup, boolean acceptsUnsealedRetention) {
+    Optional<Duration> stated = backup.checkpoint().task().retention();
+    Optional<Long> sealedMillis =
+        backup
+            .encryption()
+            .findKeyset()
+            .flatMap(
+                keyset ->
+                    new SealedRetention(backup.store(), backup.layout(), keyset).readMillis());
+    if (sealedMillis.isEmpty() && backup.encryption().isEnabled() && !acceptsUnsealedRetention) {
+      throw new InvalidInputException(
+          "cannot truncate: %s has no retention that the keyset authenticates, because it was lost or edited, or a release before 0.6.0 wrote it. Seal one with 'tidemark task update --retention', or for a copy with 'tidemark backup copy --retention'. The cleartext checkpoint states %s; if that is right, you can instead add --accept-unsealed-retention"
+              .formatted(
+                  backup.layout().getKeyRecordName(),
+                  stated.map(Durations::formatDuration).orElse("no retention")));
+    }
     return Stream.concat(
-            backup.checkpoint().task().retention().stream(),
-            backup.readMinRetention().filter(Duration::isPositive).stream())
+            stated.stream(),
+            sealedMillis
+                .filter(millis -> millis != SealedRetention.UNLIMITED_MILLIS)
+                .map(Duration::ofMillis)
+                .stream())
         .max(Comparator.naturalOrder());
   }
 
   private static String describeRetention(
-      Backup backup, long beforeTs, String timeSource, Instant limitTime) {
+      Backup backup, long beforeTs, Duration retention, String timeSource, Instant limitTime) {
     return "cannot truncate before %s: task '%s' has a retention of %s, which by %s keeps every time since %s"
         .formatted(
             Timestamps.format(beforeTs),
             backup.layout().task(),
-            Durations.formatDuration(readRetention(backup).orElseThrow()),
+            Durations.formatDuration(retention),
             timeSource,
             limitTime);
   }

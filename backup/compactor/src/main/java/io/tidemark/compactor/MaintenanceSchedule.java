@@ -270,7 +270,7 @@ public record MaintenanceSchedule(
     limitTs = Math.min(limitTs, Timestamps.fromInstant(clock.instant().minus(retention.get())));
     long agedTs = backup.readWithCurrentWindow(current -> findAgedTs(current, retention.get()));
     long expiredTs = Math.min(limitTs, agedTs);
-    if (expiredTs > backup.getEarliestTs()) {
+    if (expiredTs > Math.min(backup.getEarliestTs(), new ExpirySeal(backup).readExpiredTs())) {
       // A window that was lost or put back lacks the pins of later children.
       for (Pin pin : Pins.listNeededPins(backup.store(), backup.layout())) {
         expiredTs = Math.min(expiredTs, pin.getRestoredTs());

@@ -72,6 +72,9 @@ final class ObjectGarbageCollector {
   Usage deleteRetiredObjects(List<Retirement> expired) {
     List<StoredDirectory> directories =
         expired.stream().filter(Retirement::hasDirectory).map(this::getRetiredDirectory).toList();
+    if (!directories.isEmpty()) {
+      new ExpirySeal(backup).checkWindow();
+    }
     directories.forEach(replacements::checkReplacements);
     // Snapshots and manifests go first, so that a repair of the window finds no partial directory.
     Usage manifests =

@@ -79,6 +79,9 @@ public final class WindowRepairer {
     if (!isStored && isCopy) {
       return Optional.of("missing");
     }
+    if (new ExpirySeal(backup).findProblem().isPresent()) {
+      return Optional.of("unauthenticated");
+    }
     return WindowRepair.listGaps(backup.window()).isEmpty()
         ? Optional.empty()
         : Optional.of("incomplete");
@@ -108,6 +111,10 @@ public final class WindowRepairer {
   public static void applyRepair(Plan plan) {
     checkOmissions(plan);
     Backup backup = plan.repair().backup();
-    BackupWrites.writeWindow(backup, backup.window(), plan.etag());
+    // The rebuilt window starts at the oldest readable snapshot, so no earlier time is restorable.
+    BackupWrites.writeWindow(
+        backup,
+        new ExpirySeal(backup).sealExpiredTs(backup.window(), backup.getEarliestTs()),
+        plan.etag());
   }
 }

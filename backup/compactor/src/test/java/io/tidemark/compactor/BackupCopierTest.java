@@ -414,7 +414,9 @@ class BackupCopierTest extends MaintenanceFixture {
     source.runWorkload(10, 2);
     assertCopyCatchesUp();
     BackupMaintainer maintainer = createMaintainer();
-    maintainer.collectGarbage(maintainer.truncateWindow(source.openBackup(), getTimestamp(11)));
+    maintainer.collectGarbage(
+        maintainer.truncateWindow(
+            source.openBackup(), getTimestamp(11), /* acceptsUnsealedRetention= */ true));
     source.runWorkload(2, 2);
 
     assertCopyCatchesUp();
@@ -433,7 +435,9 @@ class BackupCopierTest extends MaintenanceFixture {
     source.runWorkload(13, 2);
     assertCopyCatchesUp();
     BackupMaintainer maintainer = createMaintainer();
-    maintainer.collectGarbage(maintainer.truncateWindow(source.openBackup(), getTimestamp(11)));
+    maintainer.collectGarbage(
+        maintainer.truncateWindow(
+            source.openBackup(), getTimestamp(11), /* acceptsUnsealedRetention= */ true));
     Path rotatedFile = Files.copy(keysetFile, directory.resolve("rotated.json"));
     Keysets.rotateKeyset(rotatedFile);
     encryption = Encryption.load(rotatedFile);

@@ -412,7 +412,9 @@ class ContinuedBackupTest extends MaintenanceFixture {
     IncarnationId parent = source.layout.incarnation();
     startChild();
     long snapshotTs = source.openBackup().getCheckpointTs();
-    var _ = createMaintainer().truncateWindow(source.openBackup(), snapshotTs);
+    var _ =
+        createMaintainer()
+            .truncateWindow(source.openBackup(), snapshotTs, /* acceptsUnsealedRetention= */ true);
     source.runWorkload(1, 2);
 
     forgeParent(snapshotTs, parent);

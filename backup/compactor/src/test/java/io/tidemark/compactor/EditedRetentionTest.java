@@ -12,17 +12,16 @@ import io.tidemark.archive.encryption.Keyset;
 import io.tidemark.archive.encryption.Keysets;
 import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.keys.SealedRetention;
-import io.tidemark.archive.proto.Window;
-import io.tidemark.archive.window.StoredWindow;
 import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.sort.SortResources;
-import io.tidemark.restore.window.WindowTransitions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cleartext checkpoint of an encrypted backup states 1 s, and the task's retention is 10 s. */
 class EditedRetentionTest extends MaintenanceFixture {
@@ -87,26 +86,56 @@ class EditedRetentionTest extends MaintenanceFixture {
         .hasMessageContaining("has a retention of 10s");
   }
 
-  /** Expected to fail: nothing authenticates the window, from which maintenance deletes. */
-  @Test
-  void knownIssueEditedWindowExpiresHistory() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void truncationWithoutASealedRetentionNeedsConfirmation(boolean isDamaged) {
     source.runWorkload(5, 1);
     BackupMaintainer maintainer = createMaintainer();
-    Backup backup = maintainer.addSnapshot(maintainer.compactLog(source.openBackup()));
-    Window edited = WindowTransitions.raiseEarliestTs(backup.window(), backup.getCompactedTs());
-    overwriteObject(
-        source.layout.getWindowName(),
-        StoredWindow.encodeWindow(source.layout.incarnation(), edited));
+    long snapshotTs =
+        maintainer.addSnapshot(maintainer.compactLog(source.openBackup())).getCompactedTs();
+    source.runWorkload(3, 1);
+    overwriteObject(source.layout.getKeyRecordName(), isDamaged ? new byte[100] : null);
 
-    maintainer.collectGarbage(source.openBackup());
+    assertThatThrownBy(() -> maintainer.truncateWindow(source.openBackup(), snapshotTs))
+        .hasMessageContainingAll("checkpoint states 1s", "--accept-unsealed-retention");
+    assertThat(source.openBackup().getEarliestTs()).isEqualTo(START_TS);
+
+    assertThat(
+            maintainer
+                .truncateWindow(
+                    source.openBackup(), snapshotTs, /* acceptsUnsealedRetention= */ true)
+                .getEarliestTs())
+        .isEqualTo(snapshotTs);
+  }
+
+  @Test
+  void confirmationDoesNotOverrideASealedRetention() {
+    source.runWorkload(8, 1);
 
     assertThatThrownBy(
             () ->
-                assertThat(source.listNames(source.layout.getSnapshotDirectory(START_TS)))
-                    .as("the base snapshot")
-                    .isNotEmpty())
+                createMaintainer()
+                    .truncateWindow(
+                        source.openBackup(), getTimestamp(5), /* acceptsUnsealedRetention= */ true))
+        .hasMessageContaining("has a retention of 10s");
+  }
+
+  /** Expected to fail: storage alone cannot show that a newer key record has existed. */
+  @Test
+  void knownIssueCopyTakesAReplayedEarlierRetention() {
+    var sealed = new SealedRetention(store, source.layout, keyset);
+    sealed.writeRetention(Optional.of(Duration.ofSeconds(5)));
+    byte[] earlierRecord = readObject(source.layout.getKeyRecordName());
+    sealed.writeRetention(Optional.of(RETENTION));
+    overwriteObject(source.layout.getKeyRecordName(), earlierRecord);
+
+    long earliestTs = runCopyRounds(Optional.empty()).getEarliestTs();
+
+    assertThatThrownBy(
+            () ->
+                assertThat(earliestTs).as("the copy's earliest time").isLessThan(getTimestamp(21)))
         .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("the base snapshot");
+        .hasMessageContaining("the copy's earliest time");
   }
 
   /** Passes {@code initialRetention} to the first round, and edits the copy after each round. */

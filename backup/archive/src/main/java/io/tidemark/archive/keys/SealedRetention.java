@@ -20,7 +20,7 @@ import java.util.Optional;
  * is in clear, so it may only lengthen this one. An empty retention keeps everything.
  */
 public record SealedRetention(ObjectStore store, BackupLayout layout, Keyset keyset) {
-  private static final long UNLIMITED_MILLIS = Long.MAX_VALUE;
+  public static final long UNLIMITED_MILLIS = Long.MAX_VALUE;
 
   /** Returns the retention that keeps more history. */
   public static Optional<Duration> selectLonger(
@@ -72,7 +72,11 @@ public record SealedRetention(ObjectStore store, BackupLayout layout, Keyset key
                     .orElse(record));
   }
 
-  private Optional<Long> readMillis() {
+  /**
+   * Returns empty if {@code keyset} authenticates no retention, and {@link #UNLIMITED_MILLIS} if it
+   * is unlimited.
+   */
+  public Optional<Long> readMillis() {
     try {
       return openRecords().readRecord().flatMap(this::decryptMillis);
     } catch (DamagedObjectException _) {

@@ -45,13 +45,19 @@ final class BackupTruncateCommand extends MaintenanceCommand {
   @Option(names = "--yes", description = "Truncate. This cannot be undone.")
   private boolean isConfirmed;
 
+  @Option(
+      names = "--accept-unsealed-retention",
+      description =
+          "If the keyset authenticates no retention, as for an encrypted backup of release 0.5.0, obey the one in the cleartext checkpoint.")
+  private boolean acceptsUnsealedRetention;
+
   @Override
   protected void execute() {
     try (ObjectStore store = backupOptions.openStore()) {
       // The time never selects the incarnation: a typo in it must not truncate a different one.
       Backup backup = backupOptions.openOnlyBackup(store);
       BackupMaintainer maintainer = maintenanceOptions.createMaintainer();
-      TruncationPlan plan = maintainer.planTruncation(backup, beforeTs);
+      TruncationPlan plan = maintainer.planTruncation(backup, beforeTs, acceptsUnsealedRetention);
       if (isConfirmed) {
         runMaintenance(maintainer, backup, current -> truncateBackup(maintainer, current, plan));
       } else {
@@ -66,7 +72,7 @@ final class BackupTruncateCommand extends MaintenanceCommand {
     auditLog.recordLocalCommand(
         "backup truncate", "raising the earliest time to " + Timestamps.format(plan.earliestTs()));
     try {
-      return maintainer.truncateWindow(backup, beforeTs);
+      return maintainer.truncateWindow(backup, beforeTs, acceptsUnsealedRetention);
     } catch (InvalidInputException e) {
       auditLog.recordLocalCommand("backup truncate", "refused: " + e.getMessage());
       throw e;
