@@ -76,6 +76,27 @@ class CheckpointLossIT {
   }
 
   @Test
+  void repairKeepsARemovalWhoseFinalCopyIsDamaged() {
+    BackupLayout layout = startTask("damaged");
+    cli.run("task", "remove", "damaged").assertSuccess();
+    String expectedTs = readCheckpointTs("damaged");
+    store.deleteObjects(List.of(layout.getCheckpointName(), layout.getFinalCheckpointName()));
+    store.putImmutable(layout.getFinalCheckpointName(), new byte[10]);
+
+    cli.run("backup", "repair", storage, "--task=damaged", "--yes").assertSuccess();
+
+    assertThat(readCheckpointTs("damaged")).isEqualTo(expectedTs);
+    assertThat(cli.run("backup", "list", storage, "--task=damaged").stdout()).contains("removed");
+
+    store.deleteObjects(List.of(layout.getCheckpointName(), layout.getMirrorCheckpointName()));
+
+    cli.run("backup", "repair", storage, "--task=damaged", "--yes").assertSuccess();
+
+    assertThat(cli.run("backup", "list", storage, "--task=damaged").stdout()).contains("removed");
+    cli.run("backup", "verify", storage, "--task=damaged").assertSuccess();
+  }
+
+  @Test
   void deletionOfTheWholeBackupStallsTheTask() {
     String directory = startTask("deleted").getRootDirectory();
 

@@ -2,9 +2,11 @@ package io.tidemark.archive.checkpoint;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.format.DamagedObjectException;
+import io.tidemark.archive.format.Rereads;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.StoredObject;
 import io.tidemark.archive.storage.WriteResult;
@@ -35,6 +37,27 @@ public record FinalCheckpoint(ObjectStore store, BackupLayout layout) {
   /** Returns {@code stored}, or the copy if {@code stored} precedes the removal. */
   public Checkpoint resolveCheckpoint(Checkpoint stored) {
     return stored.getState() == CheckpointState.REMOVED ? stored : findCopy().orElse(stored);
+  }
+
+  /**
+   * As {@link CheckpointMirror#findLostVersion}, but also beside a damaged copy. Only a removal
+   * creates the copy, so it then returns the mirror's version as removed, or empty without a
+   * mirror.
+   */
+  public Optional<Checkpoint> findVersionForRepair() {
+    var mirror = new CheckpointMirror(store, layout);
+    return store.containsObject(layout.getCheckpointName()) || !isCopyDamaged()
+        ? mirror.findLostVersion()
+        : mirror.findCheckpoint().map(last -> CheckpointTransitions.closeCheckpoint(last, last));
+  }
+
+  private boolean isCopyDamaged() {
+    try {
+      var _ = Rereads.readIntact(this::findCopy);
+      return false;
+    } catch (DamagedBackupException _) {
+      return true;
+    }
   }
 
   Optional<Checkpoint> findCopy() {

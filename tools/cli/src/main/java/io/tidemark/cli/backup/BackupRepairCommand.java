@@ -6,6 +6,7 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointMirror;
+import io.tidemark.archive.checkpoint.FinalCheckpoint;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.proto.CompactedLogEntry;
@@ -76,7 +77,7 @@ final class BackupRepairCommand extends BaseCommand {
       BackupLocation location = backupOptions.selectLocation(store, OptionalLong.empty());
       BackupLayout layout = location.layout();
       Encryption encryption = Encryption.load(location.keysetFile());
-      Optional<Checkpoint> lost = new CheckpointMirror(store, layout).findLostVersion();
+      Optional<Checkpoint> lost = new FinalCheckpoint(store, layout).findVersionForRepair();
       if (lost.isPresent()) {
         restoreCheckpoint(store, layout, lost.get());
         return;
