@@ -11,3 +11,10 @@ of an encrypted backup before it deletes those segments. A backup whose only log
 `WindowRepairTest.summaryFindsTheLostWindowOfAnEncryptedBackupWithOneLog` shows it.
 
 The marker first broke `chaos`, whose checker decoded it as a block file. No restore reads it, so the checker now skips that name.
+
+## A log of release 0.5.0
+A last attempt took a log's manifest without any segment name up to the log's end for a lost window. It found the loss, but also called an intact backup damaged:
+a first log can end before every segment's name, and its compaction can be killed before it writes the window. `WindowRepairTest.killedFirstCompactionThatEndsBeforeEverySegmentIsNoDamage` failed with it.
+The choice of an incarnation reads no keyset, so it would refuse to restore that backup. Only the encrypted manifest tells the two states apart.
+
+`backup list` therefore warns as `backup describe` does (`BackupCommandsTest`). `WindowRepairTest.knownIssueSummaryMissesTheLostWindowOfAnEncryptedLogOfRelease050` shows what remains.

@@ -21,6 +21,7 @@ import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.restore.window.WindowTransitions;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -95,21 +96,57 @@ class WindowRepairTest extends MaintenanceFixture {
         .hasMessageContaining("backup repair");
   }
 
+  /** Expected to fail: without the marker, only the log's encrypted manifest shows the loss. */
+  @Test
+  void knownIssueSummaryMissesTheLostWindowOfAnEncryptedLogOfRelease050() {
+    startEncryptedBackup();
+    source.runWorkload(3, 2);
+    compactLog();
+    source.runWorkload(1, 2);
+    String logDirectory =
+        WindowTransitions.listNamedDirectories(source.openBackup().window()).getLast();
+    store.deleteObjects(
+        List.of(WindowRepair.getDeletionMarkerName(logDirectory), source.layout.getWindowName()));
+
+    String damage = new BackupCatalog(store).summarizeBackup(source.layout).damage();
+
+    assertThatThrownBy(() -> assertThat(damage).contains("backup repair"))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("Expecting actual not to be null");
+  }
+
+  /** As after a lost window, there is a log's manifest and no segment name up to its end. */
+  @Test
+  void killedFirstCompactionThatEndsBeforeEverySegmentIsNoDamage() {
+    startEncryptedBackup();
+    source.runWorkload(3, 2);
+    var _ = createMaintainer().compactLog(source.openBackup(), START_TS + 1);
+    overwriteObject(source.layout.getWindowName(), null);
+
+    assertThat(new BackupCatalog(store).summarizeBackup(source.layout).damage()).isNull();
+    source.assertWindowIsExact();
+  }
+
   @ParameterizedTest
-  @CsvSource({"0, false", "0, true", "1, false", "1, true", "2, false", "2, true"})
-  void damagedLogIsRebuiltFromItsSegments(int logIndex, boolean losesManifest) {
+  @CsvSource({
+    "0, damaged file", "0, missing file", "0, missing manifest",
+    "1, damaged file", "1, missing file", "1, missing manifest",
+    "2, damaged file", "2, missing file", "2, missing manifest"
+  })
+  void damagedLogIsRebuiltFromItsSegments(int logIndex, String defect) {
     source.runWorkload(13, 2);
     Backup compacted = createMaintainer().compactLog(source.openBackup());
     CompactedLogEntry log = compacted.window().getCompactedLogs(logIndex);
     String name =
-        losesManifest
+        defect.equals("missing manifest")
             ? log.getManifestName()
             : compacted.readCompactedManifest(log).getFiles(0).getName();
     byte[] damaged = readObject(name);
     damaged[0] ^= 1;
-    overwriteObject(name, losesManifest ? null : damaged);
+    overwriteObject(name, defect.equals("damaged file") ? damaged : null);
     assertThatThrownBy(() -> createMaintainer().collectGarbage(source.openBackup()))
         .hasMessageContaining(name);
+    assertThat(findLatestProvableTs()).isEqualTo(compacted.getCheckpointTs());
     LogRebuilder rebuilder = createMaintainer().createLogRebuilder();
     assertThat(rebuilder.listDamagedLogs(source.openBackup())).containsExactly(log);
 
@@ -117,6 +154,8 @@ class WindowRepairTest extends MaintenanceFixture {
 
     // A collector that read the earlier window and resumes now must not retire the new objects.
     var _ = BackupMaintainer.retireAbandonedDirectories(compacted);
+    MaintenanceSchedule schedule = createSchedule(Duration.ZERO);
+    var _ = schedule.runDeletionStep(schedule.runLogStep(source.openBackup()));
     source.runWorkload(3, 2);
     compactLog();
     assertThat(source.openBackup().window().getRetirementsList()).isEmpty();
@@ -227,11 +266,39 @@ class WindowRepairTest extends MaintenanceFixture {
         .hasMessageContaining("changed concurrently");
   }
 
-  @ParameterizedTest
-  @CsvSource({"snapshot, missing", "snapshot, damaged", "log, missing", "log, damaged"})
-  void unreadableFirstSnapshotOrLastLogPreventsTheRepairUntilItIsPutBack(
-      String kind, String defect) {
+  /** A directory without any object leaves nothing that maintenance could delete. */
+  @Test
+  void missingLastLogWithoutFilesIsReportedAndRegainedWhenItIsPutBack() {
     Window window = writeTwoSnapshots();
+    String manifestName = window.getCompactedLogsList().getLast().getManifestName();
+    assertThat(source.listNames(StoredDirectory.getDirectoryName(manifestName)))
+        .containsExactly(manifestName);
+    byte[] manifest = readObject(manifestName);
+    store.deleteObjects(List.of(windowName, manifestName));
+
+    WindowRepairer.Plan plan = planRepair().orElseThrow();
+    assertThat(plan.repair().problems()).isNotEmpty();
+    WindowRepairer.applyRepair(plan);
+
+    overwriteObject(manifestName, manifest);
+    WindowRepairer.applyRepair(planRepair().orElseThrow());
+    assertThat(source.openBackup().window()).isEqualTo(window);
+  }
+
+  /** After 4 s the last log has records, and after 5 s it has none. */
+  @ParameterizedTest
+  @CsvSource({
+    "4, snapshot, missing",
+    "4, snapshot, damaged",
+    "4, log, missing",
+    "4, log, damaged",
+    "5, snapshot, missing",
+    "5, snapshot, damaged",
+    "5, log, damaged"
+  })
+  void unreadableFirstSnapshotOrLastLogPreventsTheRepairUntilItIsPutBack(
+      int secondCount, String kind, String defect) {
+    Window window = writeTwoSnapshots(secondCount);
     String manifestName =
         kind.equals("snapshot")
             ? window.getSnapshots(0).getManifestName()
@@ -286,9 +353,10 @@ class WindowRepairTest extends MaintenanceFixture {
     source.assertWindowIsExact();
   }
 
-  @Test
-  void unfinishedLogWhoseSegmentsExistDoesNotPreventTheRepair() {
-    writeTwoSnapshots();
+  @ParameterizedTest
+  @CsvSource({"4", "5"})
+  void unfinishedLogWhoseSegmentsExistDoesNotPreventTheRepair(int secondCount) {
+    var _ = writeTwoSnapshots(secondCount);
     source.runWorkload(2, 2);
     Window window = createMaintainer().compactLog(source.openBackup()).window();
     store.deleteObjects(
@@ -331,14 +399,27 @@ class WindowRepairTest extends MaintenanceFixture {
     assertThat(source.listNames(StoredDirectory.getDirectoryName(manifestName))).isNotEmpty();
   }
 
-  /** Writes the base snapshot, some logs, a snapshot and another log, without their segments. */
   @CanIgnoreReturnValue
   private Window writeTwoSnapshots() {
+    return writeTwoSnapshots(5);
+  }
+
+  /**
+   * Writes the base snapshot, some logs, a snapshot and {@code secondCount} seconds of logs,
+   * without their segments.
+   */
+  private Window writeTwoSnapshots(int secondCount) {
     source.runWorkload(10, 2);
     var _ = createMaintainer().addSnapshot(createMaintainer().compactLog(source.openBackup()));
-    source.runWorkload(4, 2);
+    source.runWorkload(secondCount, 2);
     compactLog();
     return source.openBackup().window();
+  }
+
+  private void startEncryptedBackup() {
+    Path keysetFile = directory.resolve("keyset.json");
+    Keysets.createKeyset(keysetFile);
+    source = new AgentWrittenBackup(store, Encryption.load(keysetFile), Optional.empty());
   }
 
   private Optional<WindowRepairer.Plan> planRepair() {

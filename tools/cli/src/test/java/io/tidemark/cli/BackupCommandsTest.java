@@ -72,6 +72,33 @@ class BackupCommandsTest {
   }
 
   @Test
+  void listWarnsIfOnlyTheKeysetCanTellWhetherTheWindowIsLost() {
+    BackupLayout layout = writeBackup(Instant.parse("2026-01-01T00:00:00Z"));
+    try (ObjectStore store = ObjectStores.open("file://" + directory)) {
+      long startTs = getChainTs(0);
+      var task =
+          new TaskDescriptor(
+              layout.task(),
+              layout.incarnation(),
+              "cluster",
+              startTs,
+              Optional.empty(),
+              /* encrypted= */ true);
+      new CheckpointStore(store, layout)
+          .updateCheckpoint(
+              stored -> Checkpoint.createSynthetic(task, stored.publication().orElseThrow()));
+      assertThat(runCommand("backup", "list")).isEqualTo(ExitCode.SUCCESS);
+      assertThat(err.toString()).isEmpty();
+      store.putImmutable(
+          layout.generateCompactedLogDirectory(startTs, startTs + 1) + "manifest", new byte[100]);
+    }
+
+    assertThat(runCommand("backup", "list")).isEqualTo(ExitCode.SUCCESS);
+
+    assertThat(err.toString()).contains(layout.getWindowName(), "--encryption-keyset");
+  }
+
+  @Test
   void periodOfTwoIncarnationsNeedsAChoiceWhichTheOutputNames() {
     String first = writeBackup(Instant.parse("2026-01-01T00:00:00Z")).incarnation().value();
     String second = writeBackup(Instant.parse("2026-01-02T00:00:00Z")).incarnation().value();

@@ -1,8 +1,11 @@
 package io.tidemark.cli.backup;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.TaskName;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.command.TextTable;
@@ -10,6 +13,7 @@ import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.restore.catalog.BackupSummary;
 import io.tidemark.restore.catalog.BackupUsage;
 import io.tidemark.restore.catalog.Usage;
+import io.tidemark.restore.catalog.WindowRepair;
 import java.util.List;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -60,9 +64,27 @@ final class BackupListCommand extends BaseCommand {
             listing.usage().storedBytes(),
             summary.describeWindow());
       }
+      listings.forEach(listing -> warnIfWindowIsUnknown(store, listing.summary()));
       printResult(
           listings,
           listings.isEmpty() ? "No backups in " + storage.getStorageUrl() : table.toString());
+    }
+  }
+
+  private void warnIfWindowIsUnknown(ObjectStore store, BackupSummary summary) {
+    var layout =
+        new BackupLayout(new TaskName(summary.task()), new IncarnationId(summary.incarnation()));
+    try {
+      if (summary.checkpointTs() != null
+          && !store.containsObject(layout.getWindowName())
+          && !WindowRepair.checkWindow(store, layout, Encryption.NONE)) {
+        printProgress(
+            "Warning: %s is lost, or the first compaction has not finished. Check it with 'tidemark backup describe --encryption-keyset'."
+                .formatted(layout.getWindowName()));
+      }
+    } catch (DamagedBackupException e) {
+      // The backup has changed since its summary, and the other rows are still valid.
+      printProgress("Warning: " + e.getMessage());
     }
   }
 }
