@@ -51,7 +51,7 @@ The test is `CheckpointLossIT.nextOwnerRestoresALostCheckpoint`.
 ## What remains
 Readers fail until an owner writes, or `backup repair` restores the object. At first that command ignored the copies, as a model that tested the mirror found: it
 ended a paused task, and stored a lower checkpoint if the newest segments were missing too. `CheckpointLossIT.repairRestoresTheCopyOfAPausedOrRemovedTask` shows the fix.
-An unversioned MinIO with several servers can still lose `window` or `keys` to a killed writer.
+An unversioned MinIO with several servers can still lose `window` or `keys` to a killed writer. `KilledReplacementTest` shows both, on storage that models this.
 
 ## Cost and tests
 Each replacement takes one more virtual thread, and closing a store waits up to 2 s for a pending one. `S3ReplacementTest`

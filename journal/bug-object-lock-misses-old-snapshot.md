@@ -21,3 +21,4 @@ The same happened to any snapshot that was older than the lock period. A default
 
 The compactor sends one request for each S3 task every 30 s. In a locked bucket, each object costs four HEAD requests a day and at most one PUT, and a deleted object
 takes space for up to 36 hours longer. Each segment costs two HEAD requests and one PUT more, and a pass lists all versions. `BucketRecoveryIT.deletedSegmentAndRemovedTaskStayLocked` tests that part. Nothing was tested on Amazon S3. `BucketRecoveryIT.snapshotIsLockedForAsLongAsTheTimesThatNeedIt` runs the compactor with its sample policy.
+`BucketRecoveryIT.knownIssueSnapshotKeepsOnlyItsDefaultLockWithoutACompactor` shows what remains.

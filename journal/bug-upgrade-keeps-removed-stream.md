@@ -18,3 +18,4 @@ Storing that version whenever it is absent would be unsafe: rebuilt metadata lac
 
 **Test.** `TaskRegistryTest.absentTaskHasEndedOnlyIfItsRemovalCouldLeaveNoRecord`. `UpgradeIT` shows that a coordinator stores the version, and
 `UnrecordedRemovalTest` that a leader then drops the stream.
+`TaskRegistryTest.knownIssueTaskRemovedJustBeforeAnUpgradeToRelease050HasNoEnd` shows what remains.

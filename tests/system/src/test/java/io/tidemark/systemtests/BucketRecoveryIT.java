@@ -1,6 +1,7 @@
 package io.tidemark.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ObjectArrays;
@@ -180,6 +181,33 @@ class BucketRecoveryIT {
         .map(BucketRecoveryIT::readLockEnd)
         .allMatch(asOfLockEnd.plus(Duration.ofDays(2))::isAfter);
     runOnBackup("aging", "backup", "verify", "--as-of=" + asOfTime).assertSuccess();
+  }
+
+  /** Expected to fail: in a cluster only a compactor extends locks, and none runs here. */
+  @Test
+  void knownIssueSnapshotKeepsOnlyItsDefaultLockWithoutACompactor() {
+    String prefix = "unmaintained/" + startTask("unmaintained") + "/snapshot/";
+    String key =
+        client
+            .listObjectsV2(list -> list.bucket(BUCKET).prefix(prefix))
+            .contents()
+            .getFirst()
+            .key();
+    // Storage may round the end of a lock to a second.
+    Instant laterTime = Instant.now().plusSeconds(2);
+    await().until(() -> Instant.now().isAfter(laterTime));
+    fixture.getCli().run("task", "wait", "unmaintained", "--until=now").assertSuccess();
+    fixture.getCli().run("task", "remove", "unmaintained").assertSuccess();
+
+    Instant lockEnd = readLockEnd(key);
+
+    assertThatThrownBy(
+            () ->
+                assertThat(lockEnd)
+                    .as("the lock of the base snapshot")
+                    .isAfter(laterTime.plus(Duration.ofDays(30))))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("the lock of the base snapshot");
   }
 
   @Test

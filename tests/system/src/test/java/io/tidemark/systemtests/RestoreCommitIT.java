@@ -326,6 +326,45 @@ class RestoreCommitIT {
     assertThat(abortRestores("a/h..a/i")).isEqualTo(1);
   }
 
+  @Test
+  void continuedRestoreChecksAndHoldsTheNameOfItsChild() {
+    KeyRanges ranges = KeyRanges.of(KeyRange.ofUtf8("a/k", "a/l"));
+    var request =
+        new RestoreRequest(
+            location, new RecoveryTarget.Latest(), ranges, /* continuesBackup= */ true);
+    String[] startArguments = {
+      "task",
+      "start",
+      TASK.value(),
+      "--range=y..z",
+      "--storage=" + fixture.getCluster().getStorageUrl()
+    };
+    assertThatThrownBy(
+            () ->
+                driver.runRestore(
+                    storage,
+                    request,
+                    (_, _) -> {
+                      throw new SimulatedCrash();
+                    }))
+        .isInstanceOf(SimulatedCrash.class);
+
+    fixture
+        .getCli()
+        .run(startArguments)
+        .assertFailure(ExitCode.FAILURE, "will continue its backup");
+
+    assertThat(abortRestores("a/k..a/l")).isEqualTo(1);
+    fixture.getCli().run(startArguments).assertSuccess();
+    try {
+      // A dry run stores no reservation, so only the check of the child can refuse it.
+      assertThatThrownBy(() -> driver.runDryRun(storage, request, RestoreListener.NONE))
+          .hasMessageContaining("task 'ledger' already exists");
+    } finally {
+      fixture.getCli().run("task", "remove", TASK.value()).assertSuccess();
+    }
+  }
+
   /** Runs {@code beforeDecision} at each progress report that precedes the decision to commit. */
   private void crashBeforeCommit(KeyRanges ranges, Runnable beforeDecision) {
     RestoreListener listener =

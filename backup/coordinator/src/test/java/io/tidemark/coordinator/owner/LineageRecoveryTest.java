@@ -33,6 +33,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,46 +130,61 @@ class LineageRecoveryTest {
         .isEmpty();
   }
 
-  /** One run spans the log, and the others begin and end within it. Each has its own group. */
+  /**
+   * One run spans the log, and the others begin and end within it. Each has its own group. The log
+   * crosses midnight, and the barrier can lie inside it.
+   */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5})
   void findsTheLastSegmentOfEveryRunAfterALeaderlessRejoin(int seed) {
     var random = new Random(seed);
     var segments = new TreeMap<String, byte[]>();
     var layout = new BackupLayout(SPEC.name(), SPEC.incarnation());
-    List<Map<GroupId, Lineage>> expected = new ArrayList<>();
-    expected.add(addRun(segments, layout, 1, 0, 5000));
+    List<NavigableMap<Integer, Map<GroupId, Lineage>>> runs = new ArrayList<>();
+    runs.add(addRun(segments, layout, 1, 0, 5000));
     for (int run = 2; run <= 31; run++) {
       int firstSecond = random.nextInt(5000);
       int lastSecond = firstSecond + random.nextInt(1 << random.nextInt(11));
-      expected.add(addRun(segments, layout, run, firstSecond, lastSecond));
+      runs.add(addRun(segments, layout, run, firstSecond, lastSecond));
     }
-    // A barrier is a fresh timestamp, so it follows every segment.
-    long barrierTs = Timestamps.plus(START_TS, Duration.ofSeconds(random.nextInt(6024, 8000)));
 
-    assertThat(
-            new LineageRecovery(
-                    new TaskStorage(SPEC, createStore(segments)),
-                    START_TS,
-                    new RejoinBarrier(Optional.empty(), OptionalLong.of(barrierTs)))
-                .recoverLineages())
-        .containsExactlyInAnyOrderElementsOf(expected);
+    for (int barrierSecond :
+        List.of(
+            random.nextInt(4000, 8000), random.nextInt(4000, 5000), random.nextInt(6024, 8000))) {
+      var barrier = new RejoinBarrier(Optional.empty(), OptionalLong.of(getLogTs(barrierSecond)));
+      assertThat(
+              new LineageRecovery(
+                      new TaskStorage(SPEC, createStore(segments)), getLogTs(0), barrier)
+                  .recoverLineages())
+          .as("barrierSecond=%d", barrierSecond)
+          .containsExactlyInAnyOrderElementsOf(
+              // A segment after the barrier was sealed after the rejoin.
+              runs.stream()
+                  .flatMap(run -> Stream.ofNullable(run.floorEntry(barrierSecond)))
+                  .map(Map.Entry::getValue)
+                  .toList());
+    }
   }
 
-  /** Adds a segment for each second, and returns the lineage of the last. */
-  private static Map<GroupId, Lineage> addRun(
+  private static long getLogTs(int second) {
+    return Timestamps.fromInstant(Instant.parse("2027-01-01T23:30:00Z").plusSeconds(second));
+  }
+
+  /** Adds a segment for each second, and returns their lineages by second. */
+  private static NavigableMap<Integer, Map<GroupId, Lineage>> addRun(
       Map<String, byte[]> segments, BackupLayout layout, int run, int firstSecond, int lastSecond) {
-    Lineage lineage = Lineage.UNTRACKED;
+    var lineages = new TreeMap<Integer, Map<GroupId, Lineage>>();
     for (int second = firstSecond; second <= lastSecond; second++) {
-      long closedTs = Timestamps.plus(START_TS, Duration.ofSeconds(second));
-      lineage = new Lineage(second + 1, closedTs, List.of(FIRST_EPOCH));
+      long closedTs = getLogTs(second);
+      var lineage = new Lineage(second + 1, closedTs, List.of(FIRST_EPOCH));
       segments.put(
           layout.getSegmentName(Timestamps.toInstant(closedTs), "node-1", run, second),
           new BlockFileWriter(SPEC.incarnation(), Encryption.NONE)
               .sealSegment(SegmentFooter.newBuilder().putLineages(run, lineage.toMessage()).build())
               .content());
+      lineages.put(second, Map.of(new GroupId(run), lineage));
     }
-    return Map.of(new GroupId(run), lineage);
+    return lineages;
   }
 
   /** Thousands of synced files would take too long. */

@@ -137,6 +137,34 @@ class TaskRegistryTest {
         .containsExactly(removed);
   }
 
+  /**
+   * Expected to fail: release 0.5.0 saved no version before it activated protocol version 2. A
+   * group keeps the stream of an absent task until its end is recorded.
+   */
+  @Test
+  void knownIssueTaskRemovedJustBeforeAnUpgradeToRelease050HasNoEnd() {
+    record Identity(int formatVersion, String clusterId) {}
+    new Document<>(first.getSession(), "/cluster", Identity.class, new Identity(0, "test"))
+        .updateValue(_ -> new Identity(2, "test"));
+    TaskRegistry upgrading = TaskRegistry.of(server.connectClient());
+    TaskSpec removed = createSpec("removed");
+    upgrading.registerTask(removed);
+    upgrading.setIntent(removed.incarnation(), TaskIntent.REMOVE);
+    new Document<>(first.getSession(), "/registry", RegistryState.class, RegistryState.EMPTY)
+        .updateValue(state -> state.finishRemoval(removed.incarnation()));
+
+    upgrading.saveUnrecordedEndsVersion();
+    upgrading.recordEarlyEnd(removed.incarnation(), 1);
+
+    assertThatThrownBy(
+            () ->
+                assertThat(upgrading.hasRecordedEnd(removed.incarnation()))
+                    .as("the end of the removed task")
+                    .isTrue())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("the end of the removed task");
+  }
+
   @Test
   void removalVersionFromLostMetadataDoesNotRefuseANewStart() {
     TaskRegistry registry = TaskRegistry.of(first);

@@ -1,6 +1,7 @@
 package io.tidemark.restore.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.TaskName;
@@ -78,6 +79,22 @@ class ChildRetentionTest {
 
     store.putImmutable(layout.getKeyRecordName(), new byte[100]);
     assertThat(planChild().retention()).isNull();
+  }
+
+  /** Expected to fail: storage alone cannot show that a newer key record has existed. */
+  @Test
+  void knownIssueChildTakesAReplayedEarlierRetention() {
+    byte[] earlierRecord = store.getObject(layout.getKeyRecordName()).orElseThrow().content();
+    Duration expected = Duration.ofDays(90);
+    new SealedRetention(store, layout, keyset).writeRetention(Optional.of(expected));
+    store.deleteObjects(List.of(layout.getKeyRecordName()));
+    store.putImmutable(layout.getKeyRecordName(), earlierRecord);
+
+    Duration retention = planChild().retention();
+
+    assertThatThrownBy(() -> assertThat(retention).isEqualTo(expected))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("but was: 720H");
   }
 
   @Test
