@@ -25,6 +25,9 @@ import tools.jackson.databind.node.ObjectNode;
  * outlive the cluster and are never truncated. Restore does not read them.
  */
 public record AuditLog(ObjectStore store, BackupLayout layout) {
+  /** Stored entries of earlier releases have this command too, so it must not change. */
+  private static final String CLOSE_COMMAND = "backup close";
+
   private static final Logger logger = LoggerFactory.getLogger(AuditLog.class);
   private static final int FORMAT_VERSION = 1;
   private static final Pattern ENTRY_NAME = Pattern.compile(".*/\\d{15}-[\\p{XDigit}-]{36}\\.json");
@@ -61,6 +64,27 @@ public record AuditLog(ObjectStore store, BackupLayout layout) {
   /** As {@link #recordCommand}, with this process's operating system user as the actor. */
   public void recordLocalCommand(String command, String outcome) {
     recordCommand(System.getProperty("user.name"), command, outcome);
+  }
+
+  /** Records a {@code backup close}. Call it only after the checkpoint object has the removal. */
+  public void recordClose() {
+    recordLocalCommand(CLOSE_COMMAND, "removed");
+  }
+
+  /**
+   * Returns whether an entry proves that {@code backup close} has removed the incarnation.
+   *
+   * @throws DamagedBackupException if an entry is damaged, which leaves the answer unknown
+   */
+  public boolean containsClose() {
+    try {
+      return listEntries().stream().map(AuditEntry::command).anyMatch(CLOSE_COMMAND::equals);
+    } catch (DamagedBackupException e) {
+      throw new DamagedBackupException(
+          "%s; it may record a '%s', so put it back, or delete it and repeat any such command"
+              .formatted(e.getMessage(), CLOSE_COMMAND),
+          e);
+    }
   }
 
   /** Reads the stored entries, oldest first. */

@@ -3,6 +3,7 @@ package io.tidemark.archive.checkpoint;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.StoredObject;
 import io.tidemark.archive.storage.WriteResult;
@@ -53,7 +54,16 @@ public final class CheckpointMirror {
   public Optional<Checkpoint> findLostVersion() {
     return store.containsObject(layout.getCheckpointName())
         ? Optional.empty()
-        : new FinalCheckpoint(store, layout).findCopy().or(this::findCheckpoint);
+        : new FinalCheckpoint(store, layout)
+            .findCopy()
+            .or(() -> findCheckpoint().map(this::applyAuditedClose));
+  }
+
+  /** The {@code backup close} of release 0.5.0 stores an audit entry, but no final copy. */
+  private Checkpoint applyAuditedClose(Checkpoint mirrored) {
+    return new AuditLog(store, layout).containsClose()
+        ? CheckpointTransitions.closeCheckpoint(mirrored, mirrored)
+        : mirrored;
   }
 
   /**

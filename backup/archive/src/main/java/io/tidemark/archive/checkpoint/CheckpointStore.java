@@ -124,6 +124,11 @@ public final class CheckpointStore {
     }
   }
 
+  /** Creates a missing checkpoint object again, if it has a copy. */
+  public void restoreLostObject() {
+    mirror.findLostVersion().ifPresent(mirror::restoreObject);
+  }
+
   private TransitionResult decideAndWrite(Transition transition, long minRevision) {
     List<Exception> failures = new ArrayList<>();
     while (true) {
@@ -187,12 +192,11 @@ public final class CheckpointStore {
     return failure;
   }
 
-  /** Creates a missing object again, if it has a copy. */
   private Version readOrRestoreVersion() {
     return Rereads.readIntact(this::findVersion)
         .orElseGet(
             () -> {
-              mirror.findLostVersion().ifPresent(mirror::restoreObject);
+              restoreLostObject();
               return readVersion();
             });
   }

@@ -8,6 +8,7 @@ import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.TaskName;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.archive.storage.WriteResult;
@@ -118,11 +119,29 @@ class CheckpointMirrorTest {
         .isEqualTo(new TransitionResult.Rejected(RejectionReason.ILLEGAL_STATE, removed));
   }
 
-  /** Expected to fail: the {@code backup close} of release 0.5.0 stores no final copy. */
   @Test
-  void knownIssueLossUndoesACloseOfRelease050() {
-    new CheckpointStore(store, LAYOUT)
-        .updateCheckpoint(current -> CheckpointTransitions.closeCheckpoint(current, current));
+  void lossDoesNotUndoACloseOfRelease050() {
+    Checkpoint removed = closeWithoutFinalCopy();
+    new AuditLog(store, LAYOUT).recordLocalCommand("backup close", "removed");
+    deleteCheckpoint();
+
+    assertThat(openOwnerStore().applyTransition(createClaim(SUCCESSOR)))
+        .isEqualTo(new TransitionResult.Rejected(RejectionReason.ILLEGAL_STATE, removed));
+    assertThat(readCheckpoint()).isEqualTo(removed);
+  }
+
+  @Test
+  void otherAuditEntriesDoNotCloseALostCheckpoint() {
+    new AuditLog(store, LAYOUT).recordLocalCommand("backup repair", "removed");
+    deleteCheckpoint();
+
+    assertApplied(openOwnerStore().applyTransition(createClaim(SUCCESSOR)));
+  }
+
+  /** Expected to fail: no object shows a close of release 0.5.0 whose audit entry was refused. */
+  @Test
+  void knownIssueLossUndoesAnUnauditedCloseOfRelease050() {
+    var _ = closeWithoutFinalCopy();
     deleteCheckpoint();
 
     TransitionResult result = openOwnerStore().applyTransition(createClaim(SUCCESSOR));
@@ -178,6 +197,11 @@ class CheckpointMirrorTest {
     assertApplied(new CheckpointStore(store, LAYOUT).applyTransition(createClaim(SUCCESSOR)));
 
     assertThat(store.containsObject(LAYOUT.getMirrorCheckpointName())).isFalse();
+  }
+
+  private Checkpoint closeWithoutFinalCopy() {
+    return new CheckpointStore(store, LAYOUT)
+        .updateCheckpoint(current -> CheckpointTransitions.closeCheckpoint(current, current));
   }
 
   private CheckpointStore openOwnerStore() {

@@ -209,6 +209,8 @@ final class CheckpointWriter {
       String name = storage.get().getLayout().getCheckpointName();
       if (!checkHedger.sendRequest(() -> storage.get().store().containsObject(name), () -> {})) {
         checkFoundObjects(name + " is missing");
+        // The lost version may be a removal, which the next write must not replace.
+        store.get().restoreLostObject();
       }
     }
   }

@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Ticker;
 import com.google.common.reflect.Reflection;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.Checkpoint;
+import io.tidemark.archive.checkpoint.CheckpointTransitions;
 import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
@@ -46,6 +48,7 @@ class CheckpointWriterTest {
   private TaskStorage storage;
   private CheckpointWriter writer;
   private long nowNanos;
+  private boolean mayCreateMirror;
 
   @BeforeEach
   void revertCheckpoint(@TempDir Path directory) {
@@ -75,7 +78,7 @@ class CheckpointWriterTest {
         new CheckpointWriter(
             () -> true,
             () -> storage,
-            () -> false,
+            () -> mayCreateMirror,
             new Ticker() {
               @Override
               public long read() {
@@ -137,6 +140,44 @@ class CheckpointWriterTest {
     assertThatThrownBy(() -> publishCheckpoint(START_TS + 2)).hasMessageContaining("is missing");
 
     assertThat(storage.store().listObjects("")).isEmpty();
+  }
+
+  /** The close is that of release 0.5.0, which stores no final copy. */
+  @Test
+  void publishesNothingAfterAClosedCheckpointIsLost() {
+    mayCreateMirror = true;
+    publishCheckpoint(START_TS + 2);
+    publishCheckpoint(START_TS + 2);
+    Checkpoint removed =
+        storage
+            .openCheckpointStore()
+            .updateCheckpoint(current -> CheckpointTransitions.closeCheckpoint(current, current));
+    storage.openAuditLog().recordLocalCommand("backup close", "removed");
+    storage.store().deleteObjects(List.of(storage.getLayout().getCheckpointName()));
+    nowNanos += Duration.ofSeconds(2).toNanos();
+
+    if (mayReplaceMissingObjects) {
+      publishCheckpoint(START_TS + 3);
+      assertThat(storage.readCheckpoint()).isEqualTo(removed);
+    } else {
+      assertThatThrownBy(() -> publishCheckpoint(START_TS + 3)).hasMessageContaining("is missing");
+    }
+  }
+
+  @Test
+  void publishesAfterARunningCheckpointIsLost() {
+    mayCreateMirror = true;
+    publishCheckpoint(START_TS + 2);
+    publishCheckpoint(START_TS + 2);
+    storage.store().deleteObjects(List.of(storage.getLayout().getCheckpointName()));
+    nowNanos += Duration.ofSeconds(2).toNanos();
+
+    if (mayReplaceMissingObjects) {
+      publishCheckpoint(START_TS + 3);
+      assertThat(storage.readCheckpoint().findCheckpointTs()).hasValue(START_TS + 3);
+    } else {
+      assertThatThrownBy(() -> publishCheckpoint(START_TS + 3)).hasMessageContaining("is missing");
+    }
   }
 
   @Test

@@ -79,7 +79,7 @@ final class BackupCloseCommand extends BaseCommand {
       Checkpoint result = observed;
       if (isConfirmed) {
         result = new IncarnationEnd(store, layout).closeIncarnation(observed);
-        new AuditLog(store, layout).recordLocalCommand("backup close", "removed");
+        new AuditLog(store, layout).recordClose();
       }
       Long checkpointTs = result.publication().map(Publication::checkpointTs).orElse(null);
       printResult(
