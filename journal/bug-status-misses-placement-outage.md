@@ -6,7 +6,13 @@
 
 **Fix.** A range without a report also shows the first feed error of any group.
 
-**Open.** No command lists the standbys, so only their logs show a failing disk or an address that another process has taken.
-Status reports what blocks a task, and these faults block none. Naming them needs a health request to each placement server and coordinator.
+**Standbys.** The same audit found that only a server's own log showed a placement server's failing disk, and nothing a standby's reused address.
+These faults block no task, so they belong in `node list`. For that command, the placement leader now calls every placement server and coordinator by name, and a placement
+server answers with the error of its latest write. A call names its recipient, so another process at the address counts as no answer.
 
-**Tests.** `BlockerExplainerTest` shows the fix. Both tests of `StandbyFaultIT` fail as expected.
+The existing probe of a standby's duties was not used: on a coordinator it writes to every task's storage, which a reader must not cause. The check is a request of its own,
+because together with the nodes' probes it could exceed the client's 3 s for one attempt. A leader of 0.5.0 ignores the new field and reports no fault.
+
+**Cost.** `node list` and `node wait` take up to 1.5 s longer while such a server is silent. A cluster that only backs up another store has no placement server, and so no such check.
+
+**Tests.** `BlockerExplainerTest`, `WriteMonitorTest` and `StandbyFaultIT`.

@@ -80,11 +80,18 @@ public final class PlacementServer implements AutoCloseable {
             context.getConfig().store().electionTimeout(),
             Ticker.systemTicker());
     indexer = PeriodicTask.start("index-routes", INDEX_CHECK_INTERVAL, this::indexRoutes);
+    boundCopy =
+        new BoundCopy(
+            context.getDataDirectory(), StoreMetadata.of(metadata).getTimestampBound()::readBound);
     PlacementMetrics.IS_LEADER.set(0);
     context
         .getRpcServer()
         .addDirectService(
-            new PlacementService(this::getCurrentTerm, routingTable),
+            new PlacementService(
+                this::getCurrentTerm,
+                routingTable,
+                boundCopy,
+                new ServerProbe(metadata.getMembership(), context.getChannelPool())),
             Role.READER,
             Map.of(
                 PlacementGrpc.getReportGroupsMethod(),
@@ -95,9 +102,6 @@ public final class PlacementServer implements AutoCloseable {
                 Role.ADMIN,
                 PlacementGrpc.getOverrideGroupMethod(),
                 Role.ADMIN));
-    boundCopy =
-        new BoundCopy(
-            context.getDataDirectory(), StoreMetadata.of(metadata).getTimestampBound()::readBound);
     candidate = metadata.joinElection(context, MemberRole.PLACEMENT, new TermListener());
   }
 

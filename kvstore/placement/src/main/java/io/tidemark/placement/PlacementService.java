@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.GroupId;
+import io.tidemark.api.proto.CheckDiskRequest;
+import io.tidemark.api.proto.CheckDiskResponse;
 import io.tidemark.api.proto.DescribeFleetRequest;
 import io.tidemark.api.proto.DrainNodeRequest;
 import io.tidemark.api.proto.FleetStatus;
@@ -28,6 +30,7 @@ import io.tidemark.api.proto.SampleRegionsRequest;
 import io.tidemark.placement.fleet.FleetController;
 import io.tidemark.placement.routing.RegionSampler;
 import io.tidemark.placement.routing.RoutingTable;
+import io.tidemark.placement.timestamp.BoundCopy;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 
@@ -45,9 +48,17 @@ final class PlacementService extends PlacementGrpc.PlacementImplBase {
   private final CallQueue fleetCalls = new CallQueue("fleet", 2, 32);
   private final Supplier<PlacementTerm> termSupplier;
   private final RoutingTable routingTable;
+  private final BoundCopy boundCopy;
+  private final ServerProbe serverProbe;
 
   /** {@code termSupplier} throws if this server is not the leader. */
-  PlacementService(Supplier<PlacementTerm> termSupplier, RoutingTable routingTable) {
+  PlacementService(
+      Supplier<PlacementTerm> termSupplier,
+      RoutingTable routingTable,
+      BoundCopy boundCopy,
+      ServerProbe serverProbe) {
+    this.boundCopy = boundCopy;
+    this.serverProbe = serverProbe;
     this.routingTable = routingTable;
     this.termSupplier = termSupplier;
   }
@@ -109,10 +120,21 @@ final class PlacementService extends PlacementGrpc.PlacementImplBase {
         observer,
         () -> {
           FleetController fleet = termSupplier.get().getFleet();
+          if (request.getChecksServers()) {
+            return serverProbe.checkServers();
+          }
           return request.hasNodeToStop()
               ? fleet.checkStop(request.getNodeToStop())
               : fleet.describeFleet();
         });
+  }
+
+  @Override
+  public void checkDisk(CheckDiskRequest request, StreamObserver<CheckDiskResponse> observer) {
+    respond(
+        observer,
+        () ->
+            CheckDiskResponse.newBuilder().setError(boundCopy.findWriteError().orElse("")).build());
   }
 
   @Override

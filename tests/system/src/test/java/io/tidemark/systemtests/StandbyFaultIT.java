@@ -1,18 +1,17 @@
 package io.tidemark.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
-import io.tidemark.runtime.file.TextFiles;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.ClusterExtension;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +21,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Faults that stop neither commits nor the checkpoint, but reduce the cluster's redundancy. */
 class StandbyFaultIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
   @RegisterExtension
   static final ClusterExtension fixture = new ClusterExtension(options -> options.setNodeCount(1));
 
@@ -36,43 +37,55 @@ class StandbyFaultIT {
     cli.run("task", "wait", "payments", "--until=now").assertSuccess();
   }
 
-  /** Expected to fail: only the server's log shows that it cannot store its timestamp bound. */
   @Test
-  void knownIssueStatusOmitsAPlacementServerWhoseDiskFails() throws IOException {
-    String name = "placement-1";
-    Path file = cluster.getDataDirectory(name).resolve("timestamp-bound");
-    cluster.pauseProcess(name);
-    Files.delete(file);
-    Files.createDirectories(file.resolve("entry"));
-    cluster.resumeProcess(name);
-    await()
-        .atMost(Duration.ofMinutes(2))
-        .until(() -> TextFiles.readText(cluster.getLogFile(name)).contains("bound-copy failed"));
+  void nodeListNamesEachPlacementServerWhileItsDiskFails() throws IOException {
+    for (ProcessSpec server : cluster.listProcesses(ProcessRole.PLACEMENT)) {
+      String name = server.name();
+      Path file = cluster.getDataDirectory(name).resolve("timestamp-bound");
+      // The server can create the file again between both calls.
+      await()
+          .atMost(TIMEOUT)
+          .ignoreException(FileAlreadyExistsException.class)
+          .untilAsserted(
+              () -> {
+                Files.deleteIfExists(file);
+                Files.createDirectory(file);
+              });
 
-    assertStatusOmits(name);
+      waitForFault("Server %s: its disk fails: cannot write ".formatted(name));
+
+      Files.delete(file);
+      waitForNoFault();
+    }
   }
 
-  /** Expected to fail: no command calls the standbys. */
   @Test
-  void knownIssueStatusOmitsACoordinatorWhoseAddressIsReused() throws IOException {
+  void nodeListNamesACoordinatorWhileItsAddressIsReused() throws IOException {
     ProcessSpec coordinator = cluster.listProcesses(ProcessRole.COORDINATOR).getLast();
     // It hands over any term, and its successor publishes.
     cluster.stopProcess(coordinator.name());
 
     try (var _ =
         new ServerSocket(coordinator.port(), 1, InetAddress.getByName(coordinator.host()))) {
-      assertStatusOmits(coordinator.name());
+      waitForFault("Server %s: does not answer at ".formatted(coordinator.name()));
+      assertThat(cli.run("node", "list", "--json").readJson().findValuesAsString("server"))
+          .contains(coordinator.name());
     }
+
+    cluster.startProcess(coordinator.name());
+    waitForNoFault();
   }
 
-  private void assertStatusOmits(String name) {
+  private void waitForFault(String expectedText) {
+    await().atMost(TIMEOUT).untilAsserted(() -> assertThat(listNodes()).contains(expectedText));
     cli.run("task", "wait", "payments", "--until=now").assertSuccess();
-    String status =
-        cli.run("task", "status", "payments").assertSuccess().stdout()
-            + cli.run("node", "list").assertSuccess().stdout();
+  }
 
-    assertThatThrownBy(() -> assertThat(status).contains(name))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("to contain");
+  private void waitForNoFault() {
+    await().atMost(TIMEOUT).untilAsserted(() -> assertThat(listNodes()).doesNotContain("Server "));
+  }
+
+  private String listNodes() {
+    return cli.run("node", "list").assertSuccess().stdout();
   }
 }

@@ -36,6 +36,15 @@ public final class FleetAdmin implements AutoCloseable {
     return callPlacement(stub -> stub.describeFleet(DescribeFleetRequest.getDefaultInstance()));
   }
 
+  /**
+   * Returns the fault of each placement server and coordinator that has one, by name. A placement
+   * leader of a release before 0.6.0 reports none.
+   */
+  public Map<String, String> findServerFaults() {
+    var request = DescribeFleetRequest.newBuilder().setChecksServers(true).build();
+    return callPlacement(stub -> stub.describeFleet(request)).getServerFaultsMap();
+  }
+
   /** Returns the groups that would have no quorum without {@code node}, each with the reason. */
   public Map<Integer, String> findStopBlockers(String node) {
     var request = DescribeFleetRequest.newBuilder().setNodeToStop(node).build();

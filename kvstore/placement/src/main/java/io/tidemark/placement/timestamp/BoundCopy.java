@@ -1,12 +1,14 @@
 package io.tidemark.placement.timestamp;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.metadata.zookeeper.LocalCopy;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -35,6 +37,7 @@ public final class BoundCopy implements AutoCloseable {
   private final Duration saveTimeout;
   private final LongSupplier boundReader;
   private final AtomicLong highestTs;
+  private final WriteMonitor writeMonitor = new WriteMonitor(Ticker.systemTicker());
   private final PeriodicTask task;
 
   /** The wall time minus the monotonic time at the last {@link #secureBound}. Guarded by this. */
@@ -76,6 +79,11 @@ public final class BoundCopy implements AutoCloseable {
     clockOffsetMillis = OptionalLong.of(offsetMillis);
   }
 
+  /** Returns the error of the latest write of the copy, if it failed or hangs. Never blocks. */
+  public Optional<String> findWriteError() {
+    return writeMonitor.findError();
+  }
+
   /** ZooKeeper has the bound, so a full or hung local disk must not stop timestamps. */
   private void trySaveBound(long boundTs) {
     var write = new FutureTask<>(() -> saveBound(boundTs), true);
@@ -94,7 +102,7 @@ public final class BoundCopy implements AutoCloseable {
   /** Locks only the file, so that a stalled periodic write does not delay a steady renewal. */
   private void saveBound(long boundTs) {
     synchronized (copy) {
-      copy.writeValue(highestTs.accumulateAndGet(boundTs, Math::max));
+      writeMonitor.runWrite(() -> copy.writeValue(highestTs.accumulateAndGet(boundTs, Math::max)));
     }
   }
 

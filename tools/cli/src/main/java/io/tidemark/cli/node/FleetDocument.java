@@ -13,7 +13,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The output of {@code node list} and {@code node wait}. */
-record FleetDocument(List<Node> nodes, List<UnsettledGroup> unsettledGroups) {
+record FleetDocument(
+    List<Node> nodes, List<UnsettledGroup> unsettledGroups, List<ServerFault> serverFaults) {
   record Node(
       String name,
       String state,
@@ -50,10 +51,18 @@ record FleetDocument(List<Node> nodes, List<UnsettledGroup> unsettledGroups) {
     }
   }
 
-  static FleetDocument fromMessage(FleetStatus status) {
+  /** A fault of a placement server or coordinator. */
+  record ServerFault(String server, String reason) {}
+
+  /** {@code serverFaults} are by server name. */
+  static FleetDocument fromMessage(FleetStatus status, Map<String, String> serverFaults) {
     return new FleetDocument(
         status.getNodesList().stream().map(Node::fromMessage).toList(),
-        listGroups(status.getUnsettledGroupsMap()));
+        listGroups(status.getUnsettledGroupsMap()),
+        serverFaults.entrySet().stream()
+            .sorted(Map.Entry.comparingByKey())
+            .map(entry -> new ServerFault(entry.getKey(), entry.getValue()))
+            .toList());
   }
 
   /** Converts {@code reasons}, which are by group ID, to a list in that order. */
@@ -90,6 +99,9 @@ record FleetDocument(List<Node> nodes, List<UnsettledGroup> unsettledGroups) {
     }
     for (UnsettledGroup group : unsettledGroups) {
       text.append('\n').append(group.formatText());
+    }
+    for (ServerFault fault : serverFaults) {
+      text.append("\nServer %s: %s".formatted(fault.server(), fault.reason()));
     }
     return text.toString();
   }

@@ -9,7 +9,8 @@ import picocli.CommandLine.Mixin;
 /** {@code node list}. */
 @Command(
     name = "list",
-    description = "List the nodes, and every group that is degraded or being changed.",
+    description =
+        "List the nodes, every group that is degraded or being changed, and each faulty placement server or coordinator.",
     footer = "  tidemark node list")
 final class ListNodesCommand extends BaseCommand {
   @Mixin private ClusterOption clusterOption;
@@ -17,7 +18,8 @@ final class ListNodesCommand extends BaseCommand {
   @Override
   protected void execute() {
     try (var admin = new FleetAdmin(clusterOption.loadConfig())) {
-      FleetDocument fleet = FleetDocument.fromMessage(admin.describeFleet());
+      FleetDocument fleet =
+          FleetDocument.fromMessage(admin.describeFleet(), admin.findServerFaults());
       printResult(fleet, fleet.formatText());
     }
   }

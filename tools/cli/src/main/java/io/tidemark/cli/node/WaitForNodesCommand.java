@@ -29,7 +29,8 @@ final class WaitForNodesCommand extends BaseCommand {
   @Override
   protected void execute() {
     try (var admin = new FleetAdmin(clusterOption.loadConfig())) {
-      FleetDocument fleet = FleetDocument.fromMessage(admin.waitUntilSettled(timeout));
+      FleetDocument fleet =
+          FleetDocument.fromMessage(admin.waitUntilSettled(timeout), admin.findServerFaults());
       printResult(fleet, "Every replica is caught up.");
     }
   }
