@@ -7,16 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.TaskName;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.launcher.plan.ClusterOptions;
+import io.tidemark.systemtests.fixture.CheckpointWrites;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.TaskFaultFixture;
 import io.tidemark.testkit.storage.StorageRequest;
-import io.tidemark.testkit.storage.StorageWrite;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -32,24 +32,23 @@ class DefaultSettingsFaultIT {
 
   @AutoClose static TaskFaultFixture fixture;
 
-  private static final Map<StorageRequest, StorageWrite> checkpointWrites =
-      new ConcurrentHashMap<>();
+  private static final CheckpointWrites checkpointWrites = new CheckpointWrites();
   private static BackupLayout layout;
 
   @BeforeAll
   static void startTask() {
     fixture = new TaskFaultFixture(directory, new ClusterOptions().setRegionCount(300));
-    fixture
-        .faults
-        .storage()
-        .addListener(
-            write -> {
-              if (isCheckpointWrite(write.request())) {
-                checkpointWrites.put(write.request(), write);
-              }
-            });
+    fixture.faults.storage().addListener(checkpointWrites::recordWrite);
     layout = fixture.startTask(new TaskName("payments"), Duration.ofMillis(200));
+    waitUntil(
+        "the mirror",
+        () -> !checkpointWrites.listAcceptedVersions(CheckpointWrites::isMirrorWrite).isEmpty());
     fixture.waitForAdvance(layout);
+  }
+
+  @AfterEach
+  void assertAcceptedWritesNeverRegress() {
+    checkpointWrites.assertAcceptedWritesNeverRegress();
   }
 
   @Test
@@ -88,23 +87,35 @@ class DefaultSettingsFaultIT {
   @Test
   void latePublishOfEachDeposedOwnerIsRejected() {
     for (int index = 0; index < OWNER_CHANGE_COUNT; index++) {
-      String owner = fixture.waitForElection().name();
-      var release = new CountDownLatch(1);
-      StorageRequest latePublish =
-          fixture.holdRequests(
-              request -> request.source().equals(owner) && isCheckpointWrite(request), release);
-      fixture.cluster.pauseProcess(owner);
-      long floorTs = fixture.readCheckpoint(layout).getFloorTs();
-      fixture.revokeElection(owner);
-      fixture.waitForAdvance(layout);
-
-      release.countDown();
-      waitUntil("the late publish", () -> checkpointWrites.containsKey(latePublish));
-      assertThat(checkpointWrites.get(latePublish).status()).isEqualTo(HTTP_PRECON_FAILED);
-      fixture.cluster.resumeProcess(owner);
-      assertThat(fixture.readCheckpoint(layout).getFloorTs()).isGreaterThan(floorTs);
+      assertLateWriteIsRejected(CheckpointWrites::isCheckpointWrite);
     }
     assertCheckpointEqualsStore();
+  }
+
+  @Test
+  void lateMirrorWriteOfADeposedOwnerIsRejected() {
+    assertLateWriteIsRejected(CheckpointWrites::isMirrorWrite);
+    assertCheckpointEqualsStore();
+  }
+
+  /** Holds the owner's next write that matches {@code filter} until a successor has published. */
+  private static void assertLateWriteIsRejected(Predicate<StorageRequest> filter) {
+    String owner = fixture.waitForElection().name();
+    var release = new CountDownLatch(1);
+    StorageRequest latePublish =
+        fixture.holdRequests(
+            request -> request.source().equals(owner) && filter.test(request), release);
+    fixture.cluster.pauseProcess(owner);
+    long floorTs = fixture.readCheckpoint(layout).getFloorTs();
+    fixture.revokeElection(owner);
+    fixture.waitForAdvance(layout);
+
+    release.countDown();
+    waitUntil("the late publish", () -> checkpointWrites.findWrite(latePublish).isPresent());
+    assertThat(checkpointWrites.findWrite(latePublish).orElseThrow().status())
+        .isEqualTo(HTTP_PRECON_FAILED);
+    fixture.cluster.resumeProcess(owner);
+    assertThat(fixture.readCheckpoint(layout).getFloorTs()).isGreaterThan(floorTs);
   }
 
   /** Holds the log objects of the next node that uploads a combined one, and returns that node. */
@@ -138,11 +149,5 @@ class DefaultSettingsFaultIT {
                 .stdout())
         .isNotEmpty()
         .isEqualTo(expectedPairs);
-  }
-
-  private static boolean isCheckpointWrite(StorageRequest request) {
-    return request.isPut()
-        && request.getObjectName().endsWith("/checkpoint.json")
-        && !request.getObjectName().contains("/mirror/");
   }
 }

@@ -2,7 +2,6 @@ package io.tidemark.systemtests;
 
 import static io.tidemark.systemtests.fixture.TaskFaultFixture.waitUntil;
 import static java.net.HttpURLConnection.HTTP_PRECON_FAILED;
-import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
@@ -12,9 +11,9 @@ import io.tidemark.api.Key;
 import io.tidemark.api.TaskName;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
-import io.tidemark.archive.checkpoint.CheckpointCodec;
 import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.launcher.plan.ClusterOptions;
+import io.tidemark.systemtests.fixture.CheckpointWrites;
 import io.tidemark.systemtests.fixture.TaskFaultFixture;
 import io.tidemark.testkit.bench.ProcessProbe;
 import io.tidemark.testkit.storage.StorageRequest;
@@ -24,8 +23,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.AutoClose;
@@ -53,7 +50,7 @@ class OwnerChangeIT {
   @AutoClose TaskFaultFixture fixture;
 
   private final Multiset<String> segmentCounts = ConcurrentHashMultiset.create();
-  private final Queue<StorageWrite> checkpointWrites = new ConcurrentLinkedQueue<>();
+  private final CheckpointWrites checkpointWrites = new CheckpointWrites();
   private BackupLayout layout;
 
   @Test
@@ -87,7 +84,7 @@ class OwnerChangeIT {
     assertThat(usage.fileDescriptorCount())
         .isLessThan(initialUsage.fileDescriptorCount() + CHANGE_COUNT / 2.0);
     assertThat(usage.heapBytes()).isLessThan(initialUsage.heapBytes() + (16 << 20));
-    assertAcceptedWritesNeverRegress();
+    checkpointWrites.assertAcceptedWritesNeverRegress();
   }
 
   private void changeOwners(int changeCount) {
@@ -111,13 +108,14 @@ class OwnerChangeIT {
         () -> fixture.readCheckpoint(layout).owner().orElseThrow().name().equals(successor));
 
     release.countDown();
-    waitUntil("the late publish", () -> findWrite(latePublish).isPresent());
-    assertThat(findWrite(latePublish).orElseThrow().status()).isEqualTo(HTTP_PRECON_FAILED);
+    waitUntil("the late publish", () -> checkpointWrites.findWrite(latePublish).isPresent());
+    assertThat(checkpointWrites.findWrite(latePublish).orElseThrow().status())
+        .isEqualTo(HTTP_PRECON_FAILED);
     waitForFlushes(hiddenNode);
     // The owner may record the offsets of segments that it has found, and nothing else.
     Checkpoint stalled = fixture.readCheckpoint(layout);
     Checkpoint deposed =
-        listAcceptedVersions().stream()
+        checkpointWrites.listAcceptedVersions(CheckpointWrites::isCheckpointWrite).stream()
             .filter(version -> version.owner().map(Owner::name).equals(Optional.of(owner)))
             .toList()
             .getLast();
@@ -142,28 +140,14 @@ class OwnerChangeIT {
   /** Holds a publish and its hedge until {@code release}, and returns the first request. */
   private StorageRequest holdPublishes(String owner, CountDownLatch release) {
     return fixture.holdRequests(
-        request -> request.source().equals(owner) && isCheckpointWrite(request), release);
+        request -> request.source().equals(owner) && CheckpointWrites.isCheckpointWrite(request),
+        release);
   }
 
   /** Neither coordinator reads from {@code node} now, and it must keep uploading. */
   private void waitForFlushes(String node) {
     int initialCount = segmentCounts.count(node);
     waitUntil("flushes of " + node, () -> segmentCounts.count(node) >= initialCount + 4);
-  }
-
-  private List<Checkpoint> listAcceptedVersions() {
-    return checkpointWrites.stream()
-        .filter(StorageWrite::isAccepted)
-        .map(write -> CheckpointCodec.decodeCheckpoint("write", write.request().body()))
-        .sorted(comparingLong(Checkpoint::revision))
-        .toList();
-  }
-
-  private void assertAcceptedWritesNeverRegress() {
-    List<Checkpoint> versions = listAcceptedVersions();
-    assertThat(versions).map(Checkpoint::revision).doesNotHaveDuplicates();
-    assertThat(versions).map(Checkpoint::getFloorTs).isSorted();
-    assertThat(versions).map(version -> version.owner().map(Owner::epoch).orElse(0L)).isSorted();
   }
 
   /** Sums over both coordinators, once only the owner's subscription threads remain. */
@@ -186,21 +170,10 @@ class OwnerChangeIT {
     return sum;
   }
 
-  private Optional<StorageWrite> findWrite(StorageRequest request) {
-    return checkpointWrites.stream().filter(write -> write.request().equals(request)).findFirst();
-  }
-
   private void recordWrite(StorageWrite write) {
-    if (isCheckpointWrite(write.request())) {
-      checkpointWrites.add(write);
-    } else if (write.isAccepted() && write.request().getObjectName().contains("/log/")) {
+    checkpointWrites.recordWrite(write);
+    if (write.isAccepted() && write.request().getObjectName().contains("/log/")) {
       segmentCounts.add(write.request().source());
     }
-  }
-
-  private static boolean isCheckpointWrite(StorageRequest request) {
-    return request.isPut()
-        && request.getObjectName().endsWith("/checkpoint.json")
-        && !request.getObjectName().contains("/mirror/");
   }
 }
