@@ -32,4 +32,5 @@ A paused or stalled task costs one GET every 3 s. Nodes that survive a site's lo
 
 The first version failed for credentials that may not delete, because it removed an unanswered probe. A model that tested the change found that, and `LivenessProbeTest` shows it.
 
-`BackupCloseIT` closes a paused task, a stalled one, and then one of a cluster that is gone. `BackupCloseWithoutCoordinatorIT` has both other signs, and the expected failure.
+`BackupCloseIT` closes a paused task, a stalled one, and then one of a cluster that is gone. `BackupCloseWithoutCoordinatorIT` has both other signs, and the expected failure for a paused task.
+`StorageFaultLimitsIT.knownIssueCloseEndsTheTaskOfAClusterThatIsCutOff` has that for a cluster that still commits.

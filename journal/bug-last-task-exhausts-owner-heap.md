@@ -11,4 +11,4 @@ keep working, and status names the cause. The fixed part matters in a small heap
 
 **Cost.** A task between that limit and the real one now stalls although it might have fitted. The limit for large heaps is not measured.
 
-**Test.** `HeapBudgetTest.suspendsALastTaskThatExceedsTheHeap`.
+**Test.** `HeapBudgetTest.suspendsALastTaskThatExceedsTheHeap`. The stall itself remains, and `knownIssueAdmittedTaskIsSuspendedOnceItOutgrowsTheHeap` fails as expected.

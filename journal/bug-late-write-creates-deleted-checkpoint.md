@@ -47,8 +47,12 @@ A reader also sees a version just before it reaches the mirror. If the writer st
 script stops the standby just after a publish, and showed that in two of four runs on a saturated machine, by 0.25 s and 4 s. Reading only the mirror would move the same gap to a deletion of the mirror, and would refuse
 a time that `checkpoint.json` already shows. `CheckpointMirrorTest.knownIssueLossBetweenBothWritesLowersTheCheckpoint` fails as expected.
 
-The `backup close` of release 0.5.0 writes neither copy. If `checkpoint.json` is lost afterward, a returning owner restores the running mirror and publishes again.
-Closing it again with 0.6.0 stores the final copy. `CheckpointMirrorTest.knownIssueLossUndoesACloseOfRelease050` fails as expected.
+The original script still fails, with and without a removal, because it reads `checkpoint.json` itself. In a variant that also ran `backup describe` before and after the late PUT, the object fell
+by 3.5 s, or by 4.8 s and back to `running`, and the command printed the same state and time as before. After a removal the object stays stale, because no owner writes it again.
+The script can also pass by chance, because it holds any PUT whose name ends in `checkpoint.json`, which now includes the mirror's.
+
+No object is left to fence a write or to show the checkpoint if both go back, or if storage ignores the conditions of both writes. `CheckpointMirrorTest` has an expected failure for each,
+and shows that one ignored condition is harmless. The `backup close` of release 0.5.0 writes neither copy, which [has its own fix](bug-mirror-undoes-close.md).
 
 ## Cost and tests
 On S3, a publish takes two PUTs and a GET instead of one PUT. The GET precedes the publish and adds to the lag. The second PUT follows it, and delays only the next one.

@@ -13,7 +13,7 @@ That holds only during the base snapshot: afterward the published checkpoint kee
 
 **Cost.** Until the last node is upgraded, each publish waits for a listing, and each segment costs a read of its footer. The listing starts at the checkpoint, so it is long during a stall or a base snapshot.
 
-**Limits.** What an owner of 0.4.0 has already published or recorded is not checked again. A scan does not follow a run's first delta to a parent before the checkpoint.
+**Limits.** What an owner of 0.4.0 has already published or recorded is not checked again, as `TaskStateMachineTest.knownIssueOffsetsThatAnOwnerOfRelease040PublishedAreNotChecked` shows. A scan does not follow a run's first delta to a parent before the checkpoint.
 
 **Test.** The four tests of `TaskStateMachineTest` that name release 0.4.0 or a scan. They replace two tests that asserted the trust.
 

@@ -18,6 +18,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,6 +37,9 @@ class CheckpointMirrorTest {
   private ObjectStore store;
   private CheckpointStore ownerStore;
   private boolean isMirrorFailing;
+
+  /** The objects whose ETag storage ignores, as MinIO can without a read quorum. */
+  private Set<String> unconditionalNames = Set.of();
 
   @BeforeEach
   void publishFirstCheckpoint(@TempDir Path directory) {
@@ -64,6 +69,9 @@ class CheckpointMirrorTest {
   private WriteResult replaceObject(ObjectStore files, String name, byte[] content, String etag) {
     if (isMirrorFailing && name.equals(LAYOUT.getMirrorCheckpointName())) {
       return new WriteResult.Unknown(new IOException("timed out"));
+    }
+    if (unconditionalNames.contains(name)) {
+      files.deleteObjects(List.of(name));
     }
     return files.containsObject(name)
         ? files.replaceObject(name, content, etag)
@@ -138,6 +146,20 @@ class CheckpointMirrorTest {
     assertApplied(openOwnerStore().applyTransition(createClaim(SUCCESSOR)));
   }
 
+  @Test
+  void damagedAuditEntryBlocksTheRestoreUntilItIsDeleted() {
+    String name = "%s%015d-%s.json".formatted(LAYOUT.getAuditDirectory(), 1, new UUID(0, 0));
+    store.putImmutable(name, new byte[1]);
+    deleteCheckpoint();
+
+    assertThatThrownBy(() -> openOwnerStore().applyTransition(createClaim(SUCCESSOR)))
+        .isInstanceOf(DamagedBackupException.class)
+        .hasMessageContainingAll(name, "delete it");
+
+    store.deleteObjects(List.of(name));
+    assertApplied(openOwnerStore().applyTransition(createClaim(SUCCESSOR)));
+  }
+
   /** Expected to fail: no object shows a close of release 0.5.0 whose audit entry was refused. */
   @Test
   void knownIssueLossUndoesAnUnauditedCloseOfRelease050() {
@@ -177,6 +199,52 @@ class CheckpointMirrorTest {
     assertThatThrownBy(() -> assertThat(readCheckpoint().getFloorTs()).isEqualTo(observedTs))
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("but was: 100L");
+  }
+
+  /** Expected to fail: no other object has the checkpoint. */
+  @Test
+  void knownIssueRevertOfBothObjectsLowersTheCheckpoint() {
+    byte[] earlierContent = CheckpointCodec.encodeCheckpoint(readCheckpoint());
+    assertApplied(ownerStore.applyTransition(createPublish(OWNER, 200)));
+    for (String name : List.of(LAYOUT.getCheckpointName(), LAYOUT.getMirrorCheckpointName())) {
+      store.deleteObjects(List.of(name));
+      store.putImmutable(name, earlierContent);
+    }
+
+    assertApplied(openOwnerStore().applyTransition(createClaim(SUCCESSOR)));
+
+    assertThatThrownBy(() -> assertThat(readCheckpoint().getFloorTs()).isEqualTo(200))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("but was: 100L");
+  }
+
+  @Test
+  void deposedOwnerCannotLowerTheCheckpointIfOneConditionIsIgnored() {
+    unconditionalNames = Set.of(LAYOUT.getCheckpointName());
+
+    publishAfterSuccessor();
+
+    assertThat(readCheckpoint().getFloorTs()).isEqualTo(200);
+  }
+
+  /** Expected to fail: only the conditions of the two writes fence a deposed owner. */
+  @Test
+  void knownIssueDeposedOwnerLowersTheCheckpointIfBothConditionsAreIgnored() {
+    unconditionalNames = Set.of(LAYOUT.getCheckpointName(), LAYOUT.getMirrorCheckpointName());
+
+    publishAfterSuccessor();
+
+    assertThatThrownBy(() -> assertThat(readCheckpoint().getFloorTs()).isEqualTo(200))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("but was: 150L");
+  }
+
+  /** The successor publishes 200, and the deposed owner then attempts 150. */
+  private void publishAfterSuccessor() {
+    CheckpointStore successorStore = openOwnerStore();
+    assertApplied(successorStore.applyTransition(createClaim(SUCCESSOR)));
+    assertApplied(successorStore.applyTransition(createPublish(SUCCESSOR, 200)));
+    var _ = ownerStore.applyTransition(createPublish(OWNER, 150));
   }
 
   @Test

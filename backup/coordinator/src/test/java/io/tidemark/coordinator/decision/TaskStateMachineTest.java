@@ -345,6 +345,31 @@ class TaskStateMachineTest {
     assertThat(machine.listMissingObjects()).isEmpty();
   }
 
+  /**
+   * Expected to fail: an owner of release 0.4.0 recorded offsets without finding their segments,
+   * and its successor looks only for later ones.
+   */
+  @Test
+  void knownIssueOffsetsThatAnOwnerOfRelease040PublishedAreNotChecked() {
+    long earlierTs = START_TS + 1;
+    var predecessor = new Owner("coordinator-2", OWNER.epoch() - 1);
+    applyTransition(new Transition.Claim(INCARNATION, predecessor, CLUSTER_ID));
+    applyTransition(
+        new Transition.Publish(
+            INCARNATION,
+            predecessor,
+            new Publication(earlierTs, MANIFEST, Map.of(GROUP, new OffsetRange(0, 4)))));
+    var _ = claimCheckpoint();
+    var _ = handleEvents(new LineagesRecovered(NO_BARRIER, List.of()));
+    var _ = reportSegments(createSegment(0, 4, 9));
+
+    var _ = completeWrite(findObject("log/0"));
+
+    assertThatThrownBy(() -> assertThat(stored.getFloorTs()).isEqualTo(earlierTs))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("but was: " + FLUSH_TS);
+  }
+
   @Test
   void scanThatStartedBeforeAReportDoesNotDecideIt() {
     startRunning(NO_BARRIER);
@@ -526,10 +551,12 @@ class TaskStateMachineTest {
   private List<TaskEffect> completeWrite(List<TaskEffect> effects) {
     WriteCheckpoint write =
         Iterables.getOnlyElement(Iterables.filter(effects, WriteCheckpoint.class));
-    stored =
-        ((Decision.Write) CheckpointTransitions.decideTransition(stored, write.transition()))
-            .next();
+    applyTransition(write.transition());
     return handleEvents(new TaskEvent.WriteCompleted(stored));
+  }
+
+  private void applyTransition(Transition transition) {
+    stored = ((Decision.Write) CheckpointTransitions.decideTransition(stored, transition)).next();
   }
 
   private List<TaskEffect> reportSegments(SegmentReference... segments) {

@@ -162,6 +162,22 @@ class HeapBudgetTest {
     assertThat(suspendedTasks).isEqualTo(registry.listLiveIncarnations());
   }
 
+  /** Expected to fail: the owner keeps each task's coverage in its heap, and so stalls the task. */
+  @Test
+  void knownIssueAdmittedTaskIsSuspendedOnceItOutgrowsTheHeap() {
+    HeapBudget budget = createBudget(3, 1000, 10);
+    RegistryState registry = createRegistry(List.of(KeyRanges.ALL));
+    budget.checkTasks(registry);
+
+    Set<IncarnationId> suspendedTasks =
+        budget.selectSuspendedTasks(
+            registry, Map.of(new IncarnationId("task-0"), 4L << 30), Set.of());
+
+    assertThatThrownBy(() -> assertThat(suspendedTasks).isEmpty())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("task-0");
+  }
+
   /** The heap is 4 GiB. The keys of the 1,000 sampled regions start with the numbers from 1000. */
   private static HeapBudget createBudget(int nodeCount, int regionCount, int keyBytes) {
     return createBudget(nodeCount, regionCount, keyBytes, /* groupCount= */ 0);
