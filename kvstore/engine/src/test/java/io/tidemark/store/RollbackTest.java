@@ -8,6 +8,7 @@ import static io.tidemark.store.TestCommands.createRange;
 import static io.tidemark.store.TestCommands.createRetention;
 import static io.tidemark.store.TestCommands.createSplit;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Streams;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -95,6 +97,26 @@ class RollbackTest extends GroupTestBase {
 
     assertRolledBack(group);
     group.assertRejection(FENCE, Rejection.Reason.INVALID_ARGUMENT);
+  }
+
+  /**
+   * Expected to fail: a group that has lost its prepare with two disks is prepared again above the
+   * timestamp that the deciding group has chosen, and accepts neither that commit nor an abort.
+   */
+  @Test
+  void knownIssueRollbackEndsAfterALostPrepare() throws IOException {
+    stageWrites();
+    TestGroup oldCopy = copyReplica(group);
+    group.applyCommands(PREPARE, COMMIT);
+
+    oldCopy.applyCommands(createClose(COMMIT_TS + 1), PREPARE);
+
+    assertThatThrownBy(
+            () ->
+                assertThat(Stream.of(COMMIT, ABORT).map(oldCopy::tryCommand))
+                    .anyMatch(result -> !result.hasRejection()))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContainingAll("is not prepared for commit_ts=100", "first is prepared");
   }
 
   @Test

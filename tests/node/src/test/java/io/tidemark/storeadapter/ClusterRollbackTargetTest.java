@@ -16,11 +16,13 @@ import io.tidemark.api.StateChecksum;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.feed.Dependency;
 import io.tidemark.api.proto.RollbackPlan;
+import io.tidemark.api.proto.RollbackProgress;
 import io.tidemark.api.proto.RollbackStep;
 import io.tidemark.api.restore.RollbackTarget;
 import io.tidemark.api.restore.RollbackTarget.CommitPlan;
 import io.tidemark.client.CommitResult;
 import io.tidemark.client.KeyValue;
+import io.tidemark.client.admin.RollbackAdmin;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.node.InProcessCluster;
 import io.tidemark.restore.rollback.PendingRollback;
@@ -31,11 +33,13 @@ import io.tidemark.restore.rollback.RollbackSummary;
 import io.tidemark.restore.sort.SortResources;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -91,7 +95,7 @@ class ClusterRollbackTargetTest {
 
   /** A loss of any of those entries then conflicts with the report of every other group. */
   @Test
-  void everyGroupDependsOnTheStagingThePreparesAndTheCommitDecision() {
+  void everyGroupDependsOnTheStagingAndThePrepares() {
     String tenant = "dependent";
     RollbackTarget.Staging staging = target.fenceRanges(tenant, createRanges(tenant));
     listPrefixes(tenant).forEach(prefix -> createValues(prefix, 1, 10).forEach(staging::addWrite));
@@ -114,9 +118,40 @@ class ClusterRollbackTargetTest {
             .isGreaterThan(staged.index());
       }
     }
-    assertThat(findDependencyIndex(GROUPS.getLast(), GROUPS.getFirst(), commitTs))
-        .as("the commit decision, which follows the prepare on which the first group depends")
-        .isGreaterThan(findDependencyIndex(GROUPS.getFirst(), GROUPS.getFirst(), commitTs));
+  }
+
+  /** A group that has lost its commit step would otherwise get a second commit timestamp. */
+  @Test
+  void everyGroupDependsOnTheCommitStepOfEveryGroup() {
+    String tenant = "confirmed";
+    CommitPlan plan = stageKeys(tenant, listPrefixes(tenant));
+    RollbackAdmin admin = cluster.getClient().getRollbackAdmin(tenant);
+    List<RollbackProgress> afterPrepares = new ArrayList<>();
+    // The timestamp is fetched after every prepare and before any commit step.
+    LongSupplier timestamps =
+        () -> {
+          afterPrepares.addAll(admin.runStep(GROUPS, RollbackStep.newBuilder()));
+          return target.fetchTimestamp();
+        };
+
+    long commitTs =
+        new RollbackAdmin(tenant, admin.caller(), timestamps, admin.timeout())
+            .commitRollback(
+                RollbackPlan.newBuilder()
+                    .addAllGroups(GROUPS.stream().map(GroupId::value).toList())
+                    .build());
+
+    assertThat(afterPrepares).hasSameSizeAs(GROUPS);
+    for (GroupId group : GROUPS) {
+      for (RollbackProgress progress : afterPrepares) {
+        var referencedGroup = new GroupId(progress.getPosition().getGroup());
+        assertThat(findDependencyIndex(group, referencedGroup, commitTs))
+            .as("the entry of group %s on which group %s depends", referencedGroup, group)
+            .isGreaterThan(progress.getPosition().getIndex());
+      }
+    }
+    assertThat(target.commitRollback(tenant, plan)).isEqualTo(commitTs);
+    target.finishRollback(tenant, plan);
   }
 
   private static long findDependencyIndex(GroupId group, GroupId referencedGroup, long minLastTs) {
@@ -241,7 +276,9 @@ class ClusterRollbackTargetTest {
       target.finishRollback("healthy", plan);
       assertThat(scanTenant("healthy")).hasSize(1);
     } finally {
-      var _ = stageKeys("blocked", blockedKeys.subList(1, 3));
+      // The first group's leader prepares a group at any time after its fence, so nothing is
+      // staged.
+      var _ = target.fenceRanges("blocked", createRanges("blocked"));
       var _ = target.commitRollback("blocked", PLAN);
       target.finishRollback("blocked", PLAN);
     }

@@ -73,7 +73,11 @@ public record RollbackAdmin(
     RollbackProgress decision =
         runStep(groups.getFirst(), createStepAfter(answers).setCommit(proposedTs));
     answers.add(decision);
-    runStep(groups, createStepAfter(answers).setCommit(decision.getCommitTs()));
+    List<RollbackProgress> commits =
+        runStep(groups, createStepAfter(answers).setCommit(decision.getCommitTs()));
+    // A finished group forgets the timestamp, so one that then loses its commit step would choose
+    // another. The repeated step makes every group depend on those entries.
+    runStep(groups, createStepAfter(commits).setCommit(decision.getCommitTs()));
     return decision.getCommitTs();
   }
 

@@ -225,9 +225,13 @@ public final class RollbackWriter {
           "is not prepared for commit_ts=" + commitTs);
       rollback.setCommitTs(commitTs).setMinCommitTs(commitTs);
       // Those of the prepare end before commitTs, so the staging positions are repeated.
-      Iterables.concat(rollback.getPlan().getStagingPositionsList(), step.getDependenciesList())
+      rollback
+          .getPlan()
+          .getStagingPositionsList()
           .forEach(position -> dependencies.recordDependency(position, commitTs));
     }
+    step.getDependenciesList()
+        .forEach(position -> dependencies.recordDependency(position, rollback.getCommitTs()));
   }
 
   private void applyChunk(RollbackState.Builder rollback, long index) {
