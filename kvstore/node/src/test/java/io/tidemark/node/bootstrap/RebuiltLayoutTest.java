@@ -70,6 +70,23 @@ class RebuiltLayoutTest {
   }
 
   @Test
+  void omitsAnExcludedDiskOfANodeThatSurvivedLaterOverrides() {
+    LossyOverrides overrides =
+        LossyOverrides.EMPTY
+            .withOverride(GROUP, List.of("a"), 10)
+            .withOverride(GROUP, List.of("a", "b", "c"), 20)
+            .withOverride(GROUP, List.of("a", "b", "c"), 30);
+
+    assertThat(
+            listReplicas(
+                List.of(
+                    addCopy(createHolder("a", 0), overrides),
+                    createHolder("b", 0),
+                    createHolder("c", 10))))
+        .containsExactly("a", "c");
+  }
+
+  @Test
   void omitsAHolderThatAnOverrideOfAnEarlierReleaseMayHaveExcluded() {
     assertThat(
             listReplicas(List.of(createNode("a", 1), createHolder("b", 0), createHolder("c", 0))))

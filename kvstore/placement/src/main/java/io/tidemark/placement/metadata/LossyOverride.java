@@ -1,7 +1,9 @@
 package io.tidemark.placement.metadata;
 
+import com.google.common.collect.ImmutableSortedMap;
 import io.tidemark.api.GroupId;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The last override of a group that may have discarded committed entries.
@@ -11,6 +13,8 @@ import java.util.List;
  * @param survivors the nodes whose replicas continue the group. A replica that any other node
  *     stored before the override can hold discarded entries. Empty if an only replica continued on
  *     another disk, which then has {@code number}.
+ * @param minNumbersBySurvivor for each survivor that an earlier override has excluded, the number
+ *     of that override. A disk of that survivor with a lower number is still excluded.
  * @param revision counts the changes of {@code state}, so that the newer of two copies is known
  * @param wasSkipped whether the group has been skipped since its last repair. Other groups may then
  *     have served its keys from older copies.
@@ -19,6 +23,7 @@ public record LossyOverride(
     GroupId group,
     long number,
     List<String> survivors,
+    Map<String, Long> minNumbersBySurvivor,
     RepairState state,
     int revision,
     boolean wasSkipped) {
@@ -33,6 +38,7 @@ public record LossyOverride(
 
   public LossyOverride {
     survivors = List.copyOf(survivors);
+    minNumbersBySurvivor = ImmutableSortedMap.copyOf(minNumbersBySurvivor);
   }
 
   /**
@@ -41,7 +47,12 @@ public record LossyOverride(
    * @param replicaNumber the last override for which {@code node} has discarded its files, or 0
    */
   public boolean excludesReplica(String node, long replicaNumber) {
-    return replicaNumber < number && !survivors.contains(node);
+    return replicaNumber < getMinNumber(node);
+  }
+
+  /** Returns the number of the last override that has excluded {@code node}, or 0. */
+  long getMinNumber(String node) {
+    return survivors.contains(node) ? minNumbersBySurvivor.getOrDefault(node, 0L) : number;
   }
 
   LossyOverride withState(RepairState newState) {
@@ -49,6 +60,7 @@ public record LossyOverride(
         group,
         number,
         survivors,
+        minNumbersBySurvivor,
         newState,
         revision + 1,
         newState == RepairState.SKIPPED || (wasSkipped && newState == RepairState.PENDING));

@@ -1,9 +1,11 @@
 package io.tidemark.placement.metadata;
 
+import com.google.common.collect.Maps;
 import io.tidemark.api.GroupId;
 import io.tidemark.placement.metadata.LossyOverride.RepairState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -40,8 +42,12 @@ public record LossyOverrides(List<LossyOverride> overrides) {
   public LossyOverrides withOverride(GroupId group, List<String> survivors, long nowMillis) {
     LossyOverride previous = getEntry(group);
     long number = Math.max(nowMillis, previous.number() + 1);
+    Map<String, Long> minNumbers =
+        Maps.filterValues(
+            Maps.toMap(survivors, previous::getMinNumber), minNumber -> minNumber > 0);
     return withEntry(
-        new LossyOverride(group, number, survivors, RepairState.PENDING, 0, previous.wasSkipped()));
+        new LossyOverride(
+            group, number, survivors, minNumbers, RepairState.PENDING, 0, previous.wasSkipped()));
   }
 
   /** Changes the state of {@code expected}, unless its entry has changed since it was read. */
@@ -88,7 +94,7 @@ public record LossyOverrides(List<LossyOverride> overrides) {
     return findOverride(group)
         .orElse(
             new LossyOverride(
-                group, 0, List.of(), RepairState.REPAIRED, 0, /* wasSkipped= */ false));
+                group, 0, List.of(), Map.of(), RepairState.REPAIRED, 0, /* wasSkipped= */ false));
   }
 
   private List<GroupId> listGroups(RepairState state) {

@@ -77,6 +77,7 @@ class MetadataRebuildTest {
             GROUP,
             5,
             List.of("node-2", "node-3"),
+            Map.of(),
             RepairState.REPAIRED,
             1,
             /* wasSkipped= */ false);

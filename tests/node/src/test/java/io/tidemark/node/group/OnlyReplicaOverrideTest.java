@@ -66,6 +66,17 @@ class OnlyReplicaOverrideTest {
 
     assertThat(cluster.scanPrefix("a/")).isEqualTo(values);
     assertThat(files.findNumber(GROUP).orElseThrow()).isPositive();
+
+    // A later override that names the node as a survivor does not readmit that disk.
+    fleet.waitUntilSettled(TIMEOUT);
+    cluster.stopNode("node-3");
+    metadata
+        .getLossyOverrides()
+        .updateValue(current -> current.withOverride(GROUP, List.of("node-3"), 1));
+    files.writeNumber(GROUP, 0);
+    startWaitingReplicaAndOverride();
+
+    assertThat(cluster.scanPrefix("a/")).isEqualTo(values);
   }
 
   private void startWaitingReplicaAndOverride() throws IOException {
