@@ -50,6 +50,10 @@ A repeated step records nothing, so resuming the rollback does not fail the next
 
 The node's request at first named no key. After a region move its stale route led to the primary's former group, which accepted it, and a model that tested the
 change exported half of a transaction. The request now names the primary key, so that group refuses it (`ForwardedPositionTest`).
+That check ran only at admission, against the applied regions, so a release that was still being replicated got past it. The state machine now repeats it
+(`DependencyTest.refusesAForwardedPositionWhosePrimaryKeyHasMoved`). The test shows the acceptance by the former group; no run showed a wrong export from it.
+
+The node that forgets a dead client's transaction names no resolution. It [waits until the resolution cannot be lost](bug-lost-resolution-of-dead-client.md) instead.
 
 Two other designs for the outside primary were rejected. Copying the prewrites' positions into each resolution misses a lock that a floor of the new history lets pass.
 Waiting at all times would let any group's outage stall a task that holds none of its keys. A loss needs a leaderless rejoin, so only the period after one waits.
@@ -61,7 +65,7 @@ If the awaited group never returns, status names it, and a new task does not dep
 - **Below protocol version 3 no fix is possible.** Some server then runs 0.5.0. As a leader it answers without a position, and as the owner it ignores dependencies.
   What it leaves on disk is the same as after an ordinary crash ([proof](disk-rollback.md#what-cannot-be-detected)). The only other choice is to fail every task at every leaderless restart.
 - A client before 0.6.0 that needs several prewrites in the primary's own group: the evidence would be lost with the entry.
-- A node that forgets the transaction of a dead client names no resolution.
+- By reading, a forwarded position stays in its group when the primary key moves before the commit. If that group then stops reporting, the owner does not always wait for it.
 - A commit that arrives over a history window after the loss can name an epoch that the group no longer lists.
 
 ## Cost

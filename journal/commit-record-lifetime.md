@@ -36,7 +36,8 @@ A pin can go once no group has a lock of its transaction. Only the last option w
 | **Scan the key space for locks, as a read does** | Chosen. The read path already covers each key once across moves, and resolves what blocks it. `locks_only` skips the data. |
 
 One crashed client leaves pins in every group, so each leader would scan. A ZooKeeper document admits
-one scan per 10 minutes and shares its result. A cluster without such pins does not scan.
+one scan per 10 minutes and shares its result. A cluster without such pins does not scan. A pin goes only after
+[a second scan](bug-lost-resolution-of-dead-client.md).
 
 ## Consequences
 

@@ -35,6 +35,18 @@ space on each replica's node before it replicates a restored file. A dry run bui
 A restore of 114 MiB of files into 150 MiB disks, with a reserve of 37.5 MiB, failed its dry run. The real restore stopped with the
 disks just above their reserve, other ranges kept committing, and 149 MiB were free again within 10 s of its abort.
 
+## A failed attempt: a returning replica refuses restored files
+
+A follower at its reserve answered `EBUSY` to a committed entry with a file. In a cluster in one process it then took no restored row, but it also took no later entry.
+
+| A second node stops, and a client commits | Result |
+|---|---|
+| Without the refusal | Committed in 20 ms |
+| With the refusal | Failed after 30 s, although the disk had room for the file and the commit |
+
+The reserve exists so that commits continue, and the refusal stopped them. The entries that erase an aborted restore also follow its files in the log, so an abort would
+not release such a replica. The change was not kept.
+
 ## Known limits
 - A replica that is down during a restore receives its files later without a claim. It cannot refuse committed entries and stay a member, and refusing the restore
   while a node is down would stop it when it is needed most. `StoreRestoreSinkTest.knownIssueReplicaThatWasDownTakesRestoredFilesFromItsReserve` shows it.

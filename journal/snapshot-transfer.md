@@ -35,3 +35,14 @@ rejoins without one. The return now waits for the download.
 A new leader has other files, so an election or an operator's transfer still costs the bytes so far. Finishing from the former leader
 would need it to serve a snapshot as a follower, and the new leader to hold a log that it has not deferred. That was not built. At 133 GB,
 a download needs about 25 minutes from one leader in total, and files that compaction replaces in between are copied again.
+
+**A failed attempt: reuse the equal files of another leader.** The download linked each file that it had from another node with the same name and checksum.
+That passed `knownIssueDownloadStartsOverAtALeaderChange`, whose leaders have equal files. Real replicas do not, because each writes its own SST files.
+In a cluster in one process, the three snapshots of a group were compared in pairs:
+
+| Data | Snapshot | Files with equal name and contents |
+|---|---|---|
+| 20,000 committed values | 41.6 MB | 26 KB, and no SST file |
+| Also one restored file of 10.3 MB | 52.0 MB | 10.4 MB for one pair. The third replica gave the file another number, and shared 26 KB. |
+
+So the change would have turned the test green and saved nothing for committed data. It was not kept. A fix has to finish from the former leader.

@@ -37,7 +37,7 @@ final class OperationEvaluator {
         case HEARTBEAT ->
             result.setStatus(resolver.extendExpiry(operation.getHeartbeat(), version));
         case FORGET_TRANSACTION -> resolver.forgetTransaction(operation.getForgetTransaction());
-        case RECORD_DEPENDENCY -> {}
+        case RECORD_DEPENDENCY -> resolver.checkRoute(operation.getRecordDependency());
         case GET, SCAN, CHECKSUM, RESERVE_KEY, RELEASE_KEY, REQUEST_NOT_SET ->
             throw new InvalidInputException(
                 "request " + operation.getRequestCase() + " is not a write");

@@ -10,7 +10,9 @@ import static io.tidemark.store.TestCommands.createRetention;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.tidemark.api.feed.Dependency;
+import io.tidemark.api.proto.KvError;
 import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.LogPosition;
 import io.tidemark.store.proto.Command;
@@ -74,17 +76,65 @@ class DependencyTest extends GroupTestBase {
         .hasMessageContaining("[]");
   }
 
-  /** Expected to fail: the node that forgets a dead client's transaction names no resolution. */
+  /** The node admitted the request while the group still held the key. */
   @Test
-  void knownIssueForgetOfAnAbandonedTransactionRevealsNoLostResolution() throws IOException {
-    var status = intact.applyForStatus(prewriteAndCreateCommit());
-    oldCopy = copyReplica(original);
-    original.applyCommands(createResolve(START_TS, status));
-    intact.applyCommands(createForget(START_TS, "a"));
+  void refusesAForwardedPositionWhosePrimaryKeyHasMoved() throws IOException {
+    TestGroup source = openGroup(3, createRange("0", "9"));
+    LogPosition position =
+        original.applyCommands(createPrewrite(START_TS, "1", "p=1")).getKv().getPosition();
+    var command = Command.newBuilder();
+    command
+        .getKvBuilder()
+        .getRecordDependencyBuilder()
+        .setPosition(position)
+        .setPrimaryKey(ByteString.copyFromUtf8("1"));
+    source.moveRegion("1", intact, COMMIT_TS);
 
-    assertThatThrownBy(this::assertLossIsRevealed)
+    source.assertError(command.build(), KvError.Code.WRONG_GROUP);
+
+    intact.applyCommands(command.build());
+    assertThat(intact.machine().readWatermark().dependencies())
+        .anyMatch(dependency -> dependency.epoch().group().value() == position.getGroup());
+  }
+
+  /** Expected to fail: the group no longer lists the epoch that has replaced the lost entry. */
+  @Test
+  void knownIssueCommitOverAHistoryWindowAfterTheLossRevealsNoLostPrewrite() throws IOException {
+    Command commit = prewriteAndCreateCommit();
+    oldCopy.applyEntry(/* epochId= */ 2, createClose(30));
+    oldCopy.applyEntry(/* epochId= */ 3, createClose(50), createRetention(40, 1));
+    oldCopy.applyEntry(/* epochId= */ 3, createClose(60));
+    Command.Builder lateCommit = commit.toBuilder();
+    lateCommit.getKvBuilder().getCommitBuilder().setCommitTs(70);
+
+    intact.applyCommands(lateCommit.build());
+
+    assertThat(intact.readChangelog()).containsExactly("a=1@70");
+    List<Dependency> dependencies = intact.machine().readWatermark().dependencies();
+    assertThat(dependencies).hasSize(1);
+    assertThatThrownBy(
+            () ->
+                assertThat(dependencies.getFirst().conflictsWith(oldCopy.readLineage()))
+                    .as("the loss is revealed")
+                    .isTrue())
         .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("Expecting value to be true but was false");
+        .hasMessageContaining("the loss is revealed");
+  }
+
+  /** Expected to fail: no node checks a client's position against the log of its group. */
+  @Test
+  void knownIssuePositionOfAnEntryThatNeverExistedReportsALoss() {
+    Command.Builder commit = prewriteAndCreateCommit().toBuilder();
+    commit.getKvBuilder().getCommitBuilder().getDependenciesBuilder(0).setEpochId(77);
+
+    intact.applyCommands(commit.build());
+
+    assertThatThrownBy(
+            () ->
+                assertThat(intact.machine().readWatermark().dependencies())
+                    .noneMatch(dependency -> dependency.conflictsWith(original.readLineage())))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("id=77");
   }
 
   @Test

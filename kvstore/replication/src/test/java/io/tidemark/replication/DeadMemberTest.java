@@ -3,6 +3,7 @@ package io.tidemark.replication;
 import static io.tidemark.replication.TestRaftGroup.MEMBERS;
 import static io.tidemark.replication.TestRaftGroup.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
@@ -22,6 +23,24 @@ class DeadMemberTest extends RaftGroupTestBase {
     group.startNodes(restartedNode);
 
     assertThat(group.awaitConvergence()).contains("acknowledged");
+  }
+
+  /** Expected to fail: b crashes before c is demoted, and cannot tell that its disk is intact. */
+  @Test
+  void knownIssueSecondCrashBeforeADemotionWaitsForAnOperator() {
+    group.stopNodes("c");
+    group.commitValue("acknowledged");
+    group.stopNodes("b");
+
+    group.startNodes("b");
+
+    Replica<Integer> restarted = group.getReplica("b");
+    awaitCondition()
+        .until(() -> restarted.isCaughtUp() || restarted.listAwaitedMembers().equals(List.of("c")));
+    assertThatThrownBy(() -> assertThat(restarted.listAwaitedMembers()).isEmpty())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("[\"c\"]");
+    group.assertNoLeaderIsElected();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static io.tidemark.coordinator.Fixtures.INCARNATION;
 import static io.tidemark.coordinator.Fixtures.SPEC;
 import static io.tidemark.coordinator.Fixtures.START_TS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import io.tidemark.api.GroupId;
@@ -100,6 +101,23 @@ class PublishAfterRejoinTest {
     var _ = completeWrite(reportDependentSegment(START_TS + 5));
 
     assertThat(stored.findCheckpointTs()).hasValue(START_TS + 5);
+  }
+
+  /**
+   * Expected to fail: 29 minutes after a rejoin, a silent group outside the task still stalls it.
+   */
+  @Test
+  void knownIssueWaitsForAGroupOutsideTheTaskLongAfterARejoin() {
+    var rejoinTime = Timestamps.toInstant(START_TS).minus(Duration.ofMinutes(29));
+    startRunning(
+        new RejoinBarrier(Optional.of(new RejoinVersion(1, rejoinTime)), OptionalLong.empty()));
+
+    List<TaskEffect> effects = reportDependentSegment(START_TS + 5);
+
+    assertThatThrownBy(() -> assertThat(effects).hasExactlyElementsOfTypes(WriteCheckpoint.class))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("WriteCheckpoint");
+    assertThat(machine.findAwaitedGroup()).hasValue(OUTSIDE_GROUP);
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.proto.CheckTransactionRequest;
 import io.tidemark.api.proto.CommitRequest;
 import io.tidemark.api.proto.ForgetTransactionRequest;
+import io.tidemark.api.proto.RecordDependencyRequest;
 import io.tidemark.api.proto.ResolveLocksRequest;
 import io.tidemark.api.proto.RollbackRequest;
 import io.tidemark.api.proto.TransactionHeartbeatRequest;
@@ -159,6 +160,13 @@ public final class TransactionResolver {
 
   public void forgetTransaction(ForgetTransactionRequest request) {
     outcomes.unpinCommit(access.parseHeldKey(request.getPrimaryKey()), request.getStartTs());
+  }
+
+  /** Refuses {@code request} if its primary key has left the group since the admission. */
+  public void checkRoute(RecordDependencyRequest request) {
+    if (!request.getPrimaryKey().isEmpty()) {
+      var _ = access.parseHeldKey(request.getPrimaryKey());
+    }
   }
 
   /** Refuses a key that the transaction's locks in this group show not to be its primary. */

@@ -32,6 +32,7 @@ public final class NodeMaintenance implements AutoCloseable {
   private static final Duration MIN_CLOSE_INTERVAL = Duration.ofMillis(25);
   private static final Duration SHORT_INTERVAL = Duration.ofSeconds(2);
   private static final Duration LONG_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration MIN_LOCK_SCAN_INTERVAL = Duration.ofMinutes(10);
 
   /**
    * Limits garbage collection to a tenth of a core. Nodes that started together collect together,
@@ -57,7 +58,7 @@ public final class NodeMaintenance implements AutoCloseable {
     maxRegionBytes = context.getConfig().store().maxRegionBytes();
     var reclaimer = new SpaceReclaimer(context.getDiskReserve());
     var pusher = new LockPusher(client);
-    var commitRecords = new CommitRecordCollector(client, metadata);
+    var commitRecords = new CommitRecordCollector(client, metadata, MIN_LOCK_SCAN_INTERVAL);
     var abortedImports = new AbortedImportCollector(client.getAdmin());
     StoreMetadata storeMetadata = StoreMetadata.of(metadata);
     var caller =

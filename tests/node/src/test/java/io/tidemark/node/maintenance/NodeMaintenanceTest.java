@@ -27,6 +27,7 @@ import io.tidemark.node.InProcessCluster;
 import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.store.proto.Command;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -107,13 +108,17 @@ class NodeMaintenanceTest {
     TaskRegistry.of(cluster.getMetadata()).raiseRetention(client.fetchTimestamp(), Map.of());
     waitUpToTimeout().until(() -> primaryGroup.getStore().getStatus().gcTs() > commitTs);
 
-    new CommitRecordCollector(client, cluster.getMetadata()).collectRecords(primaryGroup);
+    var collector = new CommitRecordCollector(client, cluster.getMetadata(), Duration.ZERO);
+    // The first run reads the rejoin marker, and two scans must follow.
+    for (int run = 0; run < 3; run++) {
+      collector.collectRecords(primaryGroup);
+    }
 
     waitUpToTimeout().until(() -> primaryGroup.getStore().listStoredPins(commitTs, 1).isEmpty());
     assertThat(cluster.scanPrefix("p/")).containsOnlyKeys(Key.of(secondaryKey));
   }
 
-  private static void executeOperation(HostedGroup group, KvOperation.Builder operation) {
+  static void executeOperation(HostedGroup group, KvOperation.Builder operation) {
     assertThat(
             group
                 .executeCommand(Command.newBuilder().setKv(operation), ProposalPriority.PACED)
