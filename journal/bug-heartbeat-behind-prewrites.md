@@ -21,4 +21,4 @@ node's heartbeats are not sent again. The reverse does not count, or a stream th
 
 **What remains.** A prewrite that is unanswered for `client.attempt_timeout` is still offered to the other replicas, so those runs sent 16 to 34 MB. Each commit phase must end within `client.operation_timeout`.
 
-**Test.** `TransactionTest.heartbeatDoesNotWaitBehindAPrewrite`.
+**Test.** `TransactionTest.heartbeatDoesNotWaitBehindAPrewrite`. `knownIssueSendsALargePrewriteOnceOverASlowLink` shows what remains.

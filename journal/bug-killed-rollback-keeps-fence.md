@@ -8,4 +8,4 @@
 abort a rollback whose command has no session. That was rejected: the ranges hold data that an operator has declared wrong, and a crash of the
 operator's terminal would let payments go on from it. The repeated command would then also delete those payments. The refused write now names both ways out.
 
-**Test.** `RollbackResumptionIT.killedCommandKeepsTheFenceAndTheRefusalNamesTheWayOut`.
+**Test.** `RollbackResumptionIT.killedCommandKeepsTheFenceAndTheRefusalNamesTheWayOut` and `knownIssueRangesOfAKilledCommandBecomeWritable`.

@@ -35,4 +35,4 @@ The node now exits with `NoAuth`.
 
 **Remaining.** The peers remember runs only in memory, and with five servers the leader need not be among those that reach the clone.
 
-**Test.** `MovedAddressTest`.
+**Test.** `MovedAddressTest`, whose `knownIssueOneOfFiveServersLeavesTheQuorumThatItsCloneJoins` shows what remains.

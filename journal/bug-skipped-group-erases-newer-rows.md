@@ -18,4 +18,4 @@ latest versions and the locks of those keys to a synced file in `conflicts/`, an
 
 **Cost.** One field in `/lossy-overrides`, and a file on one node. Until an operator has merged it, the keys lack the writes in it, as they have since the override.
 
-**Test.** `PendingRepairTest.repairsASkippedGroupOnceItHasALeaderAndSavesTheRowsThatItErases`.
+**Test.** `PendingRepairTest.repairsASkippedGroupOnceItHasALeaderAndSavesTheRowsThatItErases`. `knownIssueKeysHaveTheWritesOfASkippedGroupThatReturns` shows what remains.

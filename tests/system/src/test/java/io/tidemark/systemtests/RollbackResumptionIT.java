@@ -1,6 +1,7 @@
 package io.tidemark.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -174,6 +175,24 @@ class RollbackResumptionIT {
 
     runRollbackCommand("--abort").assertSuccess();
     writeValue("later");
+  }
+
+  /** Expected to fail: only a command lifts the fence, also after the writes have been applied. */
+  @Test
+  void knownIssueRangesOfAKilledCommandBecomeWritable() {
+    crashRollback(oldTime, Event.COMMITTING);
+    await().atMost(Duration.ofSeconds(60)).until(() -> readValue().equals("old"));
+
+    assertThatThrownBy(
+            () ->
+                assertThatCode(
+                        () ->
+                            client
+                                .runTransaction(transaction -> transaction.delete(key))
+                                .checkCommitted())
+                    .doesNotThrowAnyException())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("run it again or with --abort");
   }
 
   @Test
