@@ -151,28 +151,34 @@ The other entries follow by topic.
 
 Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or why it is open.
 
+- [300 nodes on one machine exceed the lag of 30 s](bug-saturated-machine-exceeds-lag.md)
 - [A backlog of over 4,096 segments was uploaded again and again](bug-large-backlog-uploaded-repeatedly.md)
 - [A blocked stderr stalled a server that still sent heartbeats](bug-blocked-stderr-stalls-server.md)
 - [A child of an etcd backup reported a false source version](bug-inherited-source-version.md)
 - [A child of some ranges never got a snapshot if its parent lacked a file of other ranges](bug-partial-child-needs-other-ranges.md)
+- [A client before 0.6.0 slows down while another group has no quorum](bug-earlier-client-waits-for-leaderless-group.md)
 - [A client of 0.4.0 follows a reused address into another cluster](bug-old-client-follows-reused-address.md)
 - [A command could crash while SLF4J started](bug-logging-startup-race.md)
 - [A commit with a future timestamp stopped changelog truncation](bug-commit-in-the-future.md)
 - [A compaction of etcd at the checkpoint's revision failed the task](bug-etcd-compaction-at-checkpoint.md)
 - [A compactor that could not open a backup raised no alert](bug-failing-compactor-raises-no-alert.md)
 - [A compactor whose clock was ahead wrote a log for each publish](bug-fast-clock-compacts-continuously.md)
+- [A congested uplink expires a live client's locks](bug-congested-uplink-expires-locks.md)
 - [A continued restore that was resumed from a copy published checkpoints that restored nowhere](bug-continued-restore-from-a-copy.md)
 - [A coordinator deadlocked as it started, and then kept the election](bug-class-loading-deadlock.md)
 - [A copy stopped after a key rotation](bug-copy-stops-after-key-rotation.md)
 - [A copy that had expired the restored time refused the child with a misleading error](bug-expired-copy-refuses-child.md)
 - [A copy that had lost its window asked for a repair that did nothing](bug-copy-without-window-cannot-be-repaired.md)
 - [A copy without the right to delete reread its whole history in every round](bug-copy-without-delete-rereads-history.md)
+- [A dead client's transaction was split when a group lost its resolution](bug-lost-resolution-of-dead-client.md)
 - [A delayed duplicate rollback left a range read-only for good](bug-late-rollback-fence.md)
 - [A delayed put of a very large row could overwrite a write after an etcd restore](bug-unfenced-large-etcd-row.md)
 - [A delayed request recreated the progress key after a restore](bug-delayed-progress-key.md)
 - [A delayed start registered a task after its removal](bug-delayed-start-undoes-removal.md)
 - [A deposed owner's write creates a deleted checkpoint again](bug-late-write-creates-deleted-checkpoint.md)
 - [A drain declared a running node lost](bug-drain-overrides-running-node.md)
+- [A fault in one task's storage ends the owner's term for all tasks](bug-one-task-ends-the-owners-term.md)
+- [A fault run with TLS fails on two cores](bug-overload-on-two-cores.md)
 - [A full disk makes a metadata server exit](bug-metadata-full-disk.md)
 - [A group that had lost all replicas blocked every repair](bug-lost-group-blocks-repair.md)
 - [A group that was given up returned and erased committed writes](bug-skipped-group-erases-newer-rows.md)
@@ -184,6 +190,7 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [A lagging etcd follower held the backup back without bound](bug-etcd-lagging-member.md)
 - [A large transaction on a slow link expired although its client was alive](bug-heartbeat-behind-prewrites.md)
 - [A late timestamp or a clock step expired a live transaction's locks](bug-lease-ignores-cluster-time.md)
+- [A later override readmitted a disk that had been declared lost](bug-later-override-readmits-lost-disk.md)
 - [A leader change during a snapshot load left the follower stuck](bug-leader-change-during-snapshot-load.md)
 - [A leader could not hand off while a replica was catching up](bug-transfer-during-catch-up.md)
 - [A leader that was cut off from the metadata filled the disks of its group](bug-leader-without-metadata-fills-disks.md)
@@ -223,6 +230,8 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [A restore that was resumed after a forced removal reported data that the target had lost](bug-restore-resumed-after-override.md)
 - [A resumed rollback committed without a task](bug-rollback-without-a-task.md)
 - [A reused group ID deleted all replicas of a group](bug-reused-group-id.md)
+- [A rollback committed at two timestamps after two disks went back](bug-rollback-commits-at-two-timestamps.md)
+- [A rollback neither finishes nor aborts after two disks went back](bug-rollback-stuck-after-lost-prepare.md)
 - [A rollback of etcd was missed if the last revision repeated](bug-etcd-repeated-restore.md)
 - [A rollback that waited for a dead group blocked another](bug-rollback-blocks-another.md)
 - [A rollback to a parent's time showed no split transactions, and no audit entry](bug-rollback-preview-of-an-ancestor.md)
@@ -257,7 +266,9 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [After an old metadata disk, etcd revisions were stored twice](bug-timeline-on-old-metadata-disk.md)
 - [After an upgrade, a paused task refuses the current key (open)](bug-upgrade-refuses-rotated-key.md)
 - [An aborted PUT deleted `checkpoint.json`](bug-aborted-put-deletes-checkpoint.md)
+- [An application's CPU-bound virtual threads expire its locks](bug-busy-virtual-threads-starve-heartbeats.md)
 - [An application's cancelled gRPC request blocked a hot key for 30 s](bug-cancelled-rpc-blocks-hot-key.md)
+- [An edit of `window` made maintenance delete an encrypted backup's history](bug-edited-window-deletes-history.md)
 - [An edit without a key changed what an encrypted backup restored to](bug-unauthenticated-parent-link.md)
 - [An edit without a key shortened the retention of an encrypted backup](bug-cleartext-retention.md)
 - [An edited flag made a continued backup upload in clear](bug-cleartext-child-of-encrypted-backup.md)
@@ -282,6 +293,7 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [Locks of a lost group's transactions block scans of the other groups](bug-locks-of-a-lost-group.md)
 - [Metadata recovery removed the live task](bug-metadata-recovery-removes-live-task.md)
 - [Moves between other groups starved the repair after an override](bug-moves-starve-repair.md)
+- [Moves time out while a restarted node replays its log](bug-moves-wait-for-replay.md)
 - [No test mixed two releases](bug-no-test-mixes-releases.md)
 - [Nothing rebuilt a damaged log from its segments](bug-damaged-log-not-rebuilt.md)
 - [Object Lock did not protect an old snapshot](bug-object-lock-misses-old-snapshot.md)
@@ -303,6 +315,7 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [The certificate expiry metric followed the wrong authority](bug-expiry-metric-wrong-authority.md)
 - [The launcher printed a storage URL that nothing accepted](bug-launcher-storage-url-escaped.md)
 - [The libraries' debug logs held secret keys and values](bug-library-debug-log-has-secrets.md)
+- [The mirror undid a `backup close` of release 0.5.0](bug-mirror-undoes-close.md)
 - [The owner never claimed a reverted checkpoint again](bug-reverted-checkpoint-stalls-owner.md)
 - [The owner published over a fork](bug-owner-publishes-over-fork.md)
 - [The owner published over storage that had gone back within its term](bug-storage-reverts-within-a-term.md)
@@ -321,6 +334,7 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [`backup copy --follow` never recovered from a remount](bug-copy-stalls-after-remount.md)
 - [`backup describe` missed a lost `window` of an encrypted backup with one log](bug-describe-misses-lost-window.md)
 - [`backup repair` dropped an unreadable snapshot, and maintenance deleted it](bug-repair-drops-unreadable-manifest.md)
+- [`backup repair` failed beside a damaged `final/checkpoint.json`](bug-repair-fails-beside-damaged-final-copy.md)
 - [`backup repair` replaced the intact window of a copy](bug-repair-replaces-intact-copy-window.md)
 - [`keyset list` showed no objects for a key that the whole backup needed](bug-raw-key-not-counted.md)
 - [`keyset` commands acted on the removed incarnation](bug-keyset-selects-removed-incarnation.md)
