@@ -30,6 +30,7 @@ import io.tidemark.etcd.proto.WatchResponse;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -137,6 +138,9 @@ final class EtcdClient implements AutoCloseable {
    */
   void checkRetained(long revision) {
     var request = RangeRequest.newBuilder().setKey(ZERO_BYTE).setCountOnly(true);
+    // etcd's gRPC proxy answers a repeated serializable request from its cache, also after a
+    // compaction. The limit of a count has no effect, except that it makes the request unique.
+    request.setLimit(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
     var _ = readRange(request.setSerializable(true), revision, LONG_TIMEOUT);
   }
 

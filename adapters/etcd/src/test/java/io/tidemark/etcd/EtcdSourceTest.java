@@ -14,6 +14,7 @@ import io.tidemark.api.source.SourceWatermark;
 import io.tidemark.etcd.proto.TxnRequest;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -59,6 +60,22 @@ class EtcdSourceTest {
     assertThat(source.isContinuation(earlier, diverged)).isFalse();
     writeKeys("later");
     assertThat(source.isContinuation(earlier, readWatermark())).isFalse();
+  }
+
+  @Test
+  void detectsACompactionBehindAGrpcProxy() throws IOException {
+    writeKeys("first", "second");
+    long revision = etcd.readRevision() - 1;
+    try (var client = new EtcdClient(EtcdUrl.parse(etcd.startGrpcProxy()))) {
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptionsInstanceOf(UnavailableException.class)
+          .until(() -> !client.isCompacted(revision));
+
+      etcd.compactHistory(revision + 1);
+
+      assertThat(client.isCompacted(revision)).isTrue();
+    }
   }
 
   @Test
