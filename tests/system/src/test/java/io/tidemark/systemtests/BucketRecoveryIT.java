@@ -237,6 +237,31 @@ class BucketRecoveryIT {
     runCompactorUntil(() -> readLockEnd(lateKey).isAfter(extendedLockEnd));
   }
 
+  /** Expected to fail: only the metadata has the storage URL of a removed task. */
+  @Test
+  void knownIssueLossOfTheMetadataEndsTheLocksOfARemovedTask() throws IOException {
+    String incarnation = startTask("forgotten");
+    runCompactorUntil(() -> hasLockedTask("forgotten"));
+    fixture.getCli().run("task", "remove", "forgotten").assertSuccess();
+    try (MetadataClient metadata = MetadataClient.connect(fixture.getCluster().loadConfig())) {
+      TaskRegistry.of(metadata).getLockedTasks().deleteValue(incarnation);
+      TaskRegistry.of(metadata).getMaintainedTasks().deleteValue(incarnation);
+    }
+    String key = "forgotten/" + incarnation + "/audit/late";
+    var _ = putObject(key);
+    Instant extendedLockEnd = readLockEnd(key).plus(Duration.ofHours(12));
+
+    var _ = startTask("registered");
+    runCompactorUntil(() -> hasLockedTask("registered"));
+    fixture.getCli().run("task", "remove", "registered").assertSuccess();
+
+    Instant lockEnd = readLockEnd(key);
+    assertThatThrownBy(
+            () -> assertThat(lockEnd).as("the lock of the removed task").isAfter(extendedLockEnd))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("the lock of the removed task");
+  }
+
   private static String putObject(String key) {
     return client
         .putObject(
