@@ -12,3 +12,5 @@ The JDK does not preempt virtual threads. The client's heartbeat timer, its hear
 ## Possible fix
 
 Run every step of a heartbeat on platform threads, including the lookup of routes and leaders. That was not tried, for lack of time. Until then, run long computations on platform threads.
+
+`BusyApplicationTest` shows it in a JVM with one carrier thread, and has a platform thread as its control.

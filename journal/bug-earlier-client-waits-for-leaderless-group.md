@@ -16,3 +16,5 @@ This was read from the code. Such a client does not name the log positions of it
 the prewrite keeps its slot in the client's send window for up to 2 s, and other transactions wait for that slot.
 
 Forwarding lets the store notice a lost prewrite, so removing it would bring back a worse bug. No other fix was tried, for lack of time. Upgrade the client.
+
+There is no expected-failure test. The symptom is a latency of the earlier client, which the build does not contain.

@@ -23,8 +23,8 @@ One more run of 862de3e6 and two of 0.5.0 also failed that round.
 
 ## What is known
 
-- **Both versions lack CPU time.** After the last payment and region change of one run had ended, the cores stayed at 189-199% for the 20 s that were sampled. Task commands, a copy, a rollback and the compactor still ran.
-- **The clients get about a 25th of a core.** A thread dump showed about 1,900 payments waiting for admission, a timestamp or a read. The backlog had drained 100 s after the arrivals stopped, without a restart.
+- **Both versions lack CPU time.** In one run the cores were still at 199% when the last payments and region changes had ended. Task commands, a copy, a rollback and the compactor still ran.
+- **The clients get about a 25th of a core.** A thread dump showed about 1,900 payments waiting for admission, a timestamp or a read. A dump 100 s after the arrivals had stopped showed none; some had timed out.
 - **"Not the leader" only describes the last attempt.** `LeaderCaller` tries another replica after a timeout, and reports the last failure. In one run it named node-1 for a group that node-3 had led for 30 s.
 - **A call that starts after its deadline** can come from a merge. Its lookup of the region has a timeout of its own, and the move that follows has the merge's.
 - **A timestamp that is too old** fits latencies of 33-65 s, because `chaos` sets a history window of 30 s. The harness then ends the run without checking its recording.

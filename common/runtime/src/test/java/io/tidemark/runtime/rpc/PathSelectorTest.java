@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -145,6 +146,20 @@ class PathSelectorTest {
         .hasSameSizeAs(LARGE_TEXT);
   }
 
+  /**
+   * Expected to fail: on a congested uplink a new connection misses its probe too. A relay then
+   * replaces the path before the timeout for large requests, and the request has to be sent again.
+   */
+  @Test
+  void knownIssueKeepsALargeRequestOnACongestedUplink() {
+    // On a saturated machine the probes of the relay can time out during one stall.
+    boolean areCallsKept = IntStream.range(0, 5).allMatch(_ -> isLargeRequestKeptDuringStall());
+
+    assertThatThrownBy(() -> assertThat(areCallsKept).as("the large request's call").isTrue())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("the large request's call");
+  }
+
   @Test
   void keepsTheCallsOfASessionWhoseConnectionAloneStalls() {
     Channel session =
@@ -185,6 +200,21 @@ class PathSelectorTest {
     Channel channel = Relay.createChannel(channels.getChannel(relayAddress), address);
     assertThatThrownBy(() -> callEcho(channel, ""))
         .hasMessageContaining("does not relay test.Echo/Echo to " + address);
+  }
+
+  private boolean isLargeRequestKeptDuringStall() {
+    long stallEndNanos = System.nanoTime() + Duration.ofSeconds(9).toNanos();
+    dropRule = (connectionIndex, _) -> connectionIndex > 0 && System.nanoTime() - stallEndNanos < 0;
+    var options = CallOptions.DEFAULT.withDeadlineAfter(TIMEOUT);
+    try {
+      var _ =
+          ClientCalls.blockingUnaryCall(
+              getTargetChannel(), ECHO, options, StringValue.of(LARGE_TEXT));
+      return true;
+    } catch (StatusRuntimeException _) {
+      await().atMost(TIMEOUT).until(() -> !channels.listRelayedAddresses().isEmpty());
+      return false;
+    }
   }
 
   private Channel getTargetChannel() {
