@@ -14,6 +14,6 @@ Heartbeats have their own stream, but share the TCP connection. Its send queue h
 
 ## Possible fix
 
-Apply the longer timeout to relays too, and give heartbeats a connection of their own. The first would delay the failover of every link that carries large requests. Neither was tried, for lack of time.
+Apply the longer timeout to relays too, and give heartbeats a connection of their own. The first would delay the failover of every link that carries large requests. A one-line trial of the first made the test below keep its call, but it did not run on a cluster and was not kept. The second was not tried.
 
 `PathSelectorTest.knownIssueKeepsALargeRequestOnACongestedUplink` shows the switch to a relay. No test shows the heartbeats in the send queue, which needs traffic shaping by root.

@@ -17,7 +17,7 @@ A group therefore takes one file in about 4 s until the replay ends. RocksDB's l
 | Group | Replay of a follower, minute and second | Ingestions meanwhile | Files in the next second with any |
 |---|---|---|---|
 | 1 | 03:10 to 03:24 | 03:13, 03:17, 03:20, 03:23 | 24 |
-| 1 | 03:27 to 03:36 | 03:30, 03:34, 03:36 | 9 |
+| 1 | 03:27 to 03:37 | 03:30, 03:34, 03:36 | 9 |
 | 4 | 03:41 to 03:54 | 03:43, 03:45, 03:48, 03:53 | 22 |
 
 Churn goes on at ten changes a second. The waiting moves hold their source group's three permits, and then the node's 32 slots. The last failure came about 10 s after the last replay ended.
