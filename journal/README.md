@@ -164,6 +164,7 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [A compactor that could not open a backup raised no alert](bug-failing-compactor-raises-no-alert.md)
 - [A compactor whose clock was ahead wrote a log for each publish](bug-fast-clock-compacts-continuously.md)
 - [A congested uplink expires a live client's locks](bug-congested-uplink-expires-locks.md)
+- [A continued backup permits the command's key, whatever the parent permits](bug-child-permits-command-key.md)
 - [A continued restore that was resumed from a copy published checkpoints that restored nowhere](bug-continued-restore-from-a-copy.md)
 - [A coordinator deadlocked as it started, and then kept the election](bug-class-loading-deadlock.md)
 - [A copy stopped after a key rotation](bug-copy-stops-after-key-rotation.md)
@@ -196,6 +197,7 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [A leader that was cut off from the metadata filled the disks of its group](bug-leader-without-metadata-fills-disks.md)
 - [A learner's log kept restarted voters from electing a leader](bug-learner-log-blocks-election.md)
 - [A long flush interval made the window six times the retention](bug-long-flush-interval-extends-retention.md)
+- [A loss of the metadata ends the lock extension of removed tasks](bug-metadata-loss-ends-object-lock.md)
 - [A metadata clone formed a second quorum](bug-metadata-clone-second-quorum.md)
 - [A missing segment below a cursor can stall a task for good](bug-hole-below-cursor.md)
 - [A move never ended on a slow link](bug-move-on-a-slow-link.md)
@@ -278,6 +280,7 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [An override lost moves, and a later move erased a healthy region](bug-lost-moves.md)
 - [An override never ended for the last survivor of two voters](bug-override-keeps-joint-configuration.md)
 - [An override of two empty replicas reported that nothing was lost](bug-empty-survivors-report-no-loss.md)
+- [Behind etcd's gRPC proxy, a compaction dropped a delete from the backup](bug-etcd-proxy-cache-hides-compaction.md)
 - [Catching up on large values inflates the memory of the source etcd](bug-etcd-catch-up-memory.md)
 - [Checkpoint versions accumulate on a versioned MinIO](bug-checkpoint-versions-accumulate.md)
 - [Clients that stopped reading could exhaust a node's memory](bug-stalled-clients-exhaust-node.md)
