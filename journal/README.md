@@ -181,6 +181,7 @@ Each entry says how one bug of release 0.5.0 showed, its cause, and its fix or w
 - [A fault in one task's storage ends the owner's term for all tasks](bug-one-task-ends-the-owners-term.md)
 - [A fault run with TLS fails on two cores](bug-overload-on-two-cores.md)
 - [A full disk makes a metadata server exit](bug-metadata-full-disk.md)
+- [A group could not be given up after its nodes had stopped cleanly](bug-clean-stop-prevents-giving-up.md)
 - [A group that had lost all replicas blocked every repair](bug-lost-group-blocks-repair.md)
 - [A group that was given up returned and erased committed writes](bug-skipped-group-erases-newer-rows.md)
 - [A hung follower put a rollback's commit minutes into the future](bug-hung-follower-delays-rollback.md)

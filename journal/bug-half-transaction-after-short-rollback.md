@@ -85,5 +85,5 @@ Each commit step of a rollback has about 27 bytes for each of its groups, and it
 `LostDisksIT.publishesNoPartOfATransactionWhoseUnrecordedCommitIsLost` was an expected failure. `DependencyTest` has each row of the table,
 `DependencyReportTest` the detector, and `LineageTest.lossOfASingleEntryConflicts` the second defect.
 
-The later paths have `ClusterRollbackTargetTest.everyGroupDependsOnTheStagingThePreparesAndTheCommitDecision`, `FloorTest.resolutionFromAFloorRevealsALostCommit`,
+The later paths have `ClusterRollbackTargetTest.everyGroupDependsOnTheStagingAndThePrepares`, `FloorTest.resolutionFromAFloorRevealsALostCommit`,
 `PublishAfterRejoinTest` and `KvServiceTest.primaryDependsOnTheOtherKeysOfAClientThatNamesNoPosition`. The `knownIssue` tests of `DependencyTest` show what remains.

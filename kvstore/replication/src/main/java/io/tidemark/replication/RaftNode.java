@@ -348,6 +348,10 @@ final class RaftNode extends NodeImpl implements RejoinPoller.LocalMember {
     return termStorage.getTerm() > 0;
   }
 
+  boolean hasEntries() {
+    return !log.isEmpty() || snapshotLogId.get().getIndex() > 0;
+  }
+
   boolean isVoter() {
     return getCurrentConf().contains(nodeId.getPeerId());
   }

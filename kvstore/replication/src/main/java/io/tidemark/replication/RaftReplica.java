@@ -192,6 +192,11 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   }
 
   @Override
+  public boolean hasEntries() {
+    return node.hasEntries();
+  }
+
+  @Override
   public long getDurableIndex() {
     return Math.min(driver.getAppliedIndex(), node.getSyncedIndex());
   }

@@ -91,6 +91,9 @@ public interface Replica<R> extends AutoCloseable {
   /** Returns whether the replica has ever voted or followed a leader. Never blocks. */
   boolean hasTerm();
 
+  /** Returns whether the replica stores a log entry or a snapshot. Never blocks. */
+  boolean hasEntries();
+
   /** Returns a committed entry that this replica has synced. An intact disk never loses it. */
   long getDurableIndex();
 

@@ -129,6 +129,7 @@ public final class GroupAdministrator {
                 .addAllVoters(replica.getMembers())
                 .addAllAwaitedMembers(awaitedMembers)
                 .setHasNoTerm(!replica.hasTerm())
+                .setHasNoEntries(!replica.hasEntries())
                 .build());
       }
     }

@@ -63,11 +63,15 @@ public record PeerProbe(String nodeName, Function<String, Optional<Channel>> cha
     return reason.isEmpty();
   }
 
-  /** Returns whether {@code node} answers, and runs a replica of {@code group} without a term. */
+  /**
+   * Returns whether {@code node} answers, and runs a replica of {@code group} without a term or
+   * without entries.
+   */
   public boolean hasEmptyReplica(String node, GroupId group) {
-    return pingNode(node)
-        .getWaitingReplicasOrDefault(group.value(), WaitingReplica.getDefaultInstance())
-        .getHasNoTerm();
+    WaitingReplica replica =
+        pingNode(node)
+            .getWaitingReplicasOrDefault(group.value(), WaitingReplica.getDefaultInstance());
+    return replica.getHasNoTerm() || replica.getHasNoEntries();
   }
 
   /** Returns whether {@code node} answers, and is connected to a metadata server. */

@@ -48,7 +48,7 @@ public final class FileLogStorage implements LogStorage {
   private final List<ConfigurationEntry> recoveredConfigurations = new ArrayList<>();
 
   /** Cached because SOFAJRaft reads the whole entry to get its term, for every message it sends. */
-  private @Nullable LogEntry lastEntry;
+  private volatile @Nullable LogEntry lastEntry;
 
   private volatile @Nullable ConfigurationManager configurations;
   private volatile long syncedIndex;
@@ -128,6 +128,11 @@ public final class FileLogStorage implements LogStorage {
   /** Returns the ID of the last entry, or (0, 0) if the log is empty. */
   public synchronized LogId getLastLogId() {
     return lastEntry == null ? new LogId() : lastEntry.getId().copy();
+  }
+
+  /** Returns whether the log has no entry. It does not wait for a running append. */
+  public boolean isEmpty() {
+    return lastEntry == null;
   }
 
   /** Returns the longest append that is running or has finished since the previous call. */

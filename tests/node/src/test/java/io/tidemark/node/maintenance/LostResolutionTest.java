@@ -68,7 +68,13 @@ class LostResolutionTest {
       assertThat(hasStoredPin()).as("a commit record before run %d", run).isTrue();
       collector.collectRecords(awaitPrimaryLeader());
     }
-    assertThat(hasStoredPin()).isFalse();
+    // A replica that announces its rejoin late starts the count again.
+    waitUpToTimeout()
+        .until(
+            () -> {
+              collector.collectRecords(awaitPrimaryLeader());
+              return !hasStoredPin();
+            });
   }
 
   private void commitPrimaryAndExpireItsVersion(long startTs) {
