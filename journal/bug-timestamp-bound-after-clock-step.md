@@ -24,10 +24,14 @@ The first version failed the renewal if the bound could not be saved. A model th
 disk then stopped all commits, and the server kept its term. The save now has a timeout of 0.9 s and only logs a failure, so such
 a server has no copy.
 
+That fix had a race. The same scenario had passed several times, and then failed at a load average of 86. The clock is read after the bound has
+been replicated. If it stepped during that write, the leader saved a bound from before the step, and used the next one without saving it. Both bounds after a step are now saved.
+The logs of the failed run were gone, so a save that exceeded its timeout could also explain it.
+
 ## Cost
 
-Timestamps pause for 0.9 s after a forward step.
+Two renewals after a forward step each take 0.9 s, and timestamps can pause meanwhile.
 
 ## Test
 
-`BoundCopyTest.firstBoundAndBoundAfterAClockStepAreSavedBeforeTheyAreUsed`.
+`BoundCopyTest.firstBoundAndBoundAfterAClockStepAreSavedBeforeTheyAreUsed`, `boundAfterAClockStepDuringTheReplicationOfThePreviousOneIsSaved`.

@@ -43,6 +43,9 @@ public final class BoundCopy implements AutoCloseable {
   /** The wall time minus the monotonic time at the last {@link #secureBound}. Guarded by this. */
   private OptionalLong clockOffsetMillis = OptionalLong.empty();
 
+  /** That offset from before the last bound was computed. Guarded by this. */
+  private long earlierOffsetMillis;
+
   public BoundCopy(Path dataDirectory, LongSupplier boundReader) {
     this(dataDirectory, boundReader, InstantSource.system(), READ_INTERVAL);
   }
@@ -52,6 +55,7 @@ public final class BoundCopy implements AutoCloseable {
     this.saveTimeout = saveTimeout;
     this.clock = clock;
     this.boundReader = boundReader;
+    earlierOffsetMillis = readClockOffsetMillis();
     copy = new LocalCopy<>(dataDirectory.resolve("timestamp-bound"), Long.class);
     highestTs = new AtomicLong(copy.readValue().orElse(0L));
     task = PeriodicTask.start("timestamp-bound-copy", READ_INTERVAL, () -> saveBound(readBound()));
@@ -65,18 +69,26 @@ public final class BoundCopy implements AutoCloseable {
   /**
    * Must be called with each replicated bound before the leader uses it. The periodic copy covers
    * the timestamps of a steady clock. A process's first bound, or one after a forward step, can
-   * exceed it, so it is saved now. After a step, the call also waits for the standbys' copies.
+   * exceed it, so it is saved now. After a step, the call also waits for the standbys' copies. A
+   * step can follow the computation of {@code boundTs}, so the next bound is treated the same.
    */
   public synchronized void secureBound(long boundTs) {
-    long offsetMillis = clock.millis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    long offsetMillis = readClockOffsetMillis();
+    long lastOffsetMillis = clockOffsetMillis.orElse(earlierOffsetMillis);
     if (clockOffsetMillis.isEmpty()) {
       trySaveBound(boundTs);
-    } else if (offsetMillis - clockOffsetMillis.getAsLong() > MIN_CLOCK_STEP.toMillis()) {
+    } else if (offsetMillis - Math.min(earlierOffsetMillis, lastOffsetMillis)
+        > MIN_CLOCK_STEP.toMillis()) {
       var stopwatch = Stopwatch.createStarted();
       trySaveBound(boundTs);
       Uninterruptibles.sleepUninterruptibly(READ_INTERVAL.minus(stopwatch.elapsed()));
     }
+    earlierOffsetMillis = lastOffsetMillis;
     clockOffsetMillis = OptionalLong.of(offsetMillis);
+  }
+
+  private long readClockOffsetMillis() {
+    return clock.millis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
   /** Returns the error of the latest write of the copy, if it failed or hangs. Never blocks. */

@@ -15,6 +15,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BoundCopyTest {
   @TempDir private Path directory;
@@ -60,6 +62,30 @@ class BoundCopyTest {
       stepSeconds.set(60);
       copy.secureBound(700);
       assertThat(savedCopy.readValue()).contains(700L);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void boundAfterAClockStepDuringTheReplicationOfThePreviousOneIsSaved(int earlierRenewalCount) {
+    var stepSeconds = new AtomicLong();
+    try (var copy =
+        new BoundCopy(
+            directory,
+            () -> {
+              throw new UnavailableException("the periodic copy is disabled");
+            },
+            () -> Instant.now().plusSeconds(stepSeconds.get()),
+            Duration.ofSeconds(30))) {
+      for (int i = 0; i < earlierRenewalCount; i++) {
+        copy.secureBound(600);
+      }
+      stepSeconds.set(60);
+      copy.secureBound(601); // Computed before the step.
+
+      copy.secureBound(60_000);
+
+      assertThat(new LocalCopy<>(file, Long.class).readValue()).contains(60_000L);
     }
   }
 
