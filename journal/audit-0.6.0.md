@@ -77,13 +77,49 @@ Five more testers had 18 to 35 minutes for the fixes that followed. Three record
 
 The 74 planted bugs whose files had changed since 0.5.0 ran on ae6537ce. One no longer compiled and was rewritten, and the others were caught.
 
+## Commit 862de3e6
+
+Three new testers had up to 50 minutes each, on four cores of a saturated machine. No ordinary fault lost data or gave a wrong answer in the bundled store.
+
+| Part | Runs | Finds |
+|---|---|---|
+| The core | Five recorded runs with about 110,000 writes: upgrades from 0.5.0 and a return to it, 7 power cuts, owner changes with full reports, and 49 incarnations. One recovery took 33 s while two clusters shared the cores. Four losses of two disks each failed the task. | 1 wrong published time and 1 stall, both after two disks went back during a rollback |
+| Clients and etcd | 43,464 recorded writes under 32 faults; 299 exact scans under churn; slow links; etcd behind its gRPC proxy | 1 dropped delete and 1 failed task behind that proxy, 3 client stalls |
+| The operator's tools | Two upgrades from 0.4.0 under load, with killed restores and rollbacks and 29 exact exports; overrides, rebuilds and Object Lock | 1 loss after two overrides, 1 gap in Object Lock, 1 in a child's keys |
+
+More testers then ran the fixes that followed. Four lossy overrides in a row and 31 rounds of rollbacks showed no loss. One found that
+[a group could not be given up](bug-clean-stop-prevents-giving-up.md) after a clean stop. The fixes for etcd, `node list` and `backup close` got only one run for each scenario.
+
+The 108 scripts for the bugs of 0.5.0 ran on 77fd9002, at load averages of up to 136. All their controls passed, and 102 scripts held. Four show known issues: two upgrades from 0.4.0, and two
+deletions of `checkpoint.json`. One failed in its set-up, and held in two later runs. The last showed [a race in the fix for clock steps](bug-timestamp-bound-after-clock-step.md). The five scripts that
+depend on a race each held five times. The 43 planted bugs whose files had changed again were caught on cf393cd6.
+
+Never reached: 20,000 queued reports a second.
+
 ## Cost
 
-Commits 98384d33 and 35578e81 ran alternately, three times each, on an otherwise idle machine with 32 AMD EPYC cores:
+All fixes together were measured on an otherwise idle machine with 32 AMD EPYC cores. The commits ran alternately, three times each:
 
 ```sh
 tidemark bench lag --nodes 3 --rate 6000 --duration 30s
 ```
+
+| | 0.5.0 (98384d33) | 77fd9002 |
+|---|---|---|
+| Lag, p50 | 0.25 s | 0.23-0.27 s |
+| Lag, p99 | 0.36-0.37 s | 0.37-0.39 s |
+| Commit latency, p50 | 58-59 ms | 59-61 ms |
+| Commit latency, p99 | 80-86 ms | 83-89 ms |
+| CPU of the nodes | 1.76-1.93 cores | 1.80-2.22 cores |
+| CPU of the client | 1.19-1.29 cores | 1.35-1.60 cores |
+| CPU of the coordinators | 0.30-0.32 cores | 0.36-0.43 cores |
+| CPU of MinIO | 0.09-0.10 cores | 0.16-0.18 cores |
+
+On two saturated cores, the first checkpoint [comes 4 to 8 s later](bug-overload-on-two-cores.md).
+
+### Earlier steps
+
+Commits 98384d33 and 35578e81 were measured in the same way.
 
 | | 0.5.0 | With the fixes |
 |---|---|---|
@@ -133,15 +169,15 @@ timestamps that seemed older than the history window of 30 s, one of them withou
 
 ## Leads that nobody has run
 
-- After a loss of the metadata, the compactor may stop extending the Object Lock of removed tasks.
 - `metadata rebuild` reads each stopped log in full within 20 s, which large logs may exceed. It also forgets that a group still waits for its first regions.
-- A forwarded position is checked against the route only at admission, so a move just then may leave it in the former group.
-- A later override replaces the record of `group override`, so the lost disk may count as a survivor again.
-- A client before 0.6.0 may slow down on healthy groups while another group has no quorum.
 - A rollback of healthy ranges now waits for a task that a dead group stalls. If only a second task holds its undo, the output does not name that task.
-- A transaction of over 128 keys may keep a reservation for about 1 s.
-- `restore --continue-backup` does not compare the command's keyset with the nodes', so a different primary key would stall the child.
 - A `restore --abort` that finishes a commit after a forced removal exits 1, but may not fail the child task.
 - A connection that carried requests of 1 MiB is replaced only after 10 s of silence, and a move's page can wait 2 minutes for a paused target.
-- An application's CPU-bound virtual threads could starve the heartbeats of its locks.
 - `OwnerChangeIT` exceeded its limit of file descriptors once, and `ContinuationIT` failed once in its last copy, both on overloaded cores. Neither cause is known. The descriptors fell from 447 to 401 over 50 terms in another run, so there is no sign of a leak.
+- A forwarded position stays in its group when the primary key moves before the commit. If that group then stops reporting, the owner may not wait for it.
+- A task that was removed before the upgrade, or before Object Lock was turned on, may never get its locks extended.
+- A forced removal of two of four nodes during `cluster initialize` left a group waiting once. `group override` was not tried.
+- Beside a skipped group each repair took 10 s, and repairs run one at a time.
+- Once, not all writes committed after three nodes had restarted without a pause, on overloaded cores. The logs were not kept.
+- `node list` holds one of placement's two slots for fleet calls for 1.5 s while a server is silent, which may delay `node drain`.
+- The etcd sidecar backs off its repeated scan only after the time limit, so another error may repeat it at every check.

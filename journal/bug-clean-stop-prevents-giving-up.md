@@ -12,4 +12,4 @@ the log's monitor can be held by a hung append, and placement's health probe use
 
 **Cost.** The answer to that probe has the field `has_no_entries`.
 
-**Test.** `ErasedReplicaOverrideTest`.
+**Test.** `ErasedReplicaOverrideTest` fails without the fix. Its first version failed with it too, because a group is skipped only once some group needs a repair.

@@ -26,7 +26,7 @@ a server has no copy.
 
 That fix had a race. The same scenario had passed several times, and then failed at a load average of 86. The clock is read after the bound has
 been replicated. If it stepped during that write, the leader saved a bound from before the step, and used the next one without saving it. Both bounds after a step are now saved.
-The logs of the failed run were gone, so a save that exceeded its timeout could also explain it.
+Before this change the scenario failed in 2 of 6 more runs. Their server logs were gone, so a save that exceeded its timeout could also explain them.
 
 ## Cost
 

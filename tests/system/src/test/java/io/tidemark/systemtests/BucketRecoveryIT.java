@@ -251,9 +251,11 @@ class BucketRecoveryIT {
     var _ = putObject(key);
     Instant extendedLockEnd = readLockEnd(key).plus(Duration.ofHours(12));
 
-    var _ = startTask("registered");
+    String recordedKey = "registered/" + startTask("registered") + "/audit/late";
     runCompactorUntil(() -> hasLockedTask("registered"));
     fixture.getCli().run("task", "remove", "registered").assertSuccess();
+    var _ = putObject(recordedKey);
+    runCompactorUntil(() -> readLockEnd(recordedKey).isAfter(extendedLockEnd));
 
     Instant lockEnd = readLockEnd(key);
     assertThatThrownBy(
