@@ -10,10 +10,12 @@ public enum ProtocolVersion {
   /** Release 0.5.0. */
   V2(2),
   /** Release 0.6.0. */
-  V3(3);
+  V3(3),
+  /** Release 0.7.0. */
+  V4(4);
 
   /** The newest version that this program supports. */
-  public static final ProtocolVersion LATEST = V3;
+  public static final ProtocolVersion LATEST = V4;
 
   private final int number;
 
