@@ -22,7 +22,10 @@
     <module>backup/registry</module>
     <module>backup/contract-tests</module>
     <module>backup/coverage</module>
+    <module>backup/storage</module>
+    <module>backup/storage-file</module>
     <module>backup/archive</module>
+    <module>backup/storage-s3</module>
     <module>backup/agent</module>
     <module>backup/sidecar</module>
     <module>backup/coordinator</module>

@@ -4,7 +4,7 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.api.TaskName;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.FileReference;
-import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.storage.ObjectStores;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;

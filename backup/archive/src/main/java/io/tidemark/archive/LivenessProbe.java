@@ -1,8 +1,8 @@
 package io.tidemark.archive;
 
-import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.StorageAccessException;
 import io.tidemark.runtime.concurrent.RetryPolicy;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.StorageAccessException;
 import java.time.Duration;
 import java.util.List;
 

@@ -1,6 +1,6 @@
 package io.tidemark.archive;
 
-import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.storage.ObjectStore;
 
 /** Tests write access to the directory of an incarnation. */
 public final class UploadProbe {

@@ -1,8 +1,8 @@
 package io.tidemark.archive;
 
 import com.google.common.collect.Streams;
-import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.ObjectSummary;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.ObjectSummary;
 import java.util.Comparator;
 import java.util.Optional;
 

@@ -6,12 +6,12 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.archive.BackupLayout;
-import io.tidemark.archive.storage.ObjectLocks;
-import io.tidemark.archive.storage.ObjectLocks.DefaultLock;
-import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.ObjectStores;
-import io.tidemark.archive.storage.ObjectSummary;
-import io.tidemark.archive.storage.StorageAccessException;
+import io.tidemark.storage.ObjectLocks;
+import io.tidemark.storage.ObjectLocks.DefaultLock;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.ObjectStores;
+import io.tidemark.storage.ObjectSummary;
+import io.tidemark.storage.StorageAccessException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -56,7 +56,7 @@ public final class LockExtender {
 
   /** Returns whether the bucket has a default lock, or throws if it does not say. */
   boolean hasDefaultLock(String storageUrl) {
-    Optional<ObjectLocks> opened = ObjectLocks.openLocks(storageUrl, profileName);
+    Optional<ObjectLocks> opened = ObjectStores.openLocks(storageUrl, profileName);
     if (opened.isEmpty()) {
       return false;
     }
@@ -72,7 +72,7 @@ public final class LockExtender {
    */
   @CanIgnoreReturnValue
   public boolean extendLocks(ObjectStore store, String storageUrl, TaskName task) {
-    Optional<ObjectLocks> opened = ObjectLocks.openLocks(storageUrl, profileName);
+    Optional<ObjectLocks> opened = ObjectStores.openLocks(storageUrl, profileName);
     if (opened.isEmpty()) {
       return false;
     }

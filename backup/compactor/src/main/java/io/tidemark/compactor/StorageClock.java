@@ -1,11 +1,11 @@
 package io.tidemark.compactor;
 
 import io.tidemark.archive.format.DamagedObjectException;
-import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.ObjectSummary;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.StoredDirectory;
 import io.tidemark.restore.window.BackupWrites;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.ObjectSummary;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;

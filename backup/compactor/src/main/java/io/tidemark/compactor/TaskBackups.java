@@ -3,12 +3,12 @@ package io.tidemark.compactor;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.encryption.Encryption;
-import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.archive.window.DamageReports;
 import io.tidemark.metadata.task.TaskSpec;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.BackupCatalog;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.ObjectStores;
 import java.util.Optional;
 import java.util.function.Function;
 

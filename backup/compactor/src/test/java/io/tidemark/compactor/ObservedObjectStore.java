@@ -1,9 +1,9 @@
 package io.tidemark.compactor;
 
-import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.ObjectSummary;
-import io.tidemark.archive.storage.StoredObject;
-import io.tidemark.archive.storage.WriteResult;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.ObjectSummary;
+import io.tidemark.storage.StoredObject;
+import io.tidemark.storage.WriteResult;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;

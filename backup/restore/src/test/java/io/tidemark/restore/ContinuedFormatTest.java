@@ -8,13 +8,13 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
-import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.DeletedBackupException;
 import io.tidemark.restore.catalog.Descendants;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.sort.SortResources;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.ObjectStores;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 

@@ -31,7 +31,7 @@ class ArchitectureTest {
       noClasses()
           .that()
           .resideInAnyPackage(
-              "io.tidemark.(coverage|archive|agent|sidecar|coordinator|restore|compactor)..")
+              "io.tidemark.(coverage|storage|archive|agent|sidecar|coordinator|restore|compactor)..")
           .should()
           .dependOnClassesThat()
           .resideInAnyPackage("io.tidemark.(store|node|replication|placement)..");
@@ -41,7 +41,7 @@ class ArchitectureTest {
       noClasses()
           .that()
           .resideInAnyPackage(
-              "io.tidemark.(coverage|archive|agent|sidecar|coordinator|restore|compactor)..",
+              "io.tidemark.(coverage|storage|archive|agent|sidecar|coordinator|restore|compactor)..",
               "io.tidemark.metadata.(task|timeline)..")
           .should()
           .callMethod(ClusterConfig.class, "store")
@@ -103,7 +103,16 @@ class ArchitectureTest {
 
   @ArchTest
   static final ArchRule S3_IS_ENCAPSULATED =
-      restrictLibrary("software.amazon..", "archive|launcher|testkit");
+      restrictLibrary("software.amazon..", "storage.s3|launcher|testkit");
+
+  @ArchTest
+  static final ArchRule BACKUP_NAMES_NO_STORAGE_BACKEND =
+      noClasses()
+          .that()
+          .resideOutsideOfPackage("io.tidemark.(storage.s3|storage.file|launcher|testkit)..")
+          .should()
+          .dependOnClassesThat()
+          .resideInAPackage("io.tidemark.storage.(s3|file)..");
 
   @ArchTest
   static final ArchRule ARGUMENT_PARSING_IS_ENCAPSULATED = restrictLibrary("picocli..", "cli");

@@ -10,7 +10,7 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.RegionSet;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
-import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.storage.ObjectStores;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.testkit.restore.SyntheticBackupWriter;
 import java.nio.file.Path;

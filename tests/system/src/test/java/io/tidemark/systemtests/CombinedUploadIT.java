@@ -4,8 +4,8 @@ import static io.tidemark.systemtests.fixture.TaskFaultFixture.waitUntil;
 
 import io.tidemark.api.TaskName;
 import io.tidemark.archive.BackupLayout;
-import io.tidemark.archive.storage.ObjectSummary;
 import io.tidemark.launcher.plan.ClusterOptions;
+import io.tidemark.storage.ObjectSummary;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.TaskFaultFixture;
 import io.tidemark.testkit.storage.StorageFault;

@@ -2,13 +2,13 @@ package io.tidemark.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.archive.storage.S3Clients;
-import io.tidemark.archive.storage.S3Settings;
 import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ClusterPlan;
 import io.tidemark.launcher.plan.ProcessSpec;
 import io.tidemark.launcher.process.ClusterDirectory;
 import io.tidemark.launcher.process.Minio;
+import io.tidemark.storage.S3Settings;
+import io.tidemark.storage.s3.S3Clients;
 import io.tidemark.systemtests.fixture.ClusterExtension;
 import java.util.List;
 import org.junit.jupiter.api.Test;

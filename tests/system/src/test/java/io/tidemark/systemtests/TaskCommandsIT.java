@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.archive.encryption.Keysets;
-import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.command.ExitCode;
+import io.tidemark.storage.ObjectStore;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.ClusterExtension;
 import java.io.IOException;

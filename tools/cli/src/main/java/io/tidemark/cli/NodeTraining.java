@@ -3,13 +3,13 @@ package io.tidemark.cli;
 import static io.tidemark.cli.StartupTraining.runCommand;
 
 import com.google.common.collect.ObjectArrays;
-import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.command.ExitCode;
 import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
 import io.tidemark.runtime.concurrent.Futures;
+import io.tidemark.storage.ObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -4,11 +4,11 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
-import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.ObjectStores;
-import io.tidemark.archive.storage.S3Settings;
 import io.tidemark.runtime.HttpEndpoint;
 import io.tidemark.runtime.text.Addresses;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.ObjectStores;
+import io.tidemark.storage.S3Settings;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;

@@ -1,8 +1,5 @@
 package io.tidemark.launcher;
 
-import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.ObjectStores;
-import io.tidemark.archive.storage.S3Settings;
 import io.tidemark.launcher.ClusterStatus.ProcessStatus;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.ProcessRole;
@@ -13,6 +10,9 @@ import io.tidemark.launcher.process.PortReservation;
 import io.tidemark.launcher.process.ProcessControl;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.config.ClusterConfig;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.ObjectStores;
+import io.tidemark.storage.S3Settings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

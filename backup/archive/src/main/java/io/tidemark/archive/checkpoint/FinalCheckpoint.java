@@ -7,9 +7,9 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.format.Rereads;
-import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.StoredObject;
-import io.tidemark.archive.storage.WriteResult;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.StoredObject;
+import io.tidemark.storage.WriteResult;
 import java.util.Optional;
 
 /**

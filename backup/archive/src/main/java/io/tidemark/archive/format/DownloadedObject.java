@@ -1,9 +1,9 @@
 package io.tidemark.archive.format;
 
 import io.tidemark.archive.encryption.Encryption;
-import io.tidemark.archive.storage.ObjectSummary;
-import io.tidemark.archive.storage.ReadOnlyObjectStore;
-import io.tidemark.archive.storage.StoredObject;
+import io.tidemark.storage.ObjectSummary;
+import io.tidemark.storage.ReadOnlyObjectStore;
+import io.tidemark.storage.StoredObject;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;

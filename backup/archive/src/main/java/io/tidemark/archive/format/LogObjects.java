@@ -3,7 +3,7 @@ package io.tidemark.archive.format;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Bytes;
 import io.tidemark.archive.encryption.Encryption;
-import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.storage.ObjectStore;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;

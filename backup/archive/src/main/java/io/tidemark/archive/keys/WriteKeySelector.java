@@ -9,7 +9,7 @@ import io.tidemark.archive.encryption.Keyset;
 import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.proto.KeyRecord;
-import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.storage.ObjectStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

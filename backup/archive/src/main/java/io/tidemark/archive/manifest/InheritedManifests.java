@@ -13,8 +13,8 @@ import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.keys.WriteKeySelector;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.SnapshotManifest;
-import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.window.StoredWindow;
+import io.tidemark.storage.ObjectStore;
 import java.util.function.Predicate;
 
 /** Seals the base manifest of a continued incarnation, which has no files. */

@@ -10,7 +10,7 @@ import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.SnapshotManifest;
-import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.storage.ObjectStore;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;

@@ -2,9 +2,9 @@ package io.tidemark.archive.window;
 
 import com.google.common.base.CharMatcher;
 import io.tidemark.archive.BackupLayout;
-import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.StoredObject;
 import io.tidemark.runtime.text.Json;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.StoredObject;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.Map;

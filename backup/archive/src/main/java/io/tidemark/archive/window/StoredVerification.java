@@ -1,9 +1,9 @@
 package io.tidemark.archive.window;
 
 import io.tidemark.archive.BackupLayout;
-import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.StoredObject;
 import io.tidemark.runtime.text.Json;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.StoredObject;
 import java.time.Instant;
 import java.util.Optional;
 import tools.jackson.core.JacksonException;

@@ -15,8 +15,8 @@ import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.Retirement;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
-import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.StoredObject;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.StoredObject;
 import java.util.Optional;
 
 /**

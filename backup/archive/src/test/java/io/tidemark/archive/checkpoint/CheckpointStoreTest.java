@@ -15,9 +15,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.tidemark.archive.BackupLayout;
-import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.ObjectStores;
-import io.tidemark.archive.storage.WriteResult;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.ObjectStores;
+import io.tidemark.storage.WriteResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;

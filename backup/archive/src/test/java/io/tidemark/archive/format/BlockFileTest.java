@@ -15,7 +15,7 @@ import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.encryption.Keysets;
 import io.tidemark.archive.proto.RecordSummary;
-import io.tidemark.archive.storage.ObjectStores;
+import io.tidemark.storage.ObjectStores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,7 +2,6 @@ package io.tidemark.coordinator.client;
 
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
-import io.tidemark.archive.storage.StorageUrl;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.task.TaskRecord;
 import io.tidemark.metadata.task.TaskRegistry;
@@ -10,6 +9,7 @@ import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.watchdog.NodeSample;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.runtime.rpc.ChannelPool;
+import io.tidemark.storage.StorageUrl;
 import java.time.Duration;
 
 /** Asks a cluster whether it still runs a task. It needs neither a coordinator nor storage. */

@@ -4,8 +4,8 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.proto.StartTaskRequest;
-import io.tidemark.archive.storage.StorageUrl;
 import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.storage.StorageUrl;
 import java.nio.file.Path;
 import java.time.Duration;
 

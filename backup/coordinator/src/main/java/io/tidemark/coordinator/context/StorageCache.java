@@ -3,8 +3,8 @@ package io.tidemark.coordinator.context;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.CacheBuilder;
-import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.storage.ObjectStore;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Function;

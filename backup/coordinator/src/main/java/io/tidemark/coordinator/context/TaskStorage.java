@@ -10,9 +10,9 @@ import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.keys.SealedRetention;
 import io.tidemark.archive.keys.WriteKeySelector;
-import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.window.StoredWindow;
 import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.storage.ObjectStore;
 import java.util.Optional;
 
 /** The objects of one incarnation. */

@@ -5,8 +5,8 @@ import static java.util.function.BinaryOperator.maxBy;
 
 import com.google.common.collect.Comparators;
 import io.tidemark.archive.BackupLayout;
-import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.ObjectSummary;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.ObjectSummary;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;

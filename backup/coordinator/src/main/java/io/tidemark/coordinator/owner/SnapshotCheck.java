@@ -1,9 +1,9 @@
 package io.tidemark.coordinator.owner;
 
 import io.tidemark.api.DamagedBackupException;
-import io.tidemark.archive.storage.ObjectSummary;
-import io.tidemark.archive.storage.RequestHedger;
 import io.tidemark.coordinator.context.TaskStorage;
+import io.tidemark.storage.ObjectSummary;
+import io.tidemark.storage.RequestHedger;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

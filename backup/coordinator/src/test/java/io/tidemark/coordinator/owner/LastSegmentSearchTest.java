@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.tidemark.archive.BackupLayout;
-import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.ObjectSummary;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.ObjectSummary;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,11 +3,11 @@ package io.tidemark.coordinator.status;
 import static io.tidemark.coordinator.Fixtures.SPEC;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.archive.window.DamageReports;
 import io.tidemark.coordinator.context.StorageCache;
 import io.tidemark.metadata.task.RegistryState;
 import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.storage.ObjectStores;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;

@@ -2,8 +2,8 @@ package io.tidemark.restore.catalog;
 
 import com.google.common.collect.Lists;
 import io.tidemark.archive.BackupLayout;
-import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.ObjectSummary;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.ObjectSummary;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.SortedMap;

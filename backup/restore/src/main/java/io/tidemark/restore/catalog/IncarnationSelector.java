@@ -9,7 +9,7 @@ import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.CheckpointState;
-import io.tidemark.archive.storage.ObjectStore;
+import io.tidemark.storage.ObjectStore;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;

@@ -9,7 +9,7 @@ import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.CompactedManifest;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.SnapshotEntry;
-import io.tidemark.archive.storage.ObjectSummary;
+import io.tidemark.storage.ObjectSummary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -6,7 +6,7 @@ import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.manifest.StoredManifest;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.SnapshotEntry;
-import io.tidemark.archive.storage.ObjectSummary;
+import io.tidemark.storage.ObjectSummary;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;

@@ -1,7 +1,7 @@
 package io.tidemark.restore.catalog;
 
 import io.tidemark.archive.proto.FileReference;
-import io.tidemark.archive.storage.ObjectSummary;
+import io.tidemark.storage.ObjectSummary;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -7,11 +7,11 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.api.store.ClockStep;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
-import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.catalog.BackupLocation;
 import io.tidemark.restore.proof.UnprovenTimeException;
 import io.tidemark.restore.scan.DamagedSnapshotException;
+import io.tidemark.storage.ObjectStore;
 import java.util.Optional;
 import java.util.function.Function;
 

@@ -14,8 +14,6 @@ import io.tidemark.archive.format.SegmentFooters;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.RecordSummary;
 import io.tidemark.archive.proto.SegmentFooter;
-import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.S3Clients;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.restore.proof.FooterSimplifier;
 import io.tidemark.restore.proto.ScanInput;
@@ -24,6 +22,8 @@ import io.tidemark.restore.proto.ScanResponse;
 import io.tidemark.restore.proto.ScannedFile;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.concurrent.ThreadPool;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.ObjectStores;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -80,7 +80,7 @@ public final class LocalFileScanner implements FileScanner, AutoCloseable {
     this.pool =
         new ThreadPool(
             "restore-scan",
-            Math.min(THREADS_PER_CORE * resources.threadCount(), S3Clients.MAX_CONNECTIONS));
+            Math.min(THREADS_PER_CORE * resources.threadCount(), ObjectStores.MAX_CONNECTIONS));
   }
 
   /** Creates a scanner for the files of {@code backup}. */

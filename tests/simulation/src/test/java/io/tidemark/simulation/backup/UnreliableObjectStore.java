@@ -2,13 +2,13 @@ package io.tidemark.simulation.backup;
 
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.checkpoint.Owner;
-import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.ObjectSummary;
-import io.tidemark.archive.storage.StoredObject;
-import io.tidemark.archive.storage.WriteResult;
 import io.tidemark.simulation.environment.Environment;
 import io.tidemark.simulation.environment.Fault;
 import io.tidemark.simulation.environment.Network;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.ObjectSummary;
+import io.tidemark.storage.StoredObject;
+import io.tidemark.storage.WriteResult;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;

@@ -2,12 +2,12 @@ package io.tidemark.cli.backup;
 
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Timestamps;
-import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.runtime.text.JsonTimestamp;
+import io.tidemark.storage.ObjectStore;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

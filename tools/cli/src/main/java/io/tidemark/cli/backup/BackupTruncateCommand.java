@@ -3,12 +3,12 @@ package io.tidemark.cli.backup;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.audit.AuditLog;
-import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.option.TimestampConverter;
 import io.tidemark.compactor.BackupMaintainer;
 import io.tidemark.compactor.BackupMaintainer.TruncationPlan;
 import io.tidemark.restore.catalog.Backup;
 import io.tidemark.runtime.text.JsonTimestamp;
+import io.tidemark.storage.ObjectStore;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

@@ -2,7 +2,6 @@ package io.tidemark.cli.backup;
 
 import com.google.common.base.Stopwatch;
 import io.tidemark.api.Timestamps;
-import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.archive.window.VerificationPosition;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.option.RangeOptions;
@@ -17,6 +16,7 @@ import io.tidemark.restore.verify.VerificationProgress;
 import io.tidemark.restore.verify.VerificationRequest;
 import io.tidemark.restore.verify.VerificationRequest.Depth;
 import io.tidemark.runtime.text.JsonTimestamp;
+import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,10 +1,10 @@
 package io.tidemark.cli.backup;
 
-import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.compactor.BackupCopier;
 import io.tidemark.compactor.BackupMaintainer;
 import io.tidemark.compactor.MaintenanceSchedule;
 import io.tidemark.runtime.config.MaintenanceConfig;
+import io.tidemark.storage.ObjectStore;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;

@@ -1,11 +1,11 @@
 package io.tidemark.cli.bench;
 
 import io.tidemark.api.TidemarkException;
-import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.text.InputChecks;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.ObjectStores;
 import io.tidemark.testkit.bench.compact.CompactionBenchmark;
 import io.tidemark.testkit.restore.LedgerBackupGenerator;
 import java.io.IOException;

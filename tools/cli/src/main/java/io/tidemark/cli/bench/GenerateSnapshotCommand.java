@@ -2,9 +2,9 @@ package io.tidemark.cli.bench;
 
 import io.tidemark.api.StateChecksum;
 import io.tidemark.api.TaskName;
-import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.backup.StorageOption;
 import io.tidemark.cli.command.BaseCommand;
+import io.tidemark.storage.ObjectStore;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

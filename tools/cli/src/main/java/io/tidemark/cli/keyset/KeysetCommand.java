@@ -4,9 +4,9 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.KeyId;
 import io.tidemark.archive.keys.KeyRecordStore;
-import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.backup.BackupOptions;
 import io.tidemark.restore.catalog.BackupCatalog;
+import io.tidemark.storage.ObjectStore;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 

@@ -2,9 +2,9 @@ package io.tidemark.cli.keyset;
 
 import io.tidemark.archive.encryption.KeyId;
 import io.tidemark.archive.keys.KeyRecordStore;
-import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.cli.backup.BackupOptions;
 import io.tidemark.cli.command.BaseCommand;
+import io.tidemark.storage.ObjectStore;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;

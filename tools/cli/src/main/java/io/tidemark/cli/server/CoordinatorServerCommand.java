@@ -1,8 +1,8 @@
 package io.tidemark.cli.server;
 
-import io.tidemark.archive.storage.ObjectStores;
 import io.tidemark.coordinator.Coordinator;
 import io.tidemark.runtime.ServerContext;
+import io.tidemark.storage.ObjectStores;
 import picocli.CommandLine.Command;
 
 /** {@code server coordinator}. */

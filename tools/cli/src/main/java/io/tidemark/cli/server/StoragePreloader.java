@@ -2,7 +2,7 @@ package io.tidemark.cli.server;
 
 import com.google.common.reflect.Reflection;
 import io.tidemark.archive.encryption.Keysets;
-import io.tidemark.archive.storage.S3WarmUp;
+import io.tidemark.storage.ObjectStores;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,7 +22,7 @@ final class StoragePreloader {
 
   private static void loadLibraries() {
     try {
-      S3WarmUp.runRequests();
+      ObjectStores.preloadLibraries();
       Reflection.initialize(Keysets.class);
     } catch (RuntimeException e) {
       logger.warn("Cannot preload the storage libraries: {}", e.toString());

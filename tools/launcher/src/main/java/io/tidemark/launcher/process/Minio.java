@@ -2,13 +2,13 @@ package io.tidemark.launcher.process;
 
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
-import io.tidemark.archive.storage.S3Clients;
-import io.tidemark.archive.storage.S3Settings;
 import io.tidemark.launcher.plan.ClusterPlan;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
 import io.tidemark.runtime.file.LocalFiles;
 import io.tidemark.runtime.text.Addresses;
+import io.tidemark.storage.S3Settings;
+import io.tidemark.storage.s3.S3Clients;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

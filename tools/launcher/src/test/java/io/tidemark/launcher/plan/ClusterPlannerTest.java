@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
-import io.tidemark.archive.storage.StorageUrl;
 import io.tidemark.launcher.process.ClusterDirectory;
 import io.tidemark.launcher.tls.CertificateAuthority;
+import io.tidemark.storage.StorageUrl;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

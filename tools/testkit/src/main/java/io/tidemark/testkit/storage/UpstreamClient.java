@@ -1,6 +1,6 @@
 package io.tidemark.testkit.storage;
 
-import io.tidemark.archive.storage.S3Settings;
+import io.tidemark.storage.S3Settings;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;

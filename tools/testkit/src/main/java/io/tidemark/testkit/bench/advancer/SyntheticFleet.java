@@ -2,7 +2,6 @@ package io.tidemark.testkit.bench.advancer;
 
 import io.tidemark.api.feed.Watermark;
 import io.tidemark.archive.BackupLayout;
-import io.tidemark.archive.storage.ObjectStore;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
@@ -13,6 +12,7 @@ import io.tidemark.runtime.rpc.ProcessIdentity;
 import io.tidemark.runtime.rpc.Role;
 import io.tidemark.runtime.rpc.RpcServer;
 import io.tidemark.runtime.text.Addresses;
+import io.tidemark.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

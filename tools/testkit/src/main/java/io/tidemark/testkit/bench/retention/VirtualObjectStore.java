@@ -1,12 +1,12 @@
 package io.tidemark.testkit.bench.retention;
 
 import com.google.common.collect.Streams;
-import io.tidemark.archive.storage.ObjectStore;
-import io.tidemark.archive.storage.ObjectSummary;
-import io.tidemark.archive.storage.StoredObject;
-import io.tidemark.archive.storage.WriteResult;
 import io.tidemark.restore.catalog.StoredDirectory;
 import io.tidemark.restore.catalog.Usage;
+import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.ObjectSummary;
+import io.tidemark.storage.StoredObject;
+import io.tidemark.storage.WriteResult;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;

@@ -1,0 +1,100 @@
+package io.tidemark.storage;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.UnavailableException;
+import io.tidemark.runtime.concurrent.RetryPolicy;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checks that storage permits the requests of a task, and enforces the conditions on which
+ * checkpoint fencing depends.
+ */
+public final class ConditionalWriteProbe {
+  private static final Logger logger = LoggerFactory.getLogger(ConditionalWriteProbe.class);
+  private static final RetryPolicy RETRY_POLICY =
+      RetryPolicy.ofFixedDelay(Duration.ofMillis(100)).withMaxAttempts(4);
+
+  private static final String UNUSED_ETAG = "0".repeat(32);
+  private static final String MISSING_OBJECT_WARNING =
+      "this storage ignores If-Match for a missing object, so deny the deletion of checkpoint.json, window and keys in its bucket policy (docs/storage.md)";
+
+  private ConditionalWriteProbe() {}
+
+  /**
+   * Writes, reads and lists a one-byte object in {@code directory}, and deletes it if permitted.
+   *
+   * @return a warning if storage ignores {@code If-Match} for a missing object. That is harmless
+   *     while nobody deletes a replaceable object, so it is no reason to refuse the storage.
+   * @throws UnavailableException if storage is unreachable
+   * @throws StorageAccessException if storage refuses a request or ignores its condition
+   */
+  @CanIgnoreReturnValue
+  public static Optional<String> checkStorage(ObjectStore store, String directory) {
+    return RETRY_POLICY.callWithRetries(() -> probeDirectory(store, directory));
+  }
+
+  private static Optional<String> probeDirectory(ObjectStore store, String directory) {
+    String name = directory + "probe-" + UUID.randomUUID();
+    Optional<String> unexpectedEtag =
+        store.mayReplaceMissingObjects()
+            ? findEtag(store.replaceObject(name, new byte[] {1}, UNUSED_ETAG))
+            : Optional.empty();
+    String firstEtag =
+        unexpectedEtag.orElseGet(
+            () -> requireAccepted(store.createObject(name, new byte[] {1}), "If-None-Match"));
+    try {
+      requireRejected(store.createObject(name, new byte[] {2}), "If-None-Match");
+      requireAccepted(store.replaceObject(name, new byte[] {3}, firstEtag), "If-Match");
+      requireRejected(store.replaceObject(name, new byte[] {4}, firstEtag), "If-Match");
+      // A policy or a KMS key can permit writes but not reads.
+      if (store.getObject(name).isEmpty() || store.listObjects(directory).findAny().isEmpty()) {
+        throw new StorageAccessException(
+            "storage does not return %s after writing it".formatted(name), null);
+      }
+    } finally {
+      deleteIfPermitted(store, name);
+    }
+    return unexpectedEtag.map(_ -> MISSING_OBJECT_WARNING);
+  }
+
+  /** Coordinators run the probe, and need no permission to delete anything from a backup. */
+  private static void deleteIfPermitted(ObjectStore store, String name) {
+    try {
+      store.deleteObjects(List.of(name));
+    } catch (StorageAccessException e) {
+      logger.info("The probe object stays in storage: {}", e.getMessage());
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private static String requireAccepted(WriteResult result, String header) {
+    return findEtag(result)
+        .orElseThrow(
+            () -> createFailure("rejected a write whose " + header + " condition was true"));
+  }
+
+  private static void requireRejected(WriteResult result, String header) {
+    if (findEtag(result).isPresent()) {
+      throw createFailure("accepted a write whose " + header + " condition was false");
+    }
+  }
+
+  private static Optional<String> findEtag(WriteResult result) {
+    return switch (result) {
+      case WriteResult.Accepted(String etag) -> Optional.of(etag);
+      case WriteResult.Rejected _ -> Optional.empty();
+      case WriteResult.Unknown(Exception cause) ->
+          throw new UnavailableException("storage is unreachable: " + cause.getMessage(), cause);
+    };
+  }
+
+  private static StorageAccessException createFailure(String behavior) {
+    return new StorageAccessException(
+        "storage does not enforce conditional writes: it " + behavior, null);
+  }
+}
