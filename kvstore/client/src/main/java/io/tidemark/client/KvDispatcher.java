@@ -95,11 +95,15 @@ final class KvDispatcher implements AutoCloseable {
       Supplier<KvOperation.Builder> factory,
       Deadline deadline) {
     GroupId group = firstGroup;
+    var failures = new FailureDescriber();
     try (var retries = new RequestRetries(transactionLimit, config.attemptTimeout(), deadline)) {
       while (true) {
         List<KvResult> results =
             attemptOperations(
-                List.of(factory.get().setGroup(group.value())), LockHandler.NONE, deadline);
+                List.of(factory.get().setGroup(group.value())),
+                LockHandler.NONE,
+                failures,
+                deadline);
         KvResult result = results.getFirst();
         if (!result.hasError()) {
           return result;
@@ -122,6 +126,7 @@ final class KvDispatcher implements AutoCloseable {
       KeyedRequest request, Collection<Key> keys, LockHandler lockHandler, Deadline deadline) {
     List<Reply> replies = new ArrayList<>();
     List<Key> pendingKeys = List.copyOf(keys);
+    var failures = new FailureDescriber();
     try (var retries = new RequestRetries(transactionLimit, config.attemptTimeout(), deadline)) {
       while (!pendingKeys.isEmpty()) {
         List<List<Key>> partitions = new ArrayList<>();
@@ -133,7 +138,7 @@ final class KvDispatcher implements AutoCloseable {
                 request.operationFactory().apply(partition).setGroup(entry.getKey().value()));
           }
         }
-        List<KvResult> results = attemptOperations(operations, lockHandler, deadline);
+        List<KvResult> results = attemptOperations(operations, lockHandler, failures, deadline);
         pendingKeys = new ArrayList<>();
         for (int index = 0; index < results.size(); index++) {
           if (results.get(index).hasError()) {
@@ -149,6 +154,8 @@ final class KvDispatcher implements AutoCloseable {
           retries.awaitRetry(results);
         }
       }
+    } catch (UnavailableException e) {
+      throw failures.addLastLock(e);
     }
     return replies;
   }
@@ -160,10 +167,14 @@ final class KvDispatcher implements AutoCloseable {
    * @throws TidemarkException for an error that a retry cannot overcome
    */
   List<KvResult> attemptOperations(
-      List<KvOperation.Builder> operations, LockHandler lockHandler, Deadline deadline) {
+      List<KvOperation.Builder> operations,
+      LockHandler lockHandler,
+      FailureDescriber failures,
+      Deadline deadline) {
     List<Call> calls = new ArrayList<>(operations.size());
     operations.forEach(operation -> calls.add(startCall(operation, deadline)));
     List<KvResult> results = awaitResults(calls, deadline);
+    failures.recordResults(results);
     awaitRouteChanges(calls, results, deadline);
     for (int index = 0; index < results.size(); index++) {
       if (results.get(index).hasError()) {

@@ -10,6 +10,7 @@ import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Route;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.ScanRequest;
@@ -77,11 +78,19 @@ final class RangeReader {
    * @param maxGroupCount how many groups to ask, starting with those that hold the lowest keys
    */
   List<ScanResponse> readResponses(int maxGroupCount) {
+    var failures = new FailureDescriber();
+    try {
+      return readUntilAdvanced(maxGroupCount, failures);
+    } catch (UnavailableException e) {
+      throw failures.addLastLock(e);
+    }
+  }
+
+  private List<ScanResponse> readUntilAdvanced(int maxGroupCount, FailureDescriber failures) {
     Deadline deadline = context.createOperationDeadline();
     var backoff = RetryPolicy.ROUTING.startLoop(deadline);
     Key firstUnreadKey = findFirstUnreadKey();
     List<ScanResponse> responses = new ArrayList<>();
-    var failures = new FailureDescriber(deadline);
     // Retries ask only the first group, so that responses do not accumulate while it is down.
     for (int groupCount = maxGroupCount; ; groupCount = 1) {
       if (!firstUnreadKey.equals(findFirstAssignedKey())) {
@@ -89,14 +98,15 @@ final class RangeReader {
       }
       List<KvResult> results =
           firstUnreadKey.equals(findFirstAssignedKey())
-              ? readGroups(groupCount, deadline)
+              ? readGroups(groupCount, failures, deadline)
               : List.of();
       results.stream().filter(KvResult::hasScan).map(KvResult::getScan).forEach(responses::add);
       if (!findFirstUnreadKey().equals(firstUnreadKey)) {
         return responses;
       }
       backoff.awaitRetry(
-          failures.describeAttempt(results).orElse("no group serves key '" + firstUnreadKey + "'"));
+          FailureDescriber.describeFirstError(results)
+              .orElse("no group serves key '" + firstUnreadKey + "'"));
     }
   }
 
@@ -116,7 +126,7 @@ final class RangeReader {
         unassignedRanges.subtract(new KeyRanges(Lists.transform(routes, Route::range)));
   }
 
-  private List<KvResult> readGroups(int groupCount, Deadline deadline) {
+  private List<KvResult> readGroups(int groupCount, FailureDescriber failures, Deadline deadline) {
     List<GroupId> groups =
         assignedRanges.keySet().stream()
             .sorted(Comparator.comparing(group -> getStartKey(getAssignedRanges(group))))
@@ -128,6 +138,7 @@ final class RangeReader {
             .attemptOperations(
                 groups.stream().map(this::buildOperation).toList(),
                 context.lockResolver().createReadHandler(readTs, AttemptPriority.NONE),
+                failures,
                 deadline);
     for (int index = 0; index < groups.size(); index++) {
       if (results.get(index).hasScan()) {

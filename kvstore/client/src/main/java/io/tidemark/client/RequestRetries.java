@@ -19,14 +19,12 @@ final class RequestRetries implements AutoCloseable {
   private final TransactionLimit limit;
   private final RetryLoop backoff;
   private final Deadline slotDeadline;
-  private final FailureDescriber failures;
   private boolean hasFreedSlot;
 
   /** A request that only locks block keeps its slot for {@code slotTimeout}. */
   RequestRetries(TransactionLimit limit, Duration slotTimeout, Deadline deadline) {
     this.slotDeadline = Deadlines.createDeadline(slotTimeout);
     this.limit = limit;
-    this.failures = new FailureDescriber(deadline);
     this.backoff = RetryPolicy.CLIENT_TRAFFIC.startLoop(deadline);
   }
 
@@ -40,7 +38,7 @@ final class RequestRetries implements AutoCloseable {
       hasFreedSlot = true;
       limit.freeSlot();
     }
-    backoff.awaitRetry(failures.describeAttempt(results).orElseThrow());
+    backoff.awaitRetry(FailureDescriber.describeFirstError(results).orElseThrow());
   }
 
   /** Returns whether the request has taken longer than {@code slotTimeout}. */
