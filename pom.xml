@@ -29,6 +29,7 @@
     <module>backup/agent</module>
     <module>backup/sidecar</module>
     <module>backup/coordinator</module>
+    <module>backup/catalog</module>
     <module>backup/restore</module>
     <module>backup/compactor</module>
     <module>kvstore/protocol</module>

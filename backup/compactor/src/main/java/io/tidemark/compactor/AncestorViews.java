@@ -5,8 +5,8 @@ import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.proto.Window;
-import io.tidemark.restore.catalog.Backup;
-import io.tidemark.restore.window.WindowTransitions;
+import io.tidemark.catalog.Backup;
+import io.tidemark.catalog.window.WindowTransitions;
 
 /**
  * The pure functions that shorten a parent's window around a child's restored time. Each result is

@@ -5,7 +5,7 @@ import com.google.common.base.Ticker;
 import com.google.common.collect.EvictingQueue;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.proto.ClockStep;
-import io.tidemark.restore.window.WindowTransitions;
+import io.tidemark.catalog.window.WindowTransitions;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;

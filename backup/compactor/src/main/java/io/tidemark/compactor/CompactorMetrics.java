@@ -4,8 +4,8 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
-import io.tidemark.restore.catalog.Backup;
-import io.tidemark.restore.window.WindowTransitions;
+import io.tidemark.catalog.Backup;
+import io.tidemark.catalog.window.WindowTransitions;
 import java.util.List;
 import java.util.function.Predicate;
 

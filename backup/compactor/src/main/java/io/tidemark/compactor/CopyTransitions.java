@@ -9,7 +9,7 @@ import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
-import io.tidemark.restore.window.WindowTransitions;
+import io.tidemark.catalog.window.WindowTransitions;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.stream.Stream;

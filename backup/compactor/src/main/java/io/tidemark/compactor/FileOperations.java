@@ -4,7 +4,7 @@ import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.archive.proto.SnapshotEntry;
-import io.tidemark.restore.catalog.Backup;
+import io.tidemark.catalog.Backup;
 import java.util.List;
 
 /**

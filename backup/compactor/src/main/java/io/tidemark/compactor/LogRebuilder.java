@@ -3,11 +3,11 @@ package io.tidemark.compactor;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.Window;
-import io.tidemark.restore.catalog.Backup;
-import io.tidemark.restore.catalog.Inventory;
-import io.tidemark.restore.catalog.StoredDirectory;
-import io.tidemark.restore.window.BackupWrites;
-import io.tidemark.restore.window.WindowTransitions;
+import io.tidemark.catalog.Backup;
+import io.tidemark.catalog.Inventory;
+import io.tidemark.catalog.StoredDirectory;
+import io.tidemark.catalog.window.BackupWrites;
+import io.tidemark.catalog.window.WindowTransitions;
 import java.util.List;
 import java.util.UUID;
 

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.archive.window.DamageReports;
-import io.tidemark.restore.catalog.Backup;
+import io.tidemark.catalog.Backup;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Supplier;

@@ -2,8 +2,8 @@ package io.tidemark.compactor;
 
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.IncarnationId;
+import io.tidemark.catalog.Backup;
 import io.tidemark.metadata.task.TaskSpec;
-import io.tidemark.restore.catalog.Backup;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;

@@ -6,7 +6,7 @@ import com.google.common.collect.Comparators;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.proto.ClockStep;
 import io.tidemark.archive.proto.CompactedLogEntry;
-import io.tidemark.restore.catalog.Backup;
+import io.tidemark.catalog.Backup;
 import java.time.Duration;
 import java.util.List;
 

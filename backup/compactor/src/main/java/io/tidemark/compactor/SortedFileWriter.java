@@ -6,9 +6,9 @@ import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.format.Records;
 import io.tidemark.archive.format.SealedFile;
 import io.tidemark.archive.proto.FileReference;
-import io.tidemark.restore.catalog.Backup;
+import io.tidemark.catalog.Backup;
+import io.tidemark.catalog.window.BackupWrites;
 import io.tidemark.restore.sort.RecordCursor;
-import io.tidemark.restore.window.BackupWrites;
 import java.util.ArrayList;
 import java.util.List;
 

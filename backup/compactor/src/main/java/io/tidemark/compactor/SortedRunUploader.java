@@ -2,7 +2,7 @@ package io.tidemark.compactor;
 
 import com.google.common.collect.Lists;
 import io.tidemark.archive.proto.FileReference;
-import io.tidemark.restore.catalog.Backup;
+import io.tidemark.catalog.Backup;
 import io.tidemark.restore.sort.ExternalSorter;
 import io.tidemark.restore.sort.KeySample;
 import io.tidemark.restore.sort.SortResources;

@@ -3,7 +3,7 @@ package io.tidemark.compactor;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.proto.CompactedLogEntry;
-import io.tidemark.restore.catalog.Backup;
+import io.tidemark.catalog.Backup;
 import io.tidemark.storage.ObjectSummary;
 import java.time.Duration;
 import java.util.Iterator;

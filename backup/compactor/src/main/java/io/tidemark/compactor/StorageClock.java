@@ -1,9 +1,9 @@
 package io.tidemark.compactor;
 
 import io.tidemark.archive.format.DamagedObjectException;
-import io.tidemark.restore.catalog.Backup;
-import io.tidemark.restore.catalog.StoredDirectory;
-import io.tidemark.restore.window.BackupWrites;
+import io.tidemark.catalog.Backup;
+import io.tidemark.catalog.StoredDirectory;
+import io.tidemark.catalog.window.BackupWrites;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectSummary;
 import java.time.Instant;

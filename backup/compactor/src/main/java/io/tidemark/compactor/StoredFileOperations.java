@@ -12,7 +12,7 @@ import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.archive.proto.SnapshotEntry;
-import io.tidemark.restore.catalog.Backup;
+import io.tidemark.catalog.Backup;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.sort.RecordCursor;
 import io.tidemark.restore.sort.SortResources;

@@ -1,9 +1,9 @@
 package io.tidemark.compactor;
 
-import io.tidemark.restore.catalog.Backup;
-import io.tidemark.restore.catalog.Usage;
-import io.tidemark.restore.window.BackupWrites;
-import io.tidemark.restore.window.WindowTransitions;
+import io.tidemark.catalog.Backup;
+import io.tidemark.catalog.Usage;
+import io.tidemark.catalog.window.BackupWrites;
+import io.tidemark.catalog.window.WindowTransitions;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Gatherers;

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.archive.encryption.Encryption;
-import io.tidemark.restore.catalog.Backup;
-import io.tidemark.restore.catalog.StoredDirectory;
+import io.tidemark.catalog.Backup;
+import io.tidemark.catalog.StoredDirectory;
+import io.tidemark.catalog.window.IncarnationEnd;
 import io.tidemark.restore.sort.SortResources;
-import io.tidemark.restore.window.IncarnationEnd;
 import io.tidemark.storage.ObjectStore;
 import java.time.Duration;
 import java.util.Optional;

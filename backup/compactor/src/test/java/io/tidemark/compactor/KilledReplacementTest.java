@@ -10,7 +10,7 @@ import io.tidemark.archive.encryption.Keyset;
 import io.tidemark.archive.encryption.Keysets;
 import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.keys.SealedRetention;
-import io.tidemark.restore.catalog.Backup;
+import io.tidemark.catalog.Backup;
 import io.tidemark.storage.ObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;

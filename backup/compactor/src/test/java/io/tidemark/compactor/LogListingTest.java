@@ -3,7 +3,7 @@ package io.tidemark.compactor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.archive.encryption.Encryption;
-import io.tidemark.restore.catalog.Backup;
+import io.tidemark.catalog.Backup;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.config.MaintenanceConfig;
 import java.time.Duration;

@@ -10,7 +10,7 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.SnapshotEntry;
-import io.tidemark.restore.catalog.Backup;
+import io.tidemark.catalog.Backup;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.config.MaintenanceConfig;

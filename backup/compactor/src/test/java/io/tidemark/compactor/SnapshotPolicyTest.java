@@ -6,7 +6,7 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
-import io.tidemark.restore.window.WindowTransitions;
+import io.tidemark.catalog.window.WindowTransitions;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;

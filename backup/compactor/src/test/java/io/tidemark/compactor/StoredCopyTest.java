@@ -8,7 +8,7 @@ import io.tidemark.api.StateChecksum;
 import io.tidemark.api.TaskName;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
-import io.tidemark.restore.catalog.BackupCatalog;
+import io.tidemark.catalog.BackupCatalog;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.storage.ObjectStore;

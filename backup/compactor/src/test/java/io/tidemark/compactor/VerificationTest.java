@@ -13,7 +13,7 @@ import io.tidemark.api.StateChecksum;
 import io.tidemark.archive.window.DamageReports;
 import io.tidemark.archive.window.StoredVerification;
 import io.tidemark.archive.window.VerificationPosition;
-import io.tidemark.restore.catalog.Backup;
+import io.tidemark.catalog.Backup;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.scan.ScanTotals;
 import io.tidemark.restore.sort.SortResources;

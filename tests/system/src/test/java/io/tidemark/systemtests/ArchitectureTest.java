@@ -31,7 +31,7 @@ class ArchitectureTest {
       noClasses()
           .that()
           .resideInAnyPackage(
-              "io.tidemark.(coverage|storage|archive|agent|sidecar|coordinator|restore|compactor)..")
+              "io.tidemark.(coverage|storage|archive|agent|sidecar|coordinator|catalog|restore|compactor)..")
           .should()
           .dependOnClassesThat()
           .resideInAnyPackage("io.tidemark.(store|node|replication|placement)..");
@@ -41,7 +41,7 @@ class ArchitectureTest {
       noClasses()
           .that()
           .resideInAnyPackage(
-              "io.tidemark.(coverage|storage|archive|agent|sidecar|coordinator|restore|compactor)..",
+              "io.tidemark.(coverage|storage|archive|agent|sidecar|coordinator|catalog|restore|compactor)..",
               "io.tidemark.metadata.(task|timeline)..")
           .should()
           .callMethod(ClusterConfig.class, "store")

@@ -5,9 +5,9 @@ import static org.awaitility.Awaitility.await;
 
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.proto.SnapshotEntry;
+import io.tidemark.catalog.Backup;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.ProcessRole;
-import io.tidemark.restore.catalog.Backup;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.testkit.bench.BackupHarness;
 import io.tidemark.testkit.bench.RunningLoad;

@@ -10,7 +10,7 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Route;
 import io.tidemark.api.StateChecksum;
-import io.tidemark.restore.catalog.BackupLocation;
+import io.tidemark.catalog.BackupLocation;
 import io.tidemark.restore.driver.RestoreListener.Stage;
 import io.tidemark.restore.proto.FinishSortResponse;
 import io.tidemark.restore.proto.LoadSliceRequest;

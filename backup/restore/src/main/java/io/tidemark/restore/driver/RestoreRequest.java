@@ -1,7 +1,7 @@
 package io.tidemark.restore.driver;
 
 import io.tidemark.api.KeyRanges;
-import io.tidemark.restore.catalog.BackupLocation;
+import io.tidemark.catalog.BackupLocation;
 import io.tidemark.restore.read.RecoveryTarget;
 
 /**

@@ -8,7 +8,7 @@ import com.google.common.collect.Multimaps;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.NodeAddress;
-import io.tidemark.restore.catalog.BackupLocation;
+import io.tidemark.catalog.BackupLocation;
 import io.tidemark.restore.proto.FinishSortRequest;
 import io.tidemark.restore.proto.FinishSortResponse;
 import io.tidemark.restore.proto.LoadSliceRequest;

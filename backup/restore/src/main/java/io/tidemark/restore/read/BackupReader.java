@@ -15,7 +15,7 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.api.source.VersionRecords;
 import io.tidemark.archive.format.Records;
 import io.tidemark.archive.proto.ReplayState;
-import io.tidemark.restore.catalog.Backup;
+import io.tidemark.catalog.Backup;
 import io.tidemark.restore.scan.BackupScan;
 import io.tidemark.restore.scan.LocalFileScanner;
 import io.tidemark.restore.scan.ScanObserver;

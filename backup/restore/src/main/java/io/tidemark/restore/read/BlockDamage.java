@@ -2,7 +2,7 @@ package io.tidemark.restore.read;
 
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.archive.proto.SnapshotEntry;
-import io.tidemark.restore.catalog.Backup;
+import io.tidemark.catalog.Backup;
 import io.tidemark.restore.proof.UnprovenTimeException;
 import io.tidemark.restore.scan.DamagedSnapshotException;
 import java.util.HashSet;

@@ -13,7 +13,7 @@ import io.tidemark.api.source.VersionRecords;
 import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.format.Records;
 import io.tidemark.archive.proto.CompactedLogEntry;
-import io.tidemark.restore.catalog.Backup;
+import io.tidemark.catalog.Backup;
 import io.tidemark.restore.scan.BackupScan;
 import io.tidemark.restore.scan.LocalFileScanner;
 import io.tidemark.restore.scan.ScanObserver;

@@ -12,7 +12,7 @@ import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.archive.proto.SnapshotEntry;
-import io.tidemark.restore.catalog.Backup;
+import io.tidemark.catalog.Backup;
 import io.tidemark.restore.proof.UnprovenTimeException;
 import java.util.List;
 import java.util.function.LongPredicate;

@@ -8,7 +8,7 @@ import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.CompactedManifest;
 import io.tidemark.archive.proto.FileReference;
-import io.tidemark.restore.catalog.Backup;
+import io.tidemark.catalog.Backup;
 import io.tidemark.restore.proof.UnprovenTimeException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

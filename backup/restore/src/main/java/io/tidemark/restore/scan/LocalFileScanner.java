@@ -14,7 +14,7 @@ import io.tidemark.archive.format.SegmentFooters;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.RecordSummary;
 import io.tidemark.archive.proto.SegmentFooter;
-import io.tidemark.restore.catalog.Backup;
+import io.tidemark.catalog.Backup;
 import io.tidemark.restore.proof.FooterSimplifier;
 import io.tidemark.restore.proto.ScanInput;
 import io.tidemark.restore.proto.ScanRequest;

@@ -10,7 +10,7 @@ import io.tidemark.archive.manifest.StoredManifest;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.SnapshotFooter;
-import io.tidemark.restore.catalog.Backup;
+import io.tidemark.catalog.Backup;
 import io.tidemark.restore.proto.ScannedFile;
 import io.tidemark.restore.sort.KeyDistribution;
 import io.tidemark.restore.sort.KeySample;

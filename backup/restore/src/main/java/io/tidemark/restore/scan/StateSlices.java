@@ -5,7 +5,7 @@ import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.manifest.FileRanges;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.SnapshotEntry;
-import io.tidemark.restore.catalog.Backup;
+import io.tidemark.catalog.Backup;
 import io.tidemark.restore.sort.KeyDistribution;
 import io.tidemark.restore.sort.KeySample;
 import io.tidemark.restore.sort.SampleSet;

@@ -6,7 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.StateChecksum;
 import io.tidemark.archive.window.VerificationPosition;
-import io.tidemark.restore.catalog.Backup;
+import io.tidemark.catalog.Backup;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.scan.ScanTotals;
 import io.tidemark.restore.sort.SortResources;

@@ -3,7 +3,7 @@ package io.tidemark.restore.verify;
 import com.google.common.base.Stopwatch;
 import io.tidemark.archive.window.StoredVerification;
 import io.tidemark.archive.window.VerificationPosition;
-import io.tidemark.restore.catalog.Backup;
+import io.tidemark.catalog.Backup;
 import io.tidemark.restore.scan.ScanTotals;
 import io.tidemark.restore.sort.SortResources;
 import java.time.Duration;

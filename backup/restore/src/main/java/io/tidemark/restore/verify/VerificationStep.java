@@ -4,7 +4,7 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.window.VerificationPosition;
-import io.tidemark.restore.catalog.Backup;
+import io.tidemark.catalog.Backup;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

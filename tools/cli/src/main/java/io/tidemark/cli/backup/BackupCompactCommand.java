@@ -1,9 +1,9 @@
 package io.tidemark.cli.backup;
 
 import io.tidemark.api.Timestamps;
+import io.tidemark.catalog.Backup;
 import io.tidemark.compactor.BackupMaintainer;
 import io.tidemark.compactor.LockExtender;
-import io.tidemark.restore.catalog.Backup;
 import io.tidemark.storage.ObjectStore;
 import java.util.Optional;
 import picocli.CommandLine.Command;

@@ -2,9 +2,9 @@ package io.tidemark.cli.backup;
 
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
+import io.tidemark.catalog.Backup;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.compactor.BackupMaintainer;
-import io.tidemark.restore.catalog.Backup;
 import java.util.function.UnaryOperator;
 import picocli.CommandLine.Mixin;
 

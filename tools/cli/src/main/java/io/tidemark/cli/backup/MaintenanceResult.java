@@ -2,9 +2,9 @@ package io.tidemark.cli.backup;
 
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.proto.Window;
+import io.tidemark.catalog.Backup;
+import io.tidemark.catalog.Usage;
 import io.tidemark.compactor.BackupMaintainer;
-import io.tidemark.restore.catalog.Backup;
-import io.tidemark.restore.catalog.Usage;
 import io.tidemark.runtime.text.JsonTimestamp;
 
 /**

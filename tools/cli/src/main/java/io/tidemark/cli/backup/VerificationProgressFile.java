@@ -3,7 +3,7 @@ package io.tidemark.cli.backup;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Timestamps;
-import io.tidemark.restore.catalog.Backup;
+import io.tidemark.catalog.Backup;
 import io.tidemark.restore.verify.VerificationProgress;
 import io.tidemark.restore.verify.VerificationRequest;
 import io.tidemark.runtime.file.TextFiles;

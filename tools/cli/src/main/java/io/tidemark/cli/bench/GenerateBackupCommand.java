@@ -2,9 +2,9 @@ package io.tidemark.cli.bench;
 
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TaskName;
+import io.tidemark.catalog.BackupCatalog;
 import io.tidemark.cli.backup.StorageOption;
 import io.tidemark.cli.command.BaseCommand;
-import io.tidemark.restore.catalog.BackupCatalog;
 import io.tidemark.runtime.text.JsonTimestamp;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.testkit.restore.LedgerBackupGenerator;

@@ -15,7 +15,7 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.LogObjects;
-import io.tidemark.restore.catalog.BackupCatalog;
+import io.tidemark.catalog.BackupCatalog;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectStores;
 import io.tidemark.testkit.history.Outcome;

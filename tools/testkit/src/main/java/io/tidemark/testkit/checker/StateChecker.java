@@ -13,7 +13,7 @@ import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
-import io.tidemark.restore.catalog.Backup;
+import io.tidemark.catalog.Backup;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.storage.ObjectStore;

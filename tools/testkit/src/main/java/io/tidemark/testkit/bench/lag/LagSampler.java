@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tidemark.api.TidemarkException;
 import io.tidemark.archive.BackupLayout;
-import io.tidemark.restore.catalog.BackupCatalog;
+import io.tidemark.catalog.BackupCatalog;
 import io.tidemark.storage.ObjectStore;
 import java.time.Duration;
 import java.time.Instant;

@@ -2,9 +2,9 @@ package io.tidemark.testkit.bench.restore;
 
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.StateChecksum;
+import io.tidemark.catalog.BackupLocation;
 import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ClusterOptions;
-import io.tidemark.restore.catalog.BackupLocation;
 import io.tidemark.restore.driver.RestoreRequest;
 import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.storage.ObjectStore;

@@ -2,7 +2,7 @@ package io.tidemark.testkit.bench.retention;
 
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.proto.FileFooter;
-import io.tidemark.restore.catalog.Backup;
+import io.tidemark.catalog.Backup;
 import io.tidemark.restore.proto.ScanInput;
 import io.tidemark.restore.proto.ScanRequest;
 import io.tidemark.restore.proto.ScanResponse;

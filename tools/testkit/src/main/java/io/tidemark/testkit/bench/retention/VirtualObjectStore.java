@@ -1,8 +1,8 @@
 package io.tidemark.testkit.bench.retention;
 
 import com.google.common.collect.Streams;
-import io.tidemark.restore.catalog.StoredDirectory;
-import io.tidemark.restore.catalog.Usage;
+import io.tidemark.catalog.StoredDirectory;
+import io.tidemark.catalog.Usage;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectSummary;
 import io.tidemark.storage.StoredObject;

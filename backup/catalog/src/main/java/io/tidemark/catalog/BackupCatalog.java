@@ -1,4 +1,4 @@
-package io.tidemark.restore.catalog;
+package io.tidemark.catalog;
 
 import com.google.common.collect.Maps;
 import io.tidemark.api.DamagedBackupException;

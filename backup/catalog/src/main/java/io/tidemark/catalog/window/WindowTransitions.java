@@ -1,4 +1,4 @@
-package io.tidemark.restore.window;
+package io.tidemark.catalog.window;
 
 import com.google.common.collect.Iterables;
 import io.tidemark.api.InvalidInputException;
@@ -9,7 +9,7 @@ import io.tidemark.archive.proto.Pin;
 import io.tidemark.archive.proto.Retirement;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
-import io.tidemark.restore.catalog.StoredDirectory;
+import io.tidemark.catalog.StoredDirectory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;

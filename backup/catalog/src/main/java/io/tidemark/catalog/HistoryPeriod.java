@@ -1,4 +1,4 @@
-package io.tidemark.restore.catalog;
+package io.tidemark.catalog;
 
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Timestamps;

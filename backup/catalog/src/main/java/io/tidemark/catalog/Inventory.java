@@ -1,4 +1,4 @@
-package io.tidemark.restore.catalog;
+package io.tidemark.catalog;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.KeyRanges;

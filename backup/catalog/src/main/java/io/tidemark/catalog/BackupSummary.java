@@ -1,4 +1,4 @@
-package io.tidemark.restore.catalog;
+package io.tidemark.catalog;
 
 import com.google.common.collect.Range;
 import io.tidemark.api.Timestamps;

@@ -1,4 +1,4 @@
-package io.tidemark.restore.catalog;
+package io.tidemark.catalog;
 
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.storage.ObjectSummary;

@@ -1,4 +1,4 @@
-package io.tidemark.restore.catalog;
+package io.tidemark.catalog;
 
 import static java.util.Objects.requireNonNull;
 
@@ -14,7 +14,7 @@ import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
-import io.tidemark.restore.catalog.StoredDirectory.Kind;
+import io.tidemark.catalog.StoredDirectory.Kind;
 import io.tidemark.storage.ObjectStore;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,4 +1,4 @@
-package io.tidemark.restore.catalog;
+package io.tidemark.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,4 +1,4 @@
-package io.tidemark.restore.catalog;
+package io.tidemark.catalog;
 
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.IncarnationId;

@@ -1,4 +1,4 @@
-package io.tidemark.restore.window;
+package io.tidemark.catalog.window;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.InvalidInputException;
@@ -9,10 +9,10 @@ import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.CheckpointTransitions;
 import io.tidemark.archive.checkpoint.FinalCheckpoint;
 import io.tidemark.archive.encryption.Encryption;
-import io.tidemark.restore.catalog.Backup;
-import io.tidemark.restore.catalog.BackupCatalog;
-import io.tidemark.restore.catalog.DeletedBackupException;
-import io.tidemark.restore.catalog.Usage;
+import io.tidemark.catalog.Backup;
+import io.tidemark.catalog.BackupCatalog;
+import io.tidemark.catalog.DeletedBackupException;
+import io.tidemark.catalog.Usage;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectSummary;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.tidemark.restore.window;
+package io.tidemark.catalog.window;
 
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.IncarnationId;
@@ -7,8 +7,8 @@ import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.proto.Pin;
 import io.tidemark.archive.window.StoredWindow;
-import io.tidemark.restore.catalog.Backup;
-import io.tidemark.restore.catalog.Descendants;
+import io.tidemark.catalog.Backup;
+import io.tidemark.catalog.Descendants;
 import io.tidemark.storage.ObjectStore;
 import java.util.List;
 import java.util.stream.Stream;

@@ -1,4 +1,4 @@
-package io.tidemark.restore.catalog;
+package io.tidemark.catalog;
 
 import io.tidemark.archive.BackupLayout;
 import java.nio.file.Path;

@@ -1,4 +1,4 @@
-package io.tidemark.restore.window;
+package io.tidemark.catalog.window;
 
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -15,10 +15,10 @@ import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
 import io.tidemark.archive.window.StoredWindow;
-import io.tidemark.restore.catalog.Backup;
-import io.tidemark.restore.catalog.DeletedBackupException;
-import io.tidemark.restore.catalog.Inventory;
-import io.tidemark.restore.catalog.Usage;
+import io.tidemark.catalog.Backup;
+import io.tidemark.catalog.DeletedBackupException;
+import io.tidemark.catalog.Inventory;
+import io.tidemark.catalog.Usage;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectSummary;
