@@ -17,11 +17,9 @@
       <artifactId>tidemark-api</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <!-- Only for StoreAdapter. -->
     <dependency>
-      <groupId>io.tidemark</groupId>
-      <artifactId>tidemark-metadata</artifactId>
-      <version>${project.version}</version>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-annotations</artifactId>
       <optional>true</optional>
     </dependency>
   </dependencies>

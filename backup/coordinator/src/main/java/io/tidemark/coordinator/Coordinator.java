@@ -122,6 +122,10 @@ public final class Coordinator implements AutoCloseable {
               case SidecarAdapter sidecar ->
                   new TimelineSourceStore(
                       metadata, sidecar.openSource(requireNonNull(server.getConfig().source())));
+              default ->
+                  throw new IllegalArgumentException(
+                      "adapter %s implements neither EmbeddedAdapter nor SidecarAdapter"
+                          .formatted(adapter.getClass().getName()));
             }));
   }
 

@@ -12,7 +12,7 @@ import io.tidemark.api.source.ChangeSource;
  * InvalidInputException} if the URL is malformed. A URL appears in files and messages, so it must
  * not contain a secret.
  */
-public non-sealed interface SidecarAdapter extends StoreAdapter {
+public interface SidecarAdapter extends StoreAdapter {
   ChangeSource openSource(String url);
 
   BatchTarget openTarget(String url);

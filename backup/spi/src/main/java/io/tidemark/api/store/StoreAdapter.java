@@ -7,9 +7,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Connects the backup to one kind of store. A JAR file provides an adapter through {@code
- * META-INF/services/io.tidemark.api.store.StoreAdapter}.
+ * META-INF/services/io.tidemark.api.store.StoreAdapter}. An adapter implements either {@link
+ * SidecarAdapter}, or {@code EmbeddedAdapter} of the artifact {@code tidemark-registry}.
  */
-public sealed interface StoreAdapter permits SidecarAdapter, EmbeddedAdapter {
+public interface StoreAdapter {
   /** The scheme of the store of a cluster whose configuration has no {@code source}. */
   String DEFAULT_SCHEME = "tidemark";
 

@@ -14,7 +14,7 @@ import io.tidemark.runtime.rpc.ChannelPool;
  * and the restore worker on a {@link RestoreSink}. The caller owns the {@link MetadataClient} and
  * the channels that it passes, and closes them last.
  */
-public non-sealed interface EmbeddedAdapter extends StoreAdapter {
+public interface EmbeddedAdapter extends StoreAdapter {
   SourceStore openSourceStore(ServerContext context, MetadataClient metadata);
 
   RestoreTarget openRestoreTarget(
