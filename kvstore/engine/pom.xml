@@ -8,7 +8,7 @@
     <version>0.6.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
-  <artifactId>tidemark-store</artifactId>
+  <artifactId>tidemark-engine</artifactId>
   <description>The deterministic state machine of one replication group.</description>
 
   <dependencies>

@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>io.tidemark</groupId>
-      <artifactId>tidemark-store</artifactId>
+      <artifactId>tidemark-engine</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

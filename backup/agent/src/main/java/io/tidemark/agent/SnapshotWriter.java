@@ -16,7 +16,7 @@ import io.tidemark.api.proto.SnapshotRangesResponse;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.format.SealedFile;
 import io.tidemark.archive.proto.RecordSummary;
-import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.registry.task.TaskSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;

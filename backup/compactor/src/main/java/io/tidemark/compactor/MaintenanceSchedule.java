@@ -17,7 +17,7 @@ import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.window.BackupWrites;
 import io.tidemark.catalog.window.Pins;
 import io.tidemark.catalog.window.WindowTransitions;
-import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.restore.verify.ContinuousVerification;
 import io.tidemark.runtime.config.MaintenanceConfig;
 import io.tidemark.runtime.text.Durations;

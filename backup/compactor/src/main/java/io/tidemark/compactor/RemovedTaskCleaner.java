@@ -3,7 +3,7 @@ package io.tidemark.compactor;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.catalog.Backup;
-import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.registry.task.TaskSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;

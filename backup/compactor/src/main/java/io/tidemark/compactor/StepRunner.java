@@ -7,7 +7,7 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
-import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.runtime.concurrent.Futures;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectStores;

@@ -6,7 +6,7 @@ import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.window.DamageReports;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.BackupCatalog;
-import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectStores;
 import java.util.Optional;

@@ -13,7 +13,7 @@ import io.tidemark.archive.encryption.Keysets;
 import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.keys.SealedRetention;
 import io.tidemark.catalog.Backup;
-import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.restore.sort.SortResources;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.catalog.window.BackupWrites;
-import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.config.MaintenanceConfig;
 import io.tidemark.storage.ObjectStores;

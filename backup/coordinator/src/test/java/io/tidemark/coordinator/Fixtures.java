@@ -16,7 +16,7 @@ import io.tidemark.api.feed.Watermark;
 import io.tidemark.api.proto.AgentGrpc;
 import io.tidemark.api.proto.AgentUpdate;
 import io.tidemark.api.proto.SubscribeRequest;
-import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.ServerSettings;
 import io.tidemark.runtime.config.ClusterConfig;

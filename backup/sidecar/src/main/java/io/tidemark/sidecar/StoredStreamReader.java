@@ -17,7 +17,7 @@ import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.LogObjects;
 import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.archive.proto.StreamInterval;
-import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectStores;
 import io.tidemark.storage.ObjectSummary;

@@ -34,7 +34,7 @@ class ArchitectureTest {
               "io.tidemark.(coverage|storage|archive|agent|sidecar|coordinator|catalog|restore|compactor)..")
           .should()
           .dependOnClassesThat()
-          .resideInAnyPackage("io.tidemark.(store|node|replication|placement)..");
+          .resideInAnyPackage("io.tidemark.(engine|node|replication|placement)..");
 
   @ArchTest
   static final ArchRule BACKUP_READS_NO_STORE_CONFIGURATION =
@@ -42,7 +42,7 @@ class ArchitectureTest {
           .that()
           .resideInAnyPackage(
               "io.tidemark.(coverage|storage|archive|agent|sidecar|coordinator|catalog|restore|compactor)..",
-              "io.tidemark.metadata.(task|timeline)..")
+              "io.tidemark.registry..")
           .should()
           .callMethod(ClusterConfig.class, "store")
           .orShould()
@@ -88,7 +88,7 @@ class ArchitectureTest {
   static final ArchRule STATE_MACHINES_READ_NO_CLOCK =
       noClasses()
           .that()
-          .resideInAPackage("io.tidemark.(coverage|store)..")
+          .resideInAPackage("io.tidemark.(coverage|engine)..")
           .should()
           .callMethod(System.class, "currentTimeMillis")
           .orShould()
@@ -99,7 +99,7 @@ class ArchitectureTest {
 
   @ArchTest
   static final ArchRule ZOOKEEPER_IS_ENCAPSULATED =
-      restrictLibrary("org.apache.(zookeeper|curator)..", "metadata|placement.metadata");
+      restrictLibrary("org.apache.(zookeeper|curator)..", "metadata|registry|placement.metadata");
 
   @ArchTest
   static final ArchRule S3_IS_ENCAPSULATED =

@@ -15,7 +15,7 @@ import io.tidemark.api.feed.ChangeFeed;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.feed.Watermark;
 import io.tidemark.metadata.MetadataClient;
-import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.registry.task.TaskRegistry;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.ServerSettings;
 import io.tidemark.runtime.config.ClusterConfig;

@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.tidemark.cli.command.ExitCode;
 import io.tidemark.launcher.LocalCluster;
 import io.tidemark.metadata.MetadataClient;
-import io.tidemark.metadata.task.WriteLosses;
+import io.tidemark.registry.task.WriteLosses;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.ClusterExtension;
 import java.time.Duration;

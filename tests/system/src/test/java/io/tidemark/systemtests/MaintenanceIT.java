@@ -14,7 +14,7 @@ import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.metadata.MetadataClient;
-import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.registry.task.TaskRegistry;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.CliResult;

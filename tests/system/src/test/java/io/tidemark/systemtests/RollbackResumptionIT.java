@@ -18,7 +18,7 @@ import io.tidemark.client.CommitResult;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.coordinator.client.TaskAdminClient;
 import io.tidemark.metadata.MetadataClient;
-import io.tidemark.metadata.task.WriteLosses;
+import io.tidemark.registry.task.WriteLosses;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.restore.rollback.PendingRollback;

@@ -25,7 +25,7 @@ import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
 import io.tidemark.metadata.election.Election;
-import io.tidemark.metadata.task.TaskRegistry;
+import io.tidemark.registry.task.TaskRegistry;
 import io.tidemark.storage.WriteResult;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.TaskFaultFixture;

@@ -6,7 +6,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.feed.ChangeFeed;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.feed.WatermarkWithLocks;
-import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.registry.task.TaskRecord;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

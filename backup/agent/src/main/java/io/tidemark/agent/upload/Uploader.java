@@ -15,7 +15,7 @@ import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.keys.WriteKeySelector;
-import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.config.BackupConfig;
 import io.tidemark.storage.ObjectStore;

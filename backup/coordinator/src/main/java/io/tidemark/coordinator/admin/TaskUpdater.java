@@ -7,7 +7,7 @@ import io.tidemark.api.proto.UpdateTaskResponse;
 import io.tidemark.archive.checkpoint.CheckpointTransitions;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.TaskStorage;
-import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.runtime.text.Durations;
 import java.time.Duration;
 import java.util.Optional;

@@ -4,7 +4,7 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.proto.StartTaskRequest;
-import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.storage.StorageUrl;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -2,9 +2,9 @@ package io.tidemark.coordinator.context;
 
 import io.tidemark.api.store.SourceStore;
 import io.tidemark.metadata.MetadataClient;
-import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
+import io.tidemark.registry.task.TaskRegistry;
 import io.tidemark.runtime.rpc.ChannelPool;
 import java.util.List;
 

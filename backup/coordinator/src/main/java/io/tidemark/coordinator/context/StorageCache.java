@@ -3,7 +3,7 @@ package io.tidemark.coordinator.context;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.CacheBuilder;
-import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.storage.ObjectStore;
 import java.time.Duration;
 import java.util.Map;

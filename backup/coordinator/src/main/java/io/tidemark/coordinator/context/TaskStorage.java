@@ -11,7 +11,7 @@ import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.keys.SealedRetention;
 import io.tidemark.archive.keys.WriteKeySelector;
 import io.tidemark.archive.window.StoredWindow;
-import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.storage.ObjectStore;
 import java.util.Optional;
 

@@ -1,7 +1,7 @@
 package io.tidemark.coordinator.diagnosis;
 
 import io.tidemark.api.Timestamps;
-import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.registry.task.TaskSpec;
 import java.time.Duration;
 import java.time.Instant;
 

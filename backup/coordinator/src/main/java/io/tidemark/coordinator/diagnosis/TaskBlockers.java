@@ -2,7 +2,7 @@ package io.tidemark.coordinator.diagnosis;
 
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.proto.TaskBlocker;
-import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.registry.task.TaskSpec;
 import org.jspecify.annotations.Nullable;
 
 /** Creates {@link TaskBlocker} messages. */

@@ -5,7 +5,7 @@ import io.prometheus.metrics.core.metrics.Gauge;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.store.KeyRangeSample;
 import io.tidemark.coordinator.context.CoordinatorContext;
-import io.tidemark.metadata.task.RegistryState;
+import io.tidemark.registry.task.RegistryState;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import java.time.Duration;
 import java.util.Map;

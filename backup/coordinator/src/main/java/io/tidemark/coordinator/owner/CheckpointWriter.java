@@ -17,7 +17,7 @@ import io.tidemark.archive.checkpoint.RejectionReason;
 import io.tidemark.archive.checkpoint.Transition;
 import io.tidemark.archive.checkpoint.TransitionResult;
 import io.tidemark.coordinator.context.TaskStorage;
-import io.tidemark.coordinator.decision.TaskEvent;
+import io.tidemark.coordinator.statemachine.TaskEvent;
 import io.tidemark.metadata.election.Term;
 import io.tidemark.runtime.LatencyHistograms;
 import io.tidemark.storage.RequestHedger;

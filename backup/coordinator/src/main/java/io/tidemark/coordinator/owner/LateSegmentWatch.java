@@ -8,7 +8,7 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.Lineage;
 import io.tidemark.api.store.RejoinVersion;
 import io.tidemark.coordinator.context.TaskStorage;
-import io.tidemark.coordinator.decision.RejoinBarrier;
+import io.tidemark.coordinator.statemachine.RejoinBarrier;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

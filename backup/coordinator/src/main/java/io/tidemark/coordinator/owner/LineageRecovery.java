@@ -14,7 +14,7 @@ import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.format.LogObjects;
 import io.tidemark.archive.format.SegmentFooters;
 import io.tidemark.coordinator.context.TaskStorage;
-import io.tidemark.coordinator.decision.RejoinBarrier;
+import io.tidemark.coordinator.statemachine.RejoinBarrier;
 import io.tidemark.storage.ObjectSummary;
 import java.time.Duration;
 import java.time.Instant;

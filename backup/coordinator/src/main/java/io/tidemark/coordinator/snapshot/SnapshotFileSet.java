@@ -15,7 +15,7 @@ import io.tidemark.archive.format.SealedFile;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coverage.CoverageMap;
-import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectSummary;

@@ -7,7 +7,7 @@ import io.tidemark.archive.window.DamageReports;
 import io.tidemark.archive.window.StoredVerification;
 import io.tidemark.coordinator.context.StorageCache;
 import io.tidemark.coordinator.context.TaskStorage;
-import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.registry.task.TaskRecord;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Function;

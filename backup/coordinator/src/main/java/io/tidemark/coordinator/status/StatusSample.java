@@ -1,7 +1,7 @@
 package io.tidemark.coordinator.status;
 
 import io.tidemark.api.proto.TaskStatus;
-import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.registry.task.TaskRecord;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;

@@ -6,9 +6,9 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.proto.TaskNameRequest;
 import io.tidemark.api.proto.TaskReference;
-import io.tidemark.metadata.task.RegistryState;
-import io.tidemark.metadata.task.TaskIntent;
-import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.registry.task.RegistryState;
+import io.tidemark.registry.task.TaskIntent;
+import io.tidemark.registry.task.TaskRecord;
 import java.util.List;
 
 /** Resolves the task names and references of requests. */

@@ -2,7 +2,7 @@ package io.tidemark.coordinator.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.registry.task.TaskSpec;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

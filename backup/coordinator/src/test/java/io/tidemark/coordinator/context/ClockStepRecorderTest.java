@@ -10,7 +10,7 @@ import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.checkpoint.Transition;
-import io.tidemark.metadata.task.RegistryState;
+import io.tidemark.registry.task.RegistryState;
 import io.tidemark.storage.ObjectStores;
 import java.nio.file.Path;
 import java.util.List;

@@ -12,7 +12,7 @@ import io.tidemark.api.proto.TaskBlocker;
 import io.tidemark.api.proto.TaskBlocker.Reason;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
-import io.tidemark.coordinator.decision.TaskCoverage;
+import io.tidemark.coordinator.statemachine.TaskCoverage;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.archive.window.DamageReports;
 import io.tidemark.coordinator.context.StorageCache;
-import io.tidemark.metadata.task.RegistryState;
-import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.registry.task.RegistryState;
+import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.storage.ObjectStores;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -5,7 +5,7 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
 import io.tidemark.catalog.BackupLocation;
-import io.tidemark.metadata.task.RestoreReservation;
+import io.tidemark.registry.task.RestoreReservation;
 import io.tidemark.restore.read.PinnedTime;
 import io.tidemark.restore.read.RecoveryTarget;
 import java.util.Optional;

@@ -6,7 +6,7 @@ import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.BackupCatalog;
 import io.tidemark.catalog.HistoryPeriod;
-import io.tidemark.metadata.task.TaskRecord;
+import io.tidemark.registry.task.TaskRecord;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.read.RecoveryPoint;
 import io.tidemark.restore.sort.SortResources;

@@ -6,7 +6,7 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TaskName;
 import io.tidemark.catalog.BackupLocation;
-import io.tidemark.metadata.task.RestoreReservation;
+import io.tidemark.registry.task.RestoreReservation;
 import io.tidemark.restore.TestBackup;
 import io.tidemark.restore.read.RecoveryTarget;
 import io.tidemark.runtime.text.Json;

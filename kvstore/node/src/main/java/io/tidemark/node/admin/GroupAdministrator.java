@@ -13,6 +13,8 @@ import io.tidemark.api.proto.PingNodeRequest;
 import io.tidemark.api.proto.PingNodeResponse;
 import io.tidemark.api.proto.TransferLeaderRequest;
 import io.tidemark.api.proto.WaitingReplica;
+import io.tidemark.engine.GroupStateMachine;
+import io.tidemark.engine.GroupStatus;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
@@ -22,8 +24,6 @@ import io.tidemark.placement.metadata.GroupTable;
 import io.tidemark.replication.Replica;
 import io.tidemark.runtime.concurrent.Futures;
 import io.tidemark.runtime.rpc.ChannelPool;
-import io.tidemark.store.GroupStateMachine;
-import io.tidemark.store.GroupStatus;
 import java.time.Duration;
 import java.util.List;
 

@@ -11,16 +11,16 @@ import io.tidemark.api.proto.InitializeGroupRequest;
 import io.tidemark.api.proto.MergeRegionsRequest;
 import io.tidemark.api.proto.MoveRegionRequest;
 import io.tidemark.api.proto.SplitRegionRequest;
+import io.tidemark.engine.proto.Command;
+import io.tidemark.engine.proto.CreateRegions;
+import io.tidemark.engine.proto.MergeRegions;
+import io.tidemark.engine.proto.SplitRegions;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
 import io.tidemark.node.move.RegionMover;
 import io.tidemark.placement.metadata.LossyOverrides;
-import io.tidemark.store.proto.Command;
-import io.tidemark.store.proto.CreateRegions;
-import io.tidemark.store.proto.MergeRegions;
-import io.tidemark.store.proto.SplitRegions;
 import java.util.List;
 
 /**

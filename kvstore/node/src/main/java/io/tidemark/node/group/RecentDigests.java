@@ -1,9 +1,9 @@
 package io.tidemark.node.group;
 
-import io.tidemark.store.GroupStateMachine;
-import io.tidemark.store.RowDigest;
-import io.tidemark.store.proto.ComputeDigest;
-import io.tidemark.store.proto.RowPosition;
+import io.tidemark.engine.GroupStateMachine;
+import io.tidemark.engine.RowDigest;
+import io.tidemark.engine.proto.ComputeDigest;
+import io.tidemark.engine.proto.RowPosition;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;

@@ -1,8 +1,8 @@
 package io.tidemark.node.group;
 
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
-import io.tidemark.store.StoreResources;
-import io.tidemark.store.StoreResources.MemoryUsage;
+import io.tidemark.engine.StoreResources;
+import io.tidemark.engine.StoreResources.MemoryUsage;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

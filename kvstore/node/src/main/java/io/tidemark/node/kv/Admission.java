@@ -8,9 +8,9 @@ import io.tidemark.api.RegionSet;
 import io.tidemark.api.proto.KvError;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.Mutation;
+import io.tidemark.engine.GroupStateMachine;
+import io.tidemark.engine.transaction.LockUsage;
 import io.tidemark.node.batch.ConcurrencyLimit;
-import io.tidemark.store.GroupStateMachine;
-import io.tidemark.store.transaction.LockUsage;
 import java.util.List;
 import java.util.Optional;
 

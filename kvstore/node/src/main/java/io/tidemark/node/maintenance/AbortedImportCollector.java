@@ -2,11 +2,11 @@ package io.tidemark.node.maintenance;
 
 import io.tidemark.api.GroupId;
 import io.tidemark.client.admin.ClusterAdmin;
+import io.tidemark.engine.proto.Command;
+import io.tidemark.engine.proto.IncomingMove;
+import io.tidemark.engine.proto.MovePage;
 import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
-import io.tidemark.store.proto.Command;
-import io.tidemark.store.proto.IncomingMove;
-import io.tidemark.store.proto.MovePage;
 
 /**
  * Erases the rows of pre-copies that their source has aborted. The target asks the source, because

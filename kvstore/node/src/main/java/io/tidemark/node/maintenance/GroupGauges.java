@@ -1,10 +1,10 @@
 package io.tidemark.node.maintenance;
 
 import io.prometheus.metrics.core.metrics.Gauge;
+import io.tidemark.engine.GroupStateMachine;
+import io.tidemark.engine.GroupStatus;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
-import io.tidemark.store.GroupStateMachine;
-import io.tidemark.store.GroupStatus;
 import java.util.List;
 
 /** Node totals. Only leaders count regions, locks and moves, so the nodes sum to the cluster. */

@@ -6,6 +6,8 @@ import io.grpc.Channel;
 import io.tidemark.api.Key;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.engine.proto.Command;
+import io.tidemark.engine.proto.SplitRegions;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.feed.LockPusher;
@@ -21,8 +23,6 @@ import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.concurrent.Deadlines;
 import io.tidemark.runtime.concurrent.PeriodicTask;
-import io.tidemark.store.proto.Command;
-import io.tidemark.store.proto.SplitRegions;
 import java.time.Duration;
 import java.util.List;
 

@@ -1,11 +1,11 @@
 package io.tidemark.node.maintenance;
 
 import io.tidemark.api.UnavailableException;
+import io.tidemark.engine.GroupStateMachine;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.replication.Replica;
 import io.tidemark.runtime.concurrent.Futures;
 import io.tidemark.runtime.file.DiskReserve;
-import io.tidemark.store.GroupStateMachine;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

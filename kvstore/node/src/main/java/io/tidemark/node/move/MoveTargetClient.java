@@ -4,10 +4,10 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.engine.proto.MovePage;
 import io.tidemark.node.peer.PeerLeaderCaller;
 import io.tidemark.node.proto.ImportPageRequest;
 import io.tidemark.node.proto.MoveTargetGrpc;
-import io.tidemark.store.proto.MovePage;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 

@@ -5,8 +5,8 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.engine.proto.MovePage;
 import io.tidemark.node.proto.ImportPageRequest;
-import io.tidemark.store.proto.MovePage;
 import java.util.zip.CRC32C;
 
 /** Protects a page between two leaders, because its source erases the region after the move. */

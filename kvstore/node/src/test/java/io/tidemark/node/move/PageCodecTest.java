@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.GroupId;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.engine.proto.MovePage;
 import io.tidemark.node.proto.ImportPageRequest;
-import io.tidemark.store.proto.MovePage;
 import org.junit.jupiter.api.Test;
 
 class PageCodecTest {

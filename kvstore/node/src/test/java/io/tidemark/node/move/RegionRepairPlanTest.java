@@ -1,8 +1,8 @@
 package io.tidemark.node.move;
 
-import static io.tidemark.store.proto.RegionClaim.Phase.COPYING;
-import static io.tidemark.store.proto.RegionClaim.Phase.HELD;
-import static io.tidemark.store.proto.RegionClaim.Phase.RELEASED;
+import static io.tidemark.engine.proto.RegionClaim.Phase.COPYING;
+import static io.tidemark.engine.proto.RegionClaim.Phase.HELD;
+import static io.tidemark.engine.proto.RegionClaim.Phase.RELEASED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,10 +10,10 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
-import io.tidemark.store.proto.InstalledMove;
-import io.tidemark.store.proto.RegionClaim;
-import io.tidemark.store.proto.RegionClaims;
-import io.tidemark.store.region.Region;
+import io.tidemark.engine.proto.InstalledMove;
+import io.tidemark.engine.proto.RegionClaim;
+import io.tidemark.engine.proto.RegionClaims;
+import io.tidemark.engine.region.Region;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -6,8 +6,8 @@ import io.tidemark.api.feed.SnapshotSource;
 import io.tidemark.api.restore.RestoreSink;
 import io.tidemark.api.restore.RestoreTarget;
 import io.tidemark.feedcontract.EmbeddedStoreContract;
-import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.node.InProcessCluster;
+import io.tidemark.registry.task.TaskRegistry;
 import java.util.Map;
 import org.junit.jupiter.api.extension.RegisterExtension;
 

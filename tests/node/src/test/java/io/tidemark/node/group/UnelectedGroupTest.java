@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.GroupId;
 import io.tidemark.client.admin.FleetAdmin;
-import io.tidemark.metadata.task.TaskRegistry;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.zookeeper.Document;
@@ -14,6 +13,7 @@ import io.tidemark.node.InProcessCluster;
 import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.GroupTable;
 import io.tidemark.placement.metadata.StoreMetadata;
+import io.tidemark.registry.task.TaskRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -7,7 +7,7 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
-import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.simulation.check.BackupChecker;
 import io.tidemark.simulation.check.CommitHistory;
 import io.tidemark.simulation.environment.Environment;

@@ -27,7 +27,7 @@ import io.tidemark.archive.format.BlockFileWriter;
 import io.tidemark.archive.format.Records;
 import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.archive.proto.SegmentFooter;
-import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.restore.proof.LogProof;
 import io.tidemark.restore.proof.StoredOffsets;
 import io.tidemark.restore.scan.LockJoin;

@@ -5,10 +5,10 @@ import io.tidemark.api.proto.ForgetTransactionRequest;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.ScanRequest;
+import io.tidemark.engine.proto.Command;
+import io.tidemark.engine.proto.IncomingMove;
+import io.tidemark.engine.proto.MovePage;
 import io.tidemark.simulation.environment.Environment;
-import io.tidemark.store.proto.Command;
-import io.tidemark.store.proto.IncomingMove;
-import io.tidemark.store.proto.MovePage;
 
 /** The jobs that remove the commit records of dead clients and the rows of aborted moves. */
 record CleanupJobs(Environment environment, Cluster cluster) {

@@ -1,11 +1,11 @@
 package io.tidemark.simulation.cluster;
 
 import io.tidemark.api.GroupId;
+import io.tidemark.engine.proto.FloorRequest;
+import io.tidemark.engine.proto.FloorResponse;
+import io.tidemark.engine.watermark.FloorTracker;
 import io.tidemark.simulation.environment.Environment;
 import io.tidemark.simulation.environment.Network;
-import io.tidemark.store.proto.FloorRequest;
-import io.tidemark.store.proto.FloorResponse;
-import io.tidemark.store.watermark.FloorTracker;
 
 /** One leader's collection of floors, from replicas that lag by any amount, and its close. */
 record FloorRound(Environment environment, Cluster cluster, Replica replica) {

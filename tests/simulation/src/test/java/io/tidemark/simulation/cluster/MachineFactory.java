@@ -1,7 +1,7 @@
 package io.tidemark.simulation.cluster;
 
 import io.tidemark.api.GroupId;
-import io.tidemark.store.GroupStateMachine;
+import io.tidemark.engine.GroupStateMachine;
 import java.io.IOException;
 
 /** Opens an empty state machine, in memory or on RocksDB. */

@@ -1,14 +1,14 @@
 package io.tidemark.simulation.cluster;
 
 import io.tidemark.api.UnavailableException;
+import io.tidemark.engine.move.MoveCommandIterator;
+import io.tidemark.engine.move.PageLimits;
+import io.tidemark.engine.proto.Command;
+import io.tidemark.engine.proto.CommandResult;
+import io.tidemark.engine.proto.MovePosition;
+import io.tidemark.engine.proto.OutgoingMove;
+import io.tidemark.engine.proto.ReleaseRegion;
 import io.tidemark.simulation.environment.Environment;
-import io.tidemark.store.move.MoveCommandIterator;
-import io.tidemark.store.move.PageLimits;
-import io.tidemark.store.proto.Command;
-import io.tidemark.store.proto.CommandResult;
-import io.tidemark.store.proto.MovePosition;
-import io.tidemark.store.proto.OutgoingMove;
-import io.tidemark.store.proto.ReleaseRegion;
 import java.util.Iterator;
 
 /**

@@ -2,11 +2,11 @@ package io.tidemark.simulation.cluster;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.tidemark.store.GroupStateMachine;
-import io.tidemark.store.proto.CommandBatch;
-import io.tidemark.store.proto.CommandResult;
-import io.tidemark.store.watermark.FloorTracker;
-import io.tidemark.store.watermark.Floors;
+import io.tidemark.engine.GroupStateMachine;
+import io.tidemark.engine.proto.CommandBatch;
+import io.tidemark.engine.proto.CommandResult;
+import io.tidemark.engine.watermark.FloorTracker;
+import io.tidemark.engine.watermark.Floors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,10 +1,10 @@
 package io.tidemark.simulation.cluster;
 
 import io.tidemark.api.Key;
+import io.tidemark.engine.proto.Command;
 import io.tidemark.simulation.check.CommitHistory;
 import io.tidemark.simulation.environment.Environment;
 import io.tidemark.simulation.environment.Fault;
-import io.tidemark.store.proto.Command;
 
 /** Generates transactions, reads, splits, merges and moves. */
 public final class Workload {

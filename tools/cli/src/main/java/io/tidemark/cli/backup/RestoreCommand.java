@@ -14,7 +14,7 @@ import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.option.RangeOptions;
 import io.tidemark.coordinator.client.TaskAdminClient;
 import io.tidemark.coordinator.client.TaskOptions;
-import io.tidemark.metadata.task.TaskSpec;
+import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.restore.batch.BatchRestore;
 import io.tidemark.restore.driver.RestoreDriver;
 import io.tidemark.restore.driver.RestoreRequest;

@@ -1,11 +1,11 @@
 package io.tidemark.cli.server;
 
 import com.google.common.io.Closer;
+import io.tidemark.backupadapter.NodeAdapter;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.text.Addresses;
-import io.tidemark.storeadapter.NodeAdapter;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;

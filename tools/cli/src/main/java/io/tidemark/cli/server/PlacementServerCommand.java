@@ -1,8 +1,8 @@
 package io.tidemark.cli.server;
 
+import io.tidemark.backupadapter.RegistryHooks;
 import io.tidemark.placement.PlacementServer;
 import io.tidemark.runtime.ServerContext;
-import io.tidemark.storeadapter.RegistryHooks;
 import picocli.CommandLine.Command;
 
 /** {@code server placement}. */

@@ -1,5 +1,0 @@
-/** The decisions of a task's owner. Nothing here has threads, a clock or I/O. */
-@NullMarked
-package io.tidemark.coordinator.decision;
-
-import org.jspecify.annotations.NullMarked;

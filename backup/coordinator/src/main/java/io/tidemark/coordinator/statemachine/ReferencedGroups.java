@@ -1,0 +1,68 @@
+package io.tidemark.coordinator.statemachine;
+
+import io.tidemark.api.GroupId;
+import io.tidemark.api.feed.Dependency;
+import io.tidemark.api.feed.Lineage;
+import io.tidemark.api.feed.Watermark;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The groups on whose entries the writes to a task's ranges depend. Such a group can lack any of
+ * those ranges, so that the minimum does not wait for its report. Only that report shows whether it
+ * has lost the commit of a primary key, or another group a prewrite. Not thread-safe.
+ */
+final class ReferencedGroups {
+  /** The last report of {@code group} shows no loss up to {@code closedTs}. */
+  record Limit(GroupId group, long closedTs) {}
+
+  /** The largest index and the largest {@link Dependency#lastTs} of the dependencies on a group. */
+  private record Reference(long index, long lastTs) {
+    Reference mergeWith(Reference other) {
+      return new Reference(Math.max(index, other.index), Math.max(lastTs, other.lastTs));
+    }
+  }
+
+  private final Map<GroupId, Reference> references = new HashMap<>();
+
+  /** Only those of reports: a lineage from storage lacks the dependencies of its entries. */
+  private final Map<GroupId, Lineage> lineages = new HashMap<>();
+
+  void recordWatermark(Watermark watermark) {
+    lineages.merge(
+        watermark.group(),
+        watermark.lineage(),
+        (known, next) -> next.index() > known.index() ? next : known);
+    if (!watermark.regions().isEmpty() || !watermark.releasedRegions().isEmpty()) {
+      for (Dependency dependency : watermark.dependencies()) {
+        references.merge(
+            dependency.epoch().group(),
+            new Reference(dependency.index(), dependency.lastTs()),
+            Reference::mergeWith);
+      }
+    }
+  }
+
+  /**
+   * Returns the lowest limit of the groups on which a time after {@code floorTs} depends, and whose
+   * last report precedes the entry or {@code barrier}.
+   */
+  Optional<Limit> findLimit(long floorTs, RejoinBarrier barrier) {
+    return references.entrySet().stream()
+        .filter(entry -> entry.getValue().lastTs() > floorTs)
+        .filter(
+            entry -> {
+              Lineage lineage = getLineage(entry.getKey());
+              return lineage.index() < entry.getValue().index()
+                  || !barrier.admitsTimestamp(lineage.closedTs());
+            })
+        .map(entry -> new Limit(entry.getKey(), getLineage(entry.getKey()).closedTs()))
+        .min(Comparator.comparingLong(Limit::closedTs));
+  }
+
+  private Lineage getLineage(GroupId group) {
+    return lineages.getOrDefault(group, Lineage.UNTRACKED);
+  }
+}

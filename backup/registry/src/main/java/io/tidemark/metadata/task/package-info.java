@@ -1,5 +1,0 @@
-/** The registry of backup tasks, restore reservations and retained history. */
-@NullMarked
-package io.tidemark.metadata.task;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The timestamps of a source that has only versions, as the metadata servers keep them. */
-@NullMarked
-package io.tidemark.metadata.timeline;
-
-import org.jspecify.annotations.NullMarked;

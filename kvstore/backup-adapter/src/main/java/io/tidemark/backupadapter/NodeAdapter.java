@@ -1,0 +1,84 @@
+package io.tidemark.backupadapter;
+
+import com.google.common.io.Closer;
+import io.tidemark.agent.BackupAgent;
+import io.tidemark.api.restore.RestoreSink;
+import io.tidemark.backupadapter.retention.ClusterBacklogLimit;
+import io.tidemark.backupadapter.retention.TaskRetention;
+import io.tidemark.metadata.MetadataClient;
+import io.tidemark.node.Node;
+import io.tidemark.restore.worker.RestoreWorkerService;
+import io.tidemark.runtime.ServerContext;
+import io.tidemark.runtime.rpc.Role;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Map;
+
+/** A node with its change feed, its restore sink and the jobs that retain history for tasks. */
+public final class NodeAdapter implements Closeable {
+  private final ServerContext context;
+  private final MetadataClient metadata;
+  private final Closer parts = Closer.create();
+  private final Node node;
+  private final StoreFeed feed;
+  private final StoreRestoreSink restoreSink;
+
+  /** Starts the node; see {@link Node#start}. */
+  public NodeAdapter(ServerContext context, MetadataClient metadata, Map<String, String> labels)
+      throws IOException {
+    this.context = context;
+    this.metadata = metadata;
+    var hooks = new RegistryHooks(metadata);
+    node =
+        parts.register(
+            Node.start(context, metadata, ClusterBacklogLimit.addLabels(labels, context), hooks));
+    TaskRetention retention;
+    try {
+      retention =
+          new TaskRetention(context, metadata, node.getGroups(), node.getClient()::fetchTimestamp);
+    } catch (RuntimeException e) {
+      parts.close();
+      throw e;
+    }
+    parts.register(retention::close);
+    feed =
+        new StoreFeed(
+            node.getGroups(),
+            node.getTimestampCloser(),
+            context.getConfig().store().historyWindow(),
+            retention::getProjectedBacklogLimitBytes,
+            hooks);
+    var target =
+        new ClusterRestoreTarget(
+            node.getClient(), context.getConfig(), metadata, context.getChannelPool());
+    restoreSink = new StoreRestoreSink(node.getGroups(), target, node.getFileReplicator());
+    context
+        .getRpcServer()
+        .addService(
+            new GroupRestoreService(node.getGroups(), restoreSink, context.getDiskReserve()),
+            Role.ADMIN);
+  }
+
+  /** Starts the backup agent and the restore worker in this process. */
+  public void startBackupServices() {
+    parts.register(BackupAgent.start(context, metadata, feed, feed));
+    RestoreWorkerService.registerService(context, restoreSink);
+  }
+
+  public Node getNode() {
+    return node;
+  }
+
+  public StoreFeed getFeed() {
+    return feed;
+  }
+
+  public RestoreSink getRestoreSink() {
+    return restoreSink;
+  }
+
+  @Override
+  public void close() throws IOException {
+    parts.close();
+  }
+}

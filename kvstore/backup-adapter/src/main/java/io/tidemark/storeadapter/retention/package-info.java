@@ -1,5 +1,0 @@
-/** Keeps the history that tasks need, and fails a task whose backlog endangers a node. */
-@NullMarked
-package io.tidemark.storeadapter.retention;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** Commands that reshape a group: splits, merges and restores. */
+@NullMarked
+package io.tidemark.engine.admin;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,42 @@
+package io.tidemark.engine.error;
+
+import io.tidemark.api.Key;
+import io.tidemark.api.proto.KvError;
+import io.tidemark.api.proto.LockInfo;
+import java.util.List;
+
+/** Refuses a key-value operation. It has no stack trace, because conflicts are frequent. */
+public final class OperationFailedException extends RuntimeException {
+  private final KvError error;
+
+  public OperationFailedException(KvError.Code code, Key key, String reason) {
+    this(createError(code, key, reason).build());
+  }
+
+  private OperationFailedException(KvError error) {
+    super(
+        error.getMessage(), null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+    this.error = error;
+  }
+
+  /** Returns the failure of an operation that {@code locks}, at least one, block. */
+  public static OperationFailedException ofLocks(List<LockInfo> locks) {
+    LockInfo first = locks.getFirst();
+    String reason = "is locked by the transaction with start_ts=" + first.getStartTs();
+    return new OperationFailedException(
+        createError(KvError.Code.LOCKED, Key.of(first.getKey()), reason)
+            .addAllLocks(locks)
+            .build());
+  }
+
+  public KvError getError() {
+    return error;
+  }
+
+  private static KvError.Builder createError(KvError.Code code, Key key, String reason) {
+    return KvError.newBuilder()
+        .setCode(code)
+        .setKey(key.toByteString())
+        .setMessage("key '" + key + "' " + reason);
+  }
+}

@@ -1,0 +1,133 @@
+package io.tidemark.engine.storage;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.collect.Range;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.Key;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.KeyRanges;
+import io.tidemark.engine.storage.IngestionQueue.QueuedFile;
+import io.tidemark.protocol.DamagedFileException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Optional;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.SstFileReaderIterator;
+import org.rocksdb.Status;
+
+/** An SST file at a temporary path, from which a database takes it over. */
+final class ExternalSstFile {
+  /** The end of the property's name, which its 8-byte value follows. */
+  private static final String SEQUENCE_PROPERTY = "global_seqno";
+
+  /** Holds the table properties, which follow all rows. */
+  private static final int TAIL_BYTES = 4 << 10;
+
+  private final Path path;
+  private final ByteString contents;
+
+  /** Creates {@code path} as a link to {@code existingFile}, or else from {@code contents}. */
+  ExternalSstFile(Path path, ByteString contents, Optional<Path> existingFile) {
+    this.path = path;
+    this.contents = contents;
+    try {
+      Files.deleteIfExists(path);
+      if (existingFile.isPresent()) {
+        Files.createLink(path, existingFile.get());
+      } else {
+        try (OutputStream output = Files.newOutputStream(path)) {
+          contents.writeTo(output);
+        }
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /**
+   * Checks every block, and that every key is within {@code ranges}.
+   *
+   * @throws InvalidInputException only because of the contents, and so on every replica
+   */
+  QueuedFile verifyFile(KeyRanges ranges) {
+    checkGlobalSequenceNumber();
+    try {
+      return new QueuedFile(path.toString(), checkKeys(ranges));
+    } catch (RocksDBException exception) {
+      if (RocksCalls.hasCode(exception, Status.Code.Corruption) && hasDamagedContents()) {
+        throw new InvalidInputException("contents is not a valid SST file", exception);
+      }
+      throw RocksCalls.toUnchecked(exception);
+    }
+  }
+
+  /**
+   * No checksum covers this property. RocksDB rejects a value other than 0 only when it ingests the
+   * file, and its Java API cuts the value off at the first zero byte.
+   */
+  private void checkGlobalSequenceNumber() {
+    String tail =
+        contents.substring(Math.max(0, contents.size() - TAIL_BYTES)).toString(ISO_8859_1);
+    int nameOffset = tail.lastIndexOf(SEQUENCE_PROPERTY);
+    if (nameOffset >= 0
+        && !tail.startsWith("\0".repeat(Long.BYTES), nameOffset + SEQUENCE_PROPERTY.length())) {
+      throw new InvalidInputException(
+          "contents is an SST file whose global sequence number is not 0");
+    }
+  }
+
+  /** Returns the first and last key. Costs one seek for each gap of {@code ranges} between them. */
+  private Range<Key> checkKeys(KeyRanges ranges) throws RocksDBException {
+    try (var options = new Options();
+        var reader = new SstFileReader(options);
+        var readOptions = new ReadOptions().setFillCache(false)) {
+      reader.open(path.toString());
+      reader.verifyChecksum();
+      try (SstFileReaderIterator rows = reader.newIterator(readOptions)) {
+        rows.seekToFirst();
+        Key firstKey = readKey(rows);
+        Key key = firstKey;
+        for (KeyRange gap : ranges.complement()) {
+          if (key.compareTo(gap.startKey()) < 0) {
+            rows.seek(gap.startKey().getBytes());
+            key = readKey(rows);
+          }
+          if (gap.contains(key)) {
+            throw new InvalidInputException(
+                "the SST file has key '%s', which is outside the ranges to fill".formatted(key));
+          }
+        }
+        rows.seekToLast();
+        return Range.closed(firstKey, readKey(rows));
+      }
+    }
+  }
+
+  /** Returns the current key, or {@link Key#MAXIMUM} after the last. */
+  private static Key readKey(SstFileReaderIterator rows) throws RocksDBException {
+    rows.status();
+    return rows.isValid() ? Key.wrap(rows.key()) : Key.MAXIMUM;
+  }
+
+  private boolean hasDamagedContents() {
+    try {
+      try {
+        SstFiles.verifyChecksums(path);
+        return false;
+      } catch (DamagedFileException _) {
+        return Arrays.equals(Files.readAllBytes(path), contents.toByteArray());
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

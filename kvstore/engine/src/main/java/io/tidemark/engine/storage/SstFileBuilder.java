@@ -1,0 +1,82 @@
+package io.tidemark.engine.storage;
+
+import static io.tidemark.engine.storage.RocksCalls.runUnchecked;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.SstFileWriter;
+
+/** Builds a file for {@link Storage#ingestFile} in memory. Not thread-safe. */
+public final class SstFileBuilder implements AutoCloseable {
+  public static final int BLOOM_BITS_PER_KEY = 10;
+
+  static {
+    RocksDB.loadLibrary();
+  }
+
+  /** Each byte crosses the network twice and is stored three times. */
+  private static final int BLOCK_BYTES = 16 << 10;
+
+  /** On disk, RocksDB would sync the file and evict it from the page cache before it is read. */
+  private final MemoryFile file = new MemoryFile();
+
+  private final CompressionOptions compressionOptions = new CompressionOptions().setLevel(1);
+  private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
+  private final EnvOptions environmentOptions = new EnvOptions();
+  private final Options options =
+      new Options()
+          .setCompressionType(CompressionType.ZSTD_COMPRESSION)
+          .setCompressionOptions(compressionOptions)
+          .setTableFormatConfig(
+              new BlockBasedTableConfig().setBlockSize(BLOCK_BYTES).setFilterPolicy(bloomFilter));
+  private final SstFileWriter writer = new SstFileWriter(environmentOptions, options);
+
+  public SstFileBuilder() {
+    try {
+      runUnchecked(() -> writer.open(file.getPath().toString()));
+    } catch (UncheckedIOException exception) {
+      close();
+      throw exception;
+    }
+  }
+
+  /** Adds a row from direct buffers. Its key must be greater than the previous key. */
+  public void addRow(ByteBuffer key, ByteBuffer value) {
+    runUnchecked(() -> writer.put(key, value));
+  }
+
+  public void addRow(byte[] key, byte[] value) {
+    runUnchecked(() -> writer.put(key, value));
+  }
+
+  /** Returns the contents of the file, which must have at least one row. */
+  public ByteString finishFile() {
+    runUnchecked(writer::finish);
+    try {
+      return UnsafeByteOperations.unsafeWrap(Files.readAllBytes(file.getPath()));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+    options.close();
+    environmentOptions.close();
+    bloomFilter.close();
+    compressionOptions.close();
+    file.close();
+  }
+}

@@ -1,5 +1,0 @@
-/** Commands that reshape a group: splits, merges and restores. */
-@NullMarked
-package io.tidemark.store.admin;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The log of a group's committed writes, and the streams that read it. */
-@NullMarked
-package io.tidemark.store.changelog;
-
-import org.jspecify.annotations.NullMarked;

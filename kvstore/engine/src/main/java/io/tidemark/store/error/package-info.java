@@ -1,7 +1,0 @@
-/**
- * Expected refusals. They are thrown before anything changes, and become the result of a command.
- */
-@NullMarked
-package io.tidemark.store.error;
-
-import org.jspecify.annotations.NullMarked;

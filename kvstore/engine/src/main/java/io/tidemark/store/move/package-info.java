@@ -1,5 +1,0 @@
-/** Moves a region between groups: pre-copy, release, install and cleanup. */
-@NullMarked
-package io.tidemark.store.move;
-
-import org.jspecify.annotations.NullMarked;

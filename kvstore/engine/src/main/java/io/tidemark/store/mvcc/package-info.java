@@ -1,5 +1,0 @@
-/** Committed versions of keys: their encoding, lookup and expiry. */
-@NullMarked
-package io.tidemark.store.mvcc;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Reads at a timestamp: for clients, and for base snapshots. */
-@NullMarked
-package io.tidemark.store.read;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Which keys a group holds, and whether it may serve them. */
-@NullMarked
-package io.tidemark.store.region;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,7 +1,0 @@
-package io.tidemark.store.storage;
-
-/** An immutable view of the tables. Any thread may close it, once. */
-public interface StorageReadView extends StorageReader, AutoCloseable {
-  @Override
-  void close();
-}

@@ -1,5 +1,0 @@
-/** Snapshot reads and two-phase commit: locks, outcomes and the operations on them. */
-@NullMarked
-package io.tidemark.store.transaction;
-
-import org.jspecify.annotations.NullMarked;
