@@ -71,7 +71,7 @@ final class AgentService extends AgentGrpc.AgentImplBase {
   @Override
   public void acknowledgeUploads(
       UploadFeedback feedback, StreamObserver<AcknowledgeUploadsResponse> observer) {
-    RpcErrors.respond(
+    RpcErrors.sendResponse(
         observer,
         () -> {
           if (!feedback.getTaskRecord().isEmpty()) {
@@ -87,18 +87,18 @@ final class AgentService extends AgentGrpc.AgentImplBase {
   @Override
   public void relaySegment(
       RelaySegmentRequest request, StreamObserver<RelaySegmentResponse> observer) {
-    RpcErrors.respond(
+    RpcErrors.sendResponse(
         observer, () -> getAgent(request.getIncarnation()).getCombiner().answerRelay(request));
   }
 
   @Override
   public void getStatus(SubscribeRequest request, StreamObserver<AgentStatusMessage> observer) {
-    RpcErrors.respond(observer, () -> getAgent(request.getIncarnation()).describeStatus());
+    RpcErrors.sendResponse(observer, () -> getAgent(request.getIncarnation()).describeStatus());
   }
 
   @Override
   public void flushNow(FlushNowRequest request, StreamObserver<FlushNowResponse> observer) {
-    RpcErrors.respond(
+    RpcErrors.sendResponse(
         observer,
         () -> {
           getAgent(request.getIncarnation()).getFlushLoop().requestFlush();
@@ -122,14 +122,14 @@ final class AgentService extends AgentGrpc.AgentImplBase {
   @Override
   public void probeStorage(
       ProbeStorageRequest request, StreamObserver<ProbeStorageResponse> observer) {
-    RpcErrors.respond(
+    RpcErrors.sendResponse(
         observer, () -> ProbeStorageResponse.newBuilder().putAllErrors(storageProbe.get()).build());
   }
 
   @Override
   public void readCheckpoint(
       ReadCheckpointRequest request, StreamObserver<ReadCheckpointResponse> observer) {
-    RpcErrors.respond(
+    RpcErrors.sendResponse(
         observer,
         () -> {
           var layout =
@@ -147,7 +147,7 @@ final class AgentService extends AgentGrpc.AgentImplBase {
   @Override
   public void createKeyCheckValue(
       CreateKeyCheckValueRequest request, StreamObserver<CreateKeyCheckValueResponse> observer) {
-    RpcErrors.respond(
+    RpcErrors.sendResponse(
         observer,
         () -> {
           Keyset keyset =

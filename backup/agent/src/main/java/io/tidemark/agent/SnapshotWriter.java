@@ -3,7 +3,7 @@ package io.tidemark.agent;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.agent.check.FeedChecker;
-import io.tidemark.agent.check.ViolationLatch;
+import io.tidemark.agent.check.FeedViolationFlag;
 import io.tidemark.agent.metrics.AgentCounters;
 import io.tidemark.agent.upload.Uploader;
 import io.tidemark.api.Change;
@@ -41,7 +41,7 @@ final class SnapshotWriter {
   private final AgentEnvironment environment;
   private final TaskSpec spec;
   private final Uploader uploader;
-  private final ViolationLatch violationLatch;
+  private final FeedViolationFlag violationLatch;
   private final RateLimiter byteLimiter;
   private final TaskBufferShare bufferShare;
   private final Semaphore scanPermits = new Semaphore(MAX_PARALLEL_SCANS);
@@ -50,7 +50,7 @@ final class SnapshotWriter {
       AgentEnvironment environment,
       TaskSpec spec,
       Uploader uploader,
-      ViolationLatch violationLatch,
+      FeedViolationFlag violationLatch,
       RateLimiter byteLimiter,
       TaskBufferShare bufferShare) {
     this.environment = environment;

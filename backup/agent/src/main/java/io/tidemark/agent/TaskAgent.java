@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.RateLimiter;
 import io.grpc.stub.ServerCallStreamObserver;
-import io.tidemark.agent.check.ViolationLatch;
+import io.tidemark.agent.check.FeedViolationFlag;
 import io.tidemark.agent.flush.FlushLoop;
 import io.tidemark.agent.flush.FlushRun;
 import io.tidemark.agent.upload.SegmentCombiner;
@@ -56,7 +56,8 @@ final class TaskAgent implements AutoCloseable {
             environment.node(), spec.flushInterval(), uploader, bufferShare::getRelayBytes);
     publisher = new ReportPublisher(config);
     var violationLatch =
-        new ViolationLatch(reason -> environment.taskFailer().accept(spec.incarnation(), reason));
+        new FeedViolationFlag(
+            reason -> environment.taskFailer().accept(spec.incarnation(), reason));
     snapshotWriter =
         new SnapshotWriter(
             environment, spec, uploader, violationLatch, snapshotByteLimiter, bufferShare);

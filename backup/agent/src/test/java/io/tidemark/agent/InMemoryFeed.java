@@ -69,7 +69,7 @@ public final class InMemoryFeed implements ChangeFeed {
 
   @Override
   public OffsetRange openStream(
-      GroupId group, IncarnationId incarnation, long registryVersion, long floorTs) {
+      GroupId group, IncarnationId incarnation, long registryVersion, long baselineTs) {
     return new OffsetRange(0, getCursor(group, incarnation));
   }
 

@@ -91,7 +91,7 @@ public record Backup(
     }
     if (StoredWindow.readWindow(store, layout).isEmpty()) {
       throw new DamagedObjectException(
-          layout.getWindowName(), "is missing; " + StoredWindow.REPAIR_ADVICE);
+          layout.getWindowName(), "is missing; " + StoredWindow.REPAIR_HINT);
     }
     // The first maintenance run has created the window since the first read.
     return open(store, layout, encryption);

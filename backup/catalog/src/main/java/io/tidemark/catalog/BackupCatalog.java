@@ -10,8 +10,8 @@ import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointCodec;
 import io.tidemark.archive.checkpoint.CheckpointMirror;
 import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.format.ChecksumRetries;
 import io.tidemark.archive.format.DamagedObjectException;
-import io.tidemark.archive.format.Rereads;
 import io.tidemark.archive.window.StoredWindow;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.StoredObject;
@@ -67,7 +67,7 @@ public final class BackupCatalog {
 
   /** Reads the checkpoint of an incarnation, or throws {@link DamagedBackupException}. */
   public Checkpoint readCheckpoint(BackupLayout layout) {
-    return Rereads.readIntact(() -> fetchCheckpoint(layout));
+    return ChecksumRetries.readIntact(() -> fetchCheckpoint(layout));
   }
 
   private Checkpoint fetchCheckpoint(BackupLayout layout) {
@@ -76,8 +76,7 @@ public final class BackupCatalog {
         store
             .getObject(name)
             .orElseThrow(
-                () ->
-                    new DamagedObjectException(name, "is missing; " + StoredWindow.REPAIR_ADVICE));
+                () -> new DamagedObjectException(name, "is missing; " + StoredWindow.REPAIR_HINT));
     Checkpoint checkpoint = CheckpointCodec.decodeCheckpoint(name, object.content());
     if (!checkpoint.getIncarnation().equals(layout.incarnation())) {
       throw new DamagedObjectException(

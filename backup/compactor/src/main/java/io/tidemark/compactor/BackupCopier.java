@@ -167,7 +167,7 @@ public record BackupCopier(
     // Between a round's two writes, retention could pass the checkpoint.
     if (copy.getCompactedTs() <= copy.getCheckpointTs()) {
       MaintenanceSchedule limited = schedule.withMinRetention(retention.or(copy::readMinRetention));
-      var _ = limited.runDeletionStep(limited.runThinningStep(limited.applyRetention(copy)));
+      var _ = limited.runDeletionStep(limited.runSnapshotPruningStep(limited.applyRetention(copy)));
     }
   }
 
@@ -205,7 +205,7 @@ public record BackupCopier(
     var objects = new ObjectCopier(source, staged, copied);
     if (!current.equals(Optional.of(window))
         || !next.findCheckpointTs().equals(previous.findCheckpointTs())) {
-      copyObjects(source, staged, objects, current, previous.getFloorTs());
+      copyObjects(source, staged, objects, current, previous.getBaselineTs());
       publishWindow(staged);
     }
     objects.copyAuditLog();
@@ -261,7 +261,7 @@ public record BackupCopier(
                 () ->
                     new DamagedObjectException(
                         layout.getWindowName(),
-                        "is missing in the destination; " + StoredWindow.REPAIR_ADVICE)));
+                        "is missing in the destination; " + StoredWindow.REPAIR_HINT)));
     return CopyTransitions.findLogBoundary(source.window(), copy.getCompactedTs())
         .filter(untilTs -> untilTs <= copy.getCheckpointTs())
         .map(untilTs -> schedule.maintainer().compactLog(copy, untilTs).window())

@@ -88,7 +88,7 @@ public final class CheckpointRepairer {
       return Optional.empty();
     }
     Backup base = openBase();
-    var log = LogSurvey.surveyLog(base);
+    var log = LogBounds.surveyLog(base);
     long provenTs =
         findProvenTs(base, log, log.forkBoundary().map(ForkBoundary::getSafeEndPosition));
     List<String> omissions = new ArrayList<>(log.problems());
@@ -100,7 +100,7 @@ public final class CheckpointRepairer {
                 omissions.add(
                     "a changelog has forked, and only the lost checkpoint can tell whether the times from %s to %s were published"
                         .formatted(Timestamps.format(provenTs), Timestamps.format(possibleTs))));
-    long maintainedTs = LogSurvey.getMaintainedTs(base);
+    long maintainedTs = LogBounds.getMaintainedTs(base);
     if (provenTs < maintainedTs) {
       omissions.add(
           "a snapshot or compacted log up to %s is missing or damaged"
@@ -112,7 +112,7 @@ public final class CheckpointRepairer {
         new Plan(new Backup(store, layout, encryption, checkpoint, base.window()), omissions));
   }
 
-  private long findProvenTs(Backup base, LogSurvey log, Optional<String> logEndPosition) {
+  private long findProvenTs(Backup base, LogBounds log, Optional<String> logEndPosition) {
     return RecoveryPoint.resolveTarget(
             new CheckpointOverlay(
                 store, layout, createCheckpoint(base, log.maxTs(), log), logEndPosition),
@@ -151,7 +151,7 @@ public final class CheckpointRepairer {
     }
   }
 
-  private static Checkpoint createCheckpoint(Backup base, long checkpointTs, LogSurvey log) {
+  private static Checkpoint createCheckpoint(Backup base, long checkpointTs, LogBounds log) {
     Checkpoint running =
         Checkpoint.createSynthetic(
             base.checkpoint().task(),

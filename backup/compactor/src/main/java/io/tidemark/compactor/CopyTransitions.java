@@ -101,11 +101,12 @@ final class CopyTransitions {
   static Checkpoint advanceCheckpoint(
       Checkpoint copy, Checkpoint source, Optional<Duration> retention) {
     TaskDescriptor task = copy.task();
-    if (source.getFloorTs() < copy.getFloorTs()) {
+    if (source.getBaselineTs() < copy.getBaselineTs()) {
       throw new DamagedBackupException(
           "the source's checkpoint %s is lower than the copy's %s; the copy is unchanged"
               .formatted(
-                  Timestamps.format(source.getFloorTs()), Timestamps.format(copy.getFloorTs())));
+                  Timestamps.format(source.getBaselineTs()),
+                  Timestamps.format(copy.getBaselineTs())));
     }
     if (!isSameTask(task, source.task())) {
       throw new DamagedBackupException(
@@ -117,7 +118,7 @@ final class CopyTransitions {
     if (isClosed && !isSameTime) {
       throw new InvalidInputException(
           "the copy of incarnation %s has been closed, so it cannot advance to %s; choose another --destination"
-              .formatted(copy.getIncarnation(), Timestamps.format(source.getFloorTs())));
+              .formatted(copy.getIncarnation(), Timestamps.format(source.getBaselineTs())));
     }
     // At the same time only the state changes, so the copy keeps the publication that it verified.
     Checkpoint published = isSameTime ? copy : source;

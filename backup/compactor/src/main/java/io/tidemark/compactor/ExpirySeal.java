@@ -92,7 +92,7 @@ record ExpirySeal(Backup backup) {
                     .formatted(
                         Timestamps.format(firstTs),
                         directory.name(),
-                        StoredWindow.REPAIR_ADVICE,
+                        StoredWindow.REPAIR_HINT,
                         firstTs));
   }
 
@@ -101,7 +101,7 @@ record ExpirySeal(Backup backup) {
     long previousTs = Long.MIN_VALUE;
     for (CompactedLogEntry log : backup.window().getCompactedLogsList()) {
       if (log.getAfterTs() < previousTs || log.getUntilTs() <= previousTs) {
-        return Optional.of("names compacted logs that overlap; " + StoredWindow.REPAIR_ADVICE);
+        return Optional.of("names compacted logs that overlap; " + StoredWindow.REPAIR_HINT);
       }
       previousTs = log.getUntilTs();
     }
@@ -115,7 +115,7 @@ record ExpirySeal(Backup backup) {
         .map(
             directory ->
                 "retires %s, which no compacted log replaces; %s"
-                    .formatted(directory.name(), StoredWindow.REPAIR_ADVICE));
+                    .formatted(directory.name(), StoredWindow.REPAIR_HINT));
   }
 
   private byte[] getAssociatedData() {

@@ -174,7 +174,7 @@ public record MaintenanceSchedule(
   }
 
   /** Retires the snapshots that are redundant. */
-  public Backup runThinningStep(Backup backup) {
+  public Backup runSnapshotPruningStep(Backup backup) {
     return maintainer.thinSnapshots(backup, createPolicy(backup));
   }
 

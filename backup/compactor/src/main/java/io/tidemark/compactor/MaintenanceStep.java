@@ -42,7 +42,7 @@ enum MaintenanceStep {
             case DELETION -> schedule.runSegmentDeletionStep(backup);
             case DIRECTORY_DELETION -> schedule.runDirectoryDeletionStep(backup);
             case VERIFICATION -> schedule.runVerificationStep(backup);
-            case THINNING -> schedule.runThinningStep(backup);
+            case THINNING -> schedule.runSnapshotPruningStep(backup);
           };
     } catch (DamagedBackupException e) {
       try {

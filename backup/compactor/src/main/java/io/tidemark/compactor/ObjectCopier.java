@@ -2,9 +2,9 @@ package io.tidemark.compactor;
 
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.format.BlockFileReader;
+import io.tidemark.archive.format.ChecksumRetries;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.format.DownloadedObject;
-import io.tidemark.archive.format.Rereads;
 import io.tidemark.archive.manifest.StoredManifest;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.CompactedManifest;
@@ -111,7 +111,7 @@ final class ObjectCopier {
     if (!present.contains(manifestName)) {
       uploadObject(
           manifestName,
-          Rereads.readIntact(
+          ChecksumRetries.readIntact(
               () ->
                   checkContent(
                       manifestName,
@@ -127,7 +127,7 @@ final class ObjectCopier {
     try {
       uploadObject(
           name,
-          Rereads.readIntact(
+          ChecksumRetries.readIntact(
               () -> checkContent(name, source.store().getRange(name, 0, length), check)));
     } finally {
       freeKibibytes.release(kibibytes);

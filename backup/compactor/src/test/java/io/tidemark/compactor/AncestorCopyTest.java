@@ -8,7 +8,7 @@ import io.tidemark.api.DamagedBackupException;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.StoredDirectory;
-import io.tidemark.catalog.window.IncarnationEnd;
+import io.tidemark.catalog.window.IncarnationTerminator;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.storage.ObjectStore;
 import java.time.Duration;
@@ -31,7 +31,8 @@ class AncestorCopyTest extends MaintenanceFixture {
     maintainer.collectGarbage(
         maintainer.addSnapshot(
             maintainer.compactLog(source.openBackup(), getTimestamp(20)), getTimestamp(10)));
-    new IncarnationEnd(store, source.layout).closeIncarnation(source.openBackup().checkpoint());
+    new IncarnationTerminator(store, source.layout)
+        .closeIncarnation(source.openBackup().checkpoint());
   }
 
   @Test

@@ -14,7 +14,7 @@ import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.BackupCatalog;
 import io.tidemark.catalog.BackupLocation;
-import io.tidemark.catalog.window.IncarnationEnd;
+import io.tidemark.catalog.window.IncarnationTerminator;
 import io.tidemark.restore.sort.SortResources;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectSummary;
@@ -368,7 +368,7 @@ class BackupCopierTest extends MaintenanceFixture {
     source.runWorkload(2, 2);
     assertCopyCatchesUp();
     var _ = closeCopy();
-    new IncarnationEnd(destination, source.layout).deleteIncarnation();
+    new IncarnationTerminator(destination, source.layout).deleteIncarnation();
     compactLog();
     List<ObjectSummary> expected = destination.listObjects("").toList();
 
@@ -502,7 +502,7 @@ class BackupCopierTest extends MaintenanceFixture {
   }
 
   private Checkpoint closeCopy() {
-    return new IncarnationEnd(destination, source.layout)
+    return new IncarnationTerminator(destination, source.layout)
         .closeIncarnation(new BackupCatalog(destination).readCheckpoint(source.layout));
   }
 

@@ -27,7 +27,7 @@ import io.tidemark.catalog.DeletedBackupException;
 import io.tidemark.catalog.Descendants;
 import io.tidemark.catalog.IncarnationSelector;
 import io.tidemark.catalog.window.BackupWrites;
-import io.tidemark.catalog.window.IncarnationEnd;
+import io.tidemark.catalog.window.IncarnationTerminator;
 import io.tidemark.catalog.window.Pins;
 import io.tidemark.restore.read.BackupReader;
 import io.tidemark.restore.sort.SortResources;
@@ -128,7 +128,7 @@ class ContinuedBackupTest extends MaintenanceFixture {
     source.runWorkload(5, 5);
     AgentWrittenBackup parent = source;
     startChild();
-    var end = new IncarnationEnd(store, parent.layout);
+    var end = new IncarnationTerminator(store, parent.layout);
     assertThatThrownBy(end::deleteIncarnation).hasMessageContaining("end it first");
     closeIncarnation(parent);
     assertThatThrownBy(end::deleteIncarnation).hasMessageContaining("continues this backup");
@@ -149,7 +149,7 @@ class ContinuedBackupTest extends MaintenanceFixture {
     source.runWorkload(2, 2);
     Backup stale = source.openBackup();
     closeIncarnation(source);
-    new IncarnationEnd(store, source.layout).deleteIncarnation();
+    new IncarnationTerminator(store, source.layout).deleteIncarnation();
     assertThatThrownBy(() -> Pins.addPin(stale, IncarnationId.generate(), getTimestamp(1)))
         .isInstanceOf(DeletedBackupException.class);
   }
@@ -172,7 +172,7 @@ class ContinuedBackupTest extends MaintenanceFixture {
     startChild();
     closeIncarnation(parent);
     overwriteObject(parent.layout.getWindowName(), null);
-    assertThatThrownBy(new IncarnationEnd(store, parent.layout)::deleteIncarnation)
+    assertThatThrownBy(new IncarnationTerminator(store, parent.layout)::deleteIncarnation)
         .hasMessageContaining("continues this backup");
     source.assertWindowIsExact();
   }
@@ -210,7 +210,7 @@ class ContinuedBackupTest extends MaintenanceFixture {
 
     assertThat(runMaintenance(8).dependsOnParent()).isTrue();
 
-    assertThatThrownBy(new IncarnationEnd(store, root.layout)::deleteIncarnation)
+    assertThatThrownBy(new IncarnationTerminator(store, root.layout)::deleteIncarnation)
         .hasMessageContaining(source.layout.incarnation().value());
     grandchild.assertWindowIsExact();
   }
@@ -227,7 +227,7 @@ class ContinuedBackupTest extends MaintenanceFixture {
     maintainer.collectGarbage(
         maintainer.truncateWindow(beforeTruncation, beforeTruncation.getCheckpointTs()));
 
-    assertThatThrownBy(new IncarnationEnd(store, parent.layout)::deleteIncarnation)
+    assertThatThrownBy(new IncarnationTerminator(store, parent.layout)::deleteIncarnation)
         .hasMessageContaining("continues this backup");
     source.assertWindowIsExact(beforeTruncation);
   }
@@ -248,7 +248,7 @@ class ContinuedBackupTest extends MaintenanceFixture {
               return method.invoke(store, arguments);
             });
 
-    assertThatThrownBy(new IncarnationEnd(racing, source.layout)::deleteIncarnation)
+    assertThatThrownBy(new IncarnationTerminator(racing, source.layout)::deleteIncarnation)
         .hasMessageContaining("continues this backup");
 
     child.get().runWorkload(1, 2);
@@ -323,7 +323,7 @@ class ContinuedBackupTest extends MaintenanceFixture {
             () -> createMaintainer().truncateWindow(source.openBackup(), getTimestamp(3)))
         .hasMessageContaining(checkpointName);
     closeIncarnation(source);
-    assertThatThrownBy(new IncarnationEnd(store, source.layout)::deleteIncarnation)
+    assertThatThrownBy(new IncarnationTerminator(store, source.layout)::deleteIncarnation)
         .hasMessageContaining(checkpointName);
 
     overwriteObject(checkpointName, checkpoint);
@@ -337,7 +337,7 @@ class ContinuedBackupTest extends MaintenanceFixture {
     overwriteObject(unrelated.layout.getCheckpointName(), new byte[10]);
     closeIncarnation(source);
 
-    assertThat(new IncarnationEnd(store, source.layout).deleteIncarnation().objectCount())
+    assertThat(new IncarnationTerminator(store, source.layout).deleteIncarnation().objectCount())
         .isPositive();
   }
 
@@ -515,7 +515,7 @@ class ContinuedBackupTest extends MaintenanceFixture {
   }
 
   private void closeIncarnation(AgentWrittenBackup backup) {
-    new IncarnationEnd(store, backup.layout)
+    new IncarnationTerminator(store, backup.layout)
         .closeIncarnation(new BackupCatalog(store).readCheckpoint(backup.layout));
   }
 

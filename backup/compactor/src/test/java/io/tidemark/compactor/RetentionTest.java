@@ -10,7 +10,7 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.catalog.Backup;
-import io.tidemark.catalog.window.IncarnationEnd;
+import io.tidemark.catalog.window.IncarnationTerminator;
 import io.tidemark.restore.sort.SortResources;
 import java.time.Duration;
 import java.time.Instant;
@@ -235,7 +235,8 @@ class RetentionTest extends MaintenanceFixture {
     long checkpointTs = source.openBackup().getCheckpointTs();
     assertThatThrownBy(() -> createMaintainer().truncateWindow(source.openBackup(), checkpointTs))
         .hasMessageContaining("has a retention of 20s");
-    new IncarnationEnd(store, source.layout).closeIncarnation(source.openBackup().checkpoint());
+    new IncarnationTerminator(store, source.layout)
+        .closeIncarnation(source.openBackup().checkpoint());
 
     assertThatThrownBy(
             () -> createMaintainer().truncateWindow(source.openBackup(), checkpointTs - 1))

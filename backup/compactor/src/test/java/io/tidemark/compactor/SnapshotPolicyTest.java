@@ -73,7 +73,7 @@ class SnapshotPolicyTest {
   }
 
   @Test
-  void thinningRetiresOnlyWhatWasCheckedAndIsStillRedundant() {
+  void pruningRetiresOnlyWhatWasCheckedAndIsStillRedundant() {
     Window window = createWindow(40, ONE_PERCENT, 0, 10, 20, 30).build();
     List<SnapshotEntry> checked = List.of(window.getSnapshots(1));
 

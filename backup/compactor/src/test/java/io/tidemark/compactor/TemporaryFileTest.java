@@ -6,7 +6,7 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.catalog.Backup;
-import io.tidemark.catalog.window.IncarnationEnd;
+import io.tidemark.catalog.window.IncarnationTerminator;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectStores;
 import java.io.IOException;
@@ -46,7 +46,7 @@ class TemporaryFileTest extends MaintenanceFixture {
       assertThat(expired).allSatisfy(file -> assertThat(file.getParent()).doesNotExist());
       assertThat(recent).exists();
 
-      var end = new IncarnationEnd(files, layout);
+      var end = new IncarnationTerminator(files, layout);
       end.closeIncarnation(backup.checkpoint());
       end.deleteIncarnation();
 

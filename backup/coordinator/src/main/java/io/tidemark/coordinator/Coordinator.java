@@ -13,7 +13,7 @@ import io.tidemark.coordinator.admin.TaskQueryService;
 import io.tidemark.coordinator.context.ClockStepRecorder;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.StorageCache;
-import io.tidemark.coordinator.failover.OwnerDuties;
+import io.tidemark.coordinator.failover.OwnerHealthChecks;
 import io.tidemark.coordinator.failover.StandbyWarmUp;
 import io.tidemark.coordinator.heap.HeapMonitor;
 import io.tidemark.coordinator.owner.OwnerService;
@@ -65,8 +65,8 @@ public final class Coordinator implements AutoCloseable {
             metadata,
             MemberRole.COORDINATOR,
             context.channels(),
-            new OwnerDuties(context)::probeDuties,
-            OwnerDuties.TIMEOUT,
+            new OwnerHealthChecks(context)::probeDuties,
+            OwnerHealthChecks.TIMEOUT,
             Ticker.systemTicker());
     var ownerService = new OwnerService(context, watchdog, heapMonitor);
     var statusReader =

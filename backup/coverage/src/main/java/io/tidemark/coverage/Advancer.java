@@ -49,18 +49,18 @@ public final class Advancer {
   private final SortedMap<GroupId, OffsetRange> flushedOffsets = new TreeMap<>();
   private final ListMultimap<GroupId, GroupReport> deferredReports =
       MultimapBuilder.treeKeys().arrayListValues().build();
-  private long floorTs;
+  private long baselineTs;
 
   /**
    * Creates an advancer in which all of {@code ranges} is unknown.
    *
-   * @param floorTs the start time or the published checkpoint, whichever is higher
+   * @param baselineTs the start time or the published checkpoint, whichever is higher
    */
-  public Advancer(IncarnationId incarnation, KeyRanges ranges, long floorTs) {
+  public Advancer(IncarnationId incarnation, KeyRanges ranges, long baselineTs) {
     this.incarnation = incarnation;
     this.map = new CoverageMap(ranges);
     this.gatedSpans = new GatedSpans(map, this::isFlushed);
-    this.floorTs = floorTs;
+    this.baselineTs = baselineTs;
   }
 
   /** Merges {@code report}, or ignores it if it belongs to another incarnation. */
@@ -81,11 +81,11 @@ public final class Advancer {
   }
 
   /** Records that every write up to {@code timestamp} is known to be in storage. */
-  public void raiseFloor(long timestamp) {
-    if (timestamp <= floorTs) {
+  public void raiseBaseline(long timestamp) {
+    if (timestamp <= baselineTs) {
       return;
     }
-    floorTs = timestamp;
+    baselineTs = timestamp;
     List<GroupReport> reports = List.copyOf(deferredReports.values());
     deferredReports.clear();
     reports.forEach(this::mergeGroupReport);
@@ -93,8 +93,8 @@ public final class Advancer {
     gatedSpans.retryAllGroups();
   }
 
-  public long getFloorTs() {
-    return floorTs;
+  public long getBaselineTs() {
+    return baselineTs;
   }
 
   /**
@@ -171,7 +171,7 @@ public final class Advancer {
       // Any group may now roll back a lock whose transaction had committed before the fork.
       return;
     }
-    if (watermark.retentionTs() > floorTs) {
+    if (watermark.retentionTs() > baselineTs) {
       // The group may have dropped predecessors whose writes are not known to be in storage.
       deferReport(group, report);
       return;
@@ -257,7 +257,7 @@ public final class Advancer {
   }
 
   private boolean isFlushed(Predecessor predecessor) {
-    if (predecessor.handoffTs() <= floorTs) {
+    if (predecessor.handoffTs() <= baselineTs) {
       return true;
     }
     OffsetRange offsets = flushedOffsets.get(predecessor.group());

@@ -27,7 +27,7 @@ public record Blocker(
     /** The range was reported, but a group that held it earlier has not flushed its writes. */
     PREDECESSOR,
     /**
-     * The range was reported with a retention timestamp above the floor, so history may be gone.
+     * The range was reported with a retention timestamp above the baseline, so history may be gone.
      */
     RETENTION
   }

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class AdvancerModelTest {
   private final List<Watermark> delivered = new ArrayList<>();
   private final Map<GroupId, Long> flushedOffsets = new HashMap<>();
-  private long floorTs = 50;
+  private long baselineTs = 50;
 
   static IntStream listSeeds() {
     return IntStream.range(0, 40);
@@ -40,7 +40,7 @@ class AdvancerModelTest {
             ? KeyRanges.ALL
             : KeyRanges.of(keySpace.generateRange(random, 9), keySpace.generateRange(random, 9));
     var generator = new ReportGenerator(random, keySpace);
-    var advancer = new Advancer(ReportGenerator.INCARNATION, ranges, floorTs);
+    var advancer = new Advancer(ReportGenerator.INCARNATION, ranges, baselineTs);
     var model = new NaiveCoverage(keySpace, ranges);
     List<FlushReport> sent = new ArrayList<>();
     List<FlushReport> batch = new ArrayList<>();
@@ -59,8 +59,8 @@ class AdvancerModelTest {
       }
       advancer.mergeReports(batch);
       batch.clear();
-      floorTs += random.nextInt(3);
-      advancer.raiseFloor(floorTs);
+      baselineTs += random.nextInt(3);
+      advancer.raiseBaseline(baselineTs);
 
       evaluateReports(keySpace, model);
       model.assertSpansMatch(advancer.streamSpans(KeyRange.ALL));
@@ -70,7 +70,7 @@ class AdvancerModelTest {
 
   private void evaluateReports(KeySpace keySpace, NaiveCoverage model) {
     List<Watermark> usable =
-        delivered.stream().filter(watermark -> watermark.retentionTs() <= floorTs).toList();
+        delivered.stream().filter(watermark -> watermark.retentionTs() <= baselineTs).toList();
     usable.forEach(
         watermark -> flushedOffsets.merge(watermark.group(), watermark.offset(), Math::max));
     for (Watermark watermark : usable) {
@@ -99,7 +99,7 @@ class AdvancerModelTest {
     return predecessors.stream()
         .anyMatch(
             predecessor ->
-                predecessor.handoffTs() > floorTs
+                predecessor.handoffTs() > baselineTs
                     && flushedOffsets.getOrDefault(predecessor.group(), 0L) < predecessor.offset()
                     && predecessor.range().contains(key));
   }

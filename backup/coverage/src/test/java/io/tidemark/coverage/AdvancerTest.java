@@ -74,10 +74,10 @@ class AdvancerTest {
   }
 
   @Test
-  void defersReportWhoseRetentionIsAboveTheFloor() {
+  void defersReportWhoseRetentionIsAboveTheBaseline() {
     advancer.mergeReport(createReport(new Watermark(SOURCE, 0, 30, 6, RegionSet.of(KeyRange.ALL))));
     assertThat(advancer.findMinimumTs()).isEmpty();
-    advancer.raiseFloor(6);
+    advancer.raiseBaseline(6);
     assertThat(advancer.findMinimumTs()).hasValue(30);
   }
 

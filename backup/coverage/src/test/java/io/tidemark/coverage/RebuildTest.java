@@ -41,7 +41,7 @@ class RebuildTest {
     regionsByGroup.asMap().forEach((group, regions) -> reports.add(createReport(group, regions)));
     Collections.shuffle(reports, random);
     FlushReport lastReport = reports.removeLast();
-    var advancer = new Advancer(ReportGenerator.INCARNATION, KeyRanges.ALL, /* floorTs= */ 0);
+    var advancer = new Advancer(ReportGenerator.INCARNATION, KeyRanges.ALL, /* baselineTs= */ 0);
 
     Lists.partition(reports, batchSize).forEach(advancer::mergeReports);
     assertThat(advancer.findMinimumTs()).isEmpty();

@@ -81,7 +81,7 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
 
   @Override
   public OffsetRange openStream(
-      GroupId group, IncarnationId incarnation, long registryVersion, long floorTs) {
+      GroupId group, IncarnationId incarnation, long registryVersion, long baselineTs) {
     return streams.openStream(group, incarnation);
   }
 
@@ -96,9 +96,9 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
   }
 
   @Override
-  public Watermark closeTimestamp(GroupId group, long floorTs) {
+  public Watermark closeTimestamp(GroupId group, long baselineTs) {
     TimelinePage page = advanceCheckedTimeline();
-    Timeline.checkOrigin(page, floorTs);
+    Timeline.checkOrigin(page, baselineTs);
     return createWatermark(group, page);
   }
 

@@ -75,7 +75,7 @@ final class StoredStreamReader {
       Encryption encryption = Encryption.load(spec.findKeysetFile().orElse(null));
       List<Long> uploadedOffsets = new ArrayList<>();
       for (List<ObjectSummary> run :
-          listSegmentsByRun(store, layout, checkpoint.getFloorTs(), recordProgress)) {
+          listSegmentsByRun(store, layout, checkpoint.getBaselineTs(), recordProgress)) {
         recordProgress.run();
         for (SegmentFooter footer : readLastIntactFooters(store, run, encryption)) {
           uploadedOffsets.addAll(listEndOffsets(footer, group));
@@ -103,11 +103,11 @@ final class StoredStreamReader {
   }
 
   private static Collection<List<ObjectSummary>> listSegmentsByRun(
-      ObjectStore store, BackupLayout layout, long floorTs, Runnable recordProgress) {
+      ObjectStore store, BackupLayout layout, long baselineTs, Runnable recordProgress) {
     Map<String, List<ObjectSummary>> segmentsByRun = new HashMap<>();
     try (Stream<ObjectSummary> objects =
         store.listObjects(
-            layout.getLogDirectory(), layout.getLogPosition(Timestamps.toInstant(floorTs)))) {
+            layout.getLogDirectory(), layout.getLogPosition(Timestamps.toInstant(baselineTs)))) {
       objects.forEachOrdered(
           object -> {
             recordProgress.run();

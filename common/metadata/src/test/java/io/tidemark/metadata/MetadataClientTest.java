@@ -261,7 +261,7 @@ class MetadataClientTest {
   @Test
   void updateThatChangesNothingIsNotDecidedOnAStaleRead() {
     Document<String> document = first.openDocument("name", String.class, "");
-    Document<String> rival = second.openDocument("name", String.class, "");
+    Document<String> concurrentWriter = second.openDocument("name", String.class, "");
     // The znode is absent in the first round, and exists in the second.
     for (String newValue : List.of("a", "b")) {
       var isFirstAttempt = new AtomicBoolean(true);
@@ -269,7 +269,7 @@ class MetadataClientTest {
           document.updateValue(
               value -> {
                 if (isFirstAttempt.getAndSet(false)) {
-                  rival.updateValue(_ -> newValue);
+                  concurrentWriter.updateValue(_ -> newValue);
                 }
                 return value;
               });

@@ -135,7 +135,7 @@ class ServerContextTest {
           @Override
           public void probeDuties(
               ProbeDutiesRequest request, StreamObserver<ProbeDutiesResponse> observer) {
-            RpcErrors.respond(
+            RpcErrors.sendResponse(
                 observer,
                 () -> {
                   handler.run();

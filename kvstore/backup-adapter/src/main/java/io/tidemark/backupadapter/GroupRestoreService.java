@@ -48,7 +48,7 @@ public final class GroupRestoreService extends GroupRestoreGrpc.GroupRestoreImpl
             .setRestoreId(request.getRestoreId())
             .addAllReservedRanges(request.getReservedRangesList())
             .addAllRanges(request.getFencedRangesList());
-    respond(observer, request.getGroup(), Command.newBuilder().setBeginRestore(begin));
+    sendResponse(observer, request.getGroup(), Command.newBuilder().setBeginRestore(begin));
   }
 
   @Override
@@ -68,7 +68,7 @@ public final class GroupRestoreService extends GroupRestoreGrpc.GroupRestoreImpl
     if (request.hasEndTs()) {
       end.setEndTs(request.getEndTs());
     }
-    respond(observer, request.getGroup(), Command.newBuilder().setEndRestore(end));
+    sendResponse(observer, request.getGroup(), Command.newBuilder().setEndRestore(end));
   }
 
   @Override
@@ -87,7 +87,7 @@ public final class GroupRestoreService extends GroupRestoreGrpc.GroupRestoreImpl
   @Override
   public void leaseDiskSpace(
       LeaseDiskSpaceRequest request, StreamObserver<LeaseDiskSpaceResponse> observer) {
-    RpcErrors.respond(
+    RpcErrors.sendResponse(
         observer,
         () ->
             LeaseDiskSpaceResponse.newBuilder()
@@ -95,7 +95,7 @@ public final class GroupRestoreService extends GroupRestoreGrpc.GroupRestoreImpl
                 .build());
   }
 
-  private void respond(
+  private void sendResponse(
       StreamObserver<GroupAdminResponse> observer, int group, Command.Builder command) {
     Redirects.respondOrRedirect(
         observer,

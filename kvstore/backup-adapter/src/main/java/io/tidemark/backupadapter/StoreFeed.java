@@ -61,12 +61,12 @@ public final class StoreFeed implements ChangeFeed, SnapshotSource {
 
   @Override
   public OffsetRange openStream(
-      GroupId group, IncarnationId incarnation, long registryVersion, long floorTs) {
+      GroupId group, IncarnationId incarnation, long registryVersion, long baselineTs) {
     var request =
         OpenStream.newBuilder()
             .setIncarnation(incarnation.value())
             .setRegistryVersion(registryVersion)
-            .setFloorTs(floorTs)
+            .setFloorTs(baselineTs)
             .setStartsAtFloor(true);
     StreamState stream =
         groups
@@ -83,19 +83,19 @@ public final class StoreFeed implements ChangeFeed, SnapshotSource {
 
   /** Returns the watermark that the group would have if this task were the only one. */
   @Override
-  public Watermark closeTimestamp(GroupId group, long floorTs) {
-    return closeTimestampPastLocks(group, floorTs, KeyRanges.of()).watermark();
+  public Watermark closeTimestamp(GroupId group, long baselineTs) {
+    return closeTimestampPastLocks(group, baselineTs, KeyRanges.of()).watermark();
   }
 
   @Override
   public WatermarkWithLocks closeTimestampPastLocks(
-      GroupId group, long floorTs, KeyRanges taskRanges) {
+      GroupId group, long baselineTs, KeyRanges taskRanges) {
     HostedGroup replica = groups.getLedGroup(group);
     WatermarkWithLocks closed = closer.closeTimestamp(replica, taskRanges);
     Watermark watermark = closed.watermark();
-    long retentionTs = Math.min(floorTs, Timestamps.minus(watermark.closedTs(), historyWindow));
+    long retentionTs = Math.min(baselineTs, Timestamps.minus(watermark.closedTs(), historyWindow));
     return new WatermarkWithLocks(
-        replica.getStore().raiseRetention(watermark, retentionTs).dropDependenciesUpTo(floorTs),
+        replica.getStore().raiseRetention(watermark, retentionTs).dropDependenciesUpTo(baselineTs),
         closed.locks());
   }
 

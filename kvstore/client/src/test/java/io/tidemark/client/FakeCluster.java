@@ -144,7 +144,7 @@ final class FakeCluster implements AutoCloseable {
     @Override
     public void getTimestamps(
         GetTimestampsRequest request, StreamObserver<GetTimestampsResponse> observer) {
-      RpcErrors.respond(
+      RpcErrors.sendResponse(
           observer,
           () -> {
             if (!isPlacementAvailable) {
@@ -158,7 +158,7 @@ final class FakeCluster implements AutoCloseable {
     @Override
     public void listGroupRoutes(
         ListGroupRoutesRequest request, StreamObserver<ListGroupRoutesResponse> observer) {
-      RpcErrors.respond(observer, ListGroupRoutesResponse::getDefaultInstance);
+      RpcErrors.sendResponse(observer, ListGroupRoutesResponse::getDefaultInstance);
     }
 
     @Override
@@ -180,7 +180,7 @@ final class FakeCluster implements AutoCloseable {
                 .setLeader(nodes.getFirst())
                 .addAllReplicas(nodes));
       }
-      RpcErrors.respond(
+      RpcErrors.sendResponse(
           observer,
           () -> {
             beforeListRoutes.run();

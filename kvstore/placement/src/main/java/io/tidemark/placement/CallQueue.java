@@ -53,7 +53,7 @@ final class CallQueue {
       observer.onError(rejection.asException());
       return;
     }
-    Runnable task = () -> RpcErrors.respond(observer, handler);
+    Runnable task = () -> RpcErrors.sendResponse(observer, handler);
     // gRPC runs exactly one of the two handlers.
     var call = (ServerCallStreamObserver<T>) observer;
     call.setOnCloseHandler(permits::release);

@@ -41,7 +41,7 @@ public final class PlacementServer implements AutoCloseable {
   private final TidemarkClient client;
   private final AtomicReference<@Nullable PlacementTerm> currentTerm = new AtomicReference<>();
   private final Membership.Registration registration;
-  private final PlacementDuties duties;
+  private final PlacementHealthChecks duties;
   private final TermWatchdog watchdog;
   private final PeriodicTask progressCheck;
   private final RoutingTable routingTable;
@@ -61,7 +61,7 @@ public final class PlacementServer implements AutoCloseable {
         MetadataClient.connectServer(context.getConfig(), MetadataClient.ELECTION_SESSION_TIMEOUT);
     registration = metadata.registerServer(context, MemberRole.PLACEMENT);
     client = TidemarkClient.connect(context.getConfig(), context.getChannelPool());
-    duties = new PlacementDuties(metadata.getMembership(), context.getChannelPool());
+    duties = new PlacementHealthChecks(metadata.getMembership(), context.getChannelPool());
     watchdog =
         new TermWatchdog(
             metadata,
@@ -122,7 +122,7 @@ public final class PlacementServer implements AutoCloseable {
     PlacementTerm current = currentTerm.get();
     if (current != null) {
       watchdog.checkProgress(
-          current.getTerm(), duties::listStalledDuties, ProbeDutiesRequest.getDefaultInstance());
+          current.getTerm(), duties::listStalledChecks, ProbeDutiesRequest.getDefaultInstance());
     }
   }
 

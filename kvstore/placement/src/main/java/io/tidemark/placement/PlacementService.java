@@ -1,6 +1,6 @@
 package io.tidemark.placement;
 
-import static io.tidemark.runtime.rpc.RpcErrors.respond;
+import static io.tidemark.runtime.rpc.RpcErrors.sendResponse;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -66,7 +66,7 @@ final class PlacementService extends PlacementGrpc.PlacementImplBase {
   @Override
   public void getTimestamps(
       GetTimestampsRequest request, StreamObserver<GetTimestampsResponse> observer) {
-    respond(
+    sendResponse(
         observer,
         () -> {
           long firstTs = termSupplier.get().getOracle().allocateTimestamps(request.getCount());
@@ -131,7 +131,7 @@ final class PlacementService extends PlacementGrpc.PlacementImplBase {
 
   @Override
   public void checkDisk(CheckDiskRequest request, StreamObserver<CheckDiskResponse> observer) {
-    respond(
+    sendResponse(
         observer,
         () ->
             CheckDiskResponse.newBuilder().setError(boundCopy.findWriteError().orElse("")).build());

@@ -47,7 +47,7 @@ final class PlacementTerm implements AutoCloseable {
       ServerContext context,
       RoutingTable routingTable,
       BoundCopy boundCopy,
-      PlacementDuties duties,
+      PlacementHealthChecks duties,
       BooleanSupplier restoreCheck) {
     this.term = term;
     long predecessorBoundTs = boundCopy.readBound();

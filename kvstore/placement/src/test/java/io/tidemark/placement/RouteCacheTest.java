@@ -207,7 +207,7 @@ class RouteCacheTest {
       ListRoutesResponse response = table.lookUpRoutes(request, request.getLimit());
       lookupCount.incrementAndGet();
       responseBytes.addAndGet(response.getSerializedSize());
-      RpcErrors.respond(observer, () -> response);
+      RpcErrors.sendResponse(observer, () -> response);
     }
   }
 }

@@ -48,7 +48,7 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
   private final RaftNode node;
   private final PeerCaller caller;
   private final TrialElection trialElection;
-  private final LossOverride lossOverride;
+  private final OverrideExecutor lossOverride;
   private final Thread pollThread;
   private final RequestTracker requests;
 
@@ -88,7 +88,7 @@ final class RaftReplica<R> implements Replica<R>, StateMachineDriver.Observer {
         new OutgoingRequests(
             group, host.streams(), gate, followers, host.config().electionTimeout());
     trialElection = new TrialElection(host, node, caller, directory);
-    lossOverride = new LossOverride(group, node, gate, caller, host.config().electionTimeout());
+    lossOverride = new OverrideExecutor(group, node, gate, caller, host.config().electionTimeout());
     var poll =
         new RejoinPoller(
             group, members, node, gate, records, caller, host.config().electionTimeout());

@@ -149,10 +149,10 @@ public final class RaftReplicaHost implements ReplicaHost {
   }
 
   @Override
-  public synchronized void setAsideReplica(GroupId group) {
+  public synchronized void quarantineReplica(GroupId group) {
     checkState(!replicas.containsKey(group), "group %s is still running", group);
     try {
-      ReplicaDirectory.of(directory, group).setAsideFiles();
+      ReplicaDirectory.of(directory, group).quarantineFiles();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot set aside group " + group + " in " + directory, e);
     }

@@ -59,7 +59,7 @@ record ReplicaDirectory(Path path) {
    * Moves the files to a directory of their own, so that the replica starts empty. If an earlier
    * rebuild has not finished, its directory stays, and the newer, incomplete files are deleted.
    */
-  void setAsideFiles() throws IOException {
+  void quarantineFiles() throws IOException {
     if (Files.exists(getDamagedPath())) {
       deleteAtomically();
     } else {

@@ -58,7 +58,7 @@ public interface ReplicaHost extends AutoCloseable {
    * Keeps the files of a stopped replica until {@link #deleteDamagedFiles} or {@link
    * #deleteReplica}, and makes it start empty.
    */
-  void setAsideReplica(GroupId group);
+  void quarantineReplica(GroupId group);
 
   /** Deletes the files of {@code group} that were set aside, if there are any. */
   void deleteDamagedFiles(GroupId group);

@@ -93,7 +93,8 @@ final class Simulation implements AutoCloseable {
         "a checkpoint at " + targetTs,
         () ->
             tasks.getRegistry().tasks().stream()
-                .allMatch(task -> tasks.getBackup(task).getCheckpoint().getFloorTs() >= targetTs));
+                .allMatch(
+                    task -> tasks.getBackup(task).getCheckpoint().getBaselineTs() >= targetTs));
   }
 
   private boolean isQuiescent() {

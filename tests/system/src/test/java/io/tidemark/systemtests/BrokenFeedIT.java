@@ -83,7 +83,7 @@ class BrokenFeedIT {
 
     @Override
     public OffsetRange openStream(
-        GroupId group, IncarnationId incarnation, long registryVersion, long floorTs) {
+        GroupId group, IncarnationId incarnation, long registryVersion, long baselineTs) {
       return new OffsetRange(0, 0);
     }
 

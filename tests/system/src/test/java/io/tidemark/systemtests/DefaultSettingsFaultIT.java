@@ -106,7 +106,7 @@ class DefaultSettingsFaultIT {
         fixture.holdRequests(
             request -> request.source().equals(owner) && filter.test(request), release);
     fixture.cluster.pauseProcess(owner);
-    long floorTs = fixture.readCheckpoint(layout).getFloorTs();
+    long baselineTs = fixture.readCheckpoint(layout).getBaselineTs();
     fixture.revokeElection(owner);
     fixture.waitForAdvance(layout);
 
@@ -115,7 +115,7 @@ class DefaultSettingsFaultIT {
     assertThat(checkpointWrites.findWrite(latePublish).orElseThrow().status())
         .isEqualTo(HTTP_PRECON_FAILED);
     fixture.cluster.resumeProcess(owner);
-    assertThat(fixture.readCheckpoint(layout).getFloorTs()).isGreaterThan(floorTs);
+    assertThat(fixture.readCheckpoint(layout).getBaselineTs()).isGreaterThan(baselineTs);
   }
 
   /** Holds the log objects of the next node that uploads a combined one, and returns that node. */
@@ -136,7 +136,7 @@ class DefaultSettingsFaultIT {
   }
 
   private static void assertCheckpointEqualsStore() {
-    long checkpointTs = fixture.readCheckpoint(layout).getFloorTs();
+    long checkpointTs = fixture.readCheckpoint(layout).getBaselineTs();
     Cli cli = Cli.forCluster(fixture.cluster);
     String storage = "--storage=" + fixture.cluster.getStorageUrl();
 

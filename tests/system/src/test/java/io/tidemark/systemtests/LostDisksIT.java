@@ -116,9 +116,9 @@ class LostDisksIT {
         () -> {
           Checkpoint checkpoint = fixture.readCheckpoint(layout);
           return checkpoint.getState() == CheckpointState.FAILED
-              || checkpoint.getFloorTs() > lossTs;
+              || checkpoint.getBaselineTs() > lossTs;
         });
-    assertThat(fixture.readCheckpoint(layout).getFloorTs()).isLessThan(lossTs);
+    assertThat(fixture.readCheckpoint(layout).getBaselineTs()).isLessThan(lossTs);
     assertThat(fixture.readCheckpoint(layout).lifecycle().failureReason().orElseThrow())
         .contains("forked");
   }
@@ -180,7 +180,7 @@ class LostDisksIT {
         () -> {
           Checkpoint checkpoint = fixture.readCheckpoint(layout);
           return checkpoint.getState() == CheckpointState.FAILED
-              || checkpoint.getFloorTs() > restartTs;
+              || checkpoint.getBaselineTs() > restartTs;
         });
 
     assertThat(countExportedLostValues()).as("exported keys of the transaction").isIn(0L, 2L);
@@ -227,7 +227,7 @@ class LostDisksIT {
     revertGroup(lost, nodes, oldDisks);
     fixture.cluster.startCluster();
     long restartTs = fixture.client.fetchTimestamp();
-    waitUntil("a publish", () -> fixture.readCheckpoint(layout).getFloorTs() > restartTs);
+    waitUntil("a publish", () -> fixture.readCheckpoint(layout).getBaselineTs() > restartTs);
 
     release.countDown();
     waitUntil(
@@ -265,7 +265,7 @@ class LostDisksIT {
                                 .cluster
                                 .readMetrics(node)
                                 .contains("tidemark_raft_rejoining_replicas 3.0")));
-    assertThat(fixture.readCheckpoint(layout).getFloorTs()).isLessThan(lossTs);
+    assertThat(fixture.readCheckpoint(layout).getBaselineTs()).isLessThan(lossTs);
   }
 
   /** Locks the first key of both regions, commits the primary, and returns the commit_ts. */

@@ -108,7 +108,7 @@ class StallDiagnosisIT {
     assertThat(status.at("/blockers/0/reason").asString()).isEqualTo("no_owner");
     assertThat(status.get("owner").isNull()).isTrue();
     assertThat(status.get("checkpoint_ts").asLong())
-        .isEqualTo(fixture.readCheckpoint(layout).getFloorTs());
+        .isEqualTo(fixture.readCheckpoint(layout).getBaselineTs());
     assertRecovery();
   }
 
@@ -234,7 +234,7 @@ class StallDiagnosisIT {
   void reportsHistoryUnavailableWhenStorageRevertsTheCheckpoint() {
     String name = layout.getCheckpointName();
     byte[] oldContent = fixture.storage.getObject(name).orElseThrow().content();
-    long oldTs = CheckpointCodec.decodeCheckpoint(name, oldContent).getFloorTs();
+    long oldTs = CheckpointCodec.decodeCheckpoint(name, oldContent).getBaselineTs();
     waitForRetention(oldTs);
     fixture.waitForAdvance(layout);
     List<ProcessSpec> coordinators = fixture.cluster.listProcesses(ProcessRole.COORDINATOR);
@@ -254,7 +254,7 @@ class StallDiagnosisIT {
 
   @Test
   void reportsNoLossOfHistoryWhileTheNewOwnerCannotReadTheCheckpoint() {
-    waitForRetention(fixture.readCheckpoint(layout).getFloorTs());
+    waitForRetention(fixture.readCheckpoint(layout).getBaselineTs());
     StorageRule rule =
         StorageRule.of(
             request -> request.source().startsWith("coordinator"),

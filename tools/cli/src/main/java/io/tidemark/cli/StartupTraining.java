@@ -50,7 +50,7 @@ final class StartupTraining extends TaskQueryGrpc.TaskQueryImplBase {
 
   @Override
   public void getTaskStatus(TaskNameRequest request, StreamObserver<TaskStatus> observer) {
-    RpcErrors.respond(
+    RpcErrors.sendResponse(
         observer,
         TaskStatus.newBuilder().setCheckpointTs(1).addBlockers(TaskBlocker.getDefaultInstance())
             ::build);

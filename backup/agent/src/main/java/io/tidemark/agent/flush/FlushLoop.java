@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Sets;
 import com.google.protobuf.UnsafeByteOperations;
-import io.tidemark.agent.check.ViolationLatch;
+import io.tidemark.agent.check.FeedViolationFlag;
 import io.tidemark.agent.flush.WatermarkCollector.ClosedStream;
 import io.tidemark.agent.metrics.AgentCounters;
 import io.tidemark.agent.metrics.FlushStage;
@@ -68,7 +68,7 @@ public final class FlushLoop implements AutoCloseable {
   private final Uploader uploader;
   private final SegmentRouter router;
   private final boolean allowsStaggering;
-  private final ViolationLatch violationLatch;
+  private final FeedViolationFlag violationLatch;
   private final Consumer<RunUploads> uploadConsumer;
   private final Supplier<ProtocolVersion> activeVersion;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -84,7 +84,7 @@ public final class FlushLoop implements AutoCloseable {
   private final WatermarkCollector collector;
   private final CursorCommitter cursorCommitter;
   private final PeriodicTask runTask;
-  private volatile UploadLedger ledger;
+  private volatile UnconfirmedUploads ledger;
   private volatile @Nullable String runError;
 
   /** Until then, an owner is taken to be present. */
@@ -103,7 +103,7 @@ public final class FlushLoop implements AutoCloseable {
       IntSupplier segmentBytes,
       Uploader uploader,
       SegmentRouter router,
-      ViolationLatch violationLatch,
+      FeedViolationFlag violationLatch,
       Consumer<RunUploads> uploadConsumer) {
     this.feed = feed;
     this.activeVersion = activeVersion;
@@ -115,7 +115,7 @@ public final class FlushLoop implements AutoCloseable {
     allowsStaggering = config.staggeredFlushes();
     this.violationLatch = violationLatch;
     this.uploadConsumer = uploadConsumer;
-    ledger = new UploadLedger(settings.node(), /* runId= */ 0, hasUncheckedCursors(), null);
+    ledger = new UnconfirmedUploads(settings.node(), /* runId= */ 0, hasUncheckedCursors(), null);
     TaskSpec spec = currentTask.get().spec();
     schedule = FlushSchedule.createWithRandomPhase(spec.flushInterval());
     idleSchedule = new IdleSchedule(feed, spec.getMaxFlushInterval());
@@ -172,7 +172,7 @@ public final class FlushLoop implements AutoCloseable {
     }
     long runId = new SecureRandom().nextLong();
     var run = new FlushRun(settings, runId);
-    ledger = new UploadLedger(settings.node(), runId, hasUncheckedCursors(), ledger);
+    ledger = new UnconfirmedUploads(settings.node(), runId, hasUncheckedCursors(), ledger);
     collector.invalidateCursors();
     // Opening storage takes up to a second in a new process; no watermark should age meanwhile.
     uploader.awaitDestination();
@@ -296,7 +296,7 @@ public final class FlushLoop implements AutoCloseable {
     AgentCounters.STORED_LOCK_BYTES.inc(
         segment.locks().stream().mapToLong(lock -> lock.toChange(0).getLogicalBytes()).sum());
     String name = segment.getObjectName(uploader.getLayout());
-    UploadLedger runLedger = ledger;
+    UnconfirmedUploads runLedger = ledger;
     runLedger.addSegment(segment, uploader.getLayout().toRelativeName(name));
     long sequence = segment.sequence();
     // The rest of a backlog is limited by throughput, which hedging would only reduce.

@@ -14,7 +14,7 @@ public enum FlushStage {
   ENCODE,
   /** Stores one segment, including retries. */
   UPLOAD,
-  /** The part of an upload in which the uploader waits for the rest of its team. */
+  /** The part of an upload in which the uploader waits for the rest of its upload group. */
   COMBINE,
   /** The part of an upload in which the uploader stores a combined object. */
   PUT;

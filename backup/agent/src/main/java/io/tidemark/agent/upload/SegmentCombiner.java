@@ -41,7 +41,9 @@ public final class SegmentCombiner implements AutoCloseable {
 
   private static final Duration LOCATION_CHECK_INTERVAL = Duration.ofSeconds(2);
 
-  /** A throttled PUT is repeated here, so that it does not send the whole team elsewhere. */
+  /**
+   * A throttled PUT is repeated here, so that it does not send the whole upload group elsewhere.
+   */
   private static final RetryPolicy RETRY_POLICY =
       RetryPolicy.ofFixedDelay(Duration.ofMillis(20)).withMaxAttempts(3);
 
@@ -60,7 +62,7 @@ public final class SegmentCombiner implements AutoCloseable {
   private final String node;
   private final Uploader uploader;
   private final Duration linger;
-  private final TickArrivals arrivals;
+  private final PendingRelays arrivals;
   private final IntSupplier maxPendingBytes;
   private final AtomicLong pendingBytes = new AtomicLong();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -79,7 +81,7 @@ public final class SegmentCombiner implements AutoCloseable {
     this.node = node;
     this.uploader = uploader;
     linger = Comparators.min(MAX_LINGER, flushInterval);
-    arrivals = new TickArrivals(flushInterval);
+    arrivals = new PendingRelays(flushInterval);
   }
 
   static int computeChecksum(ByteString content) {
@@ -193,8 +195,8 @@ public final class SegmentCombiner implements AutoCloseable {
   }
 
   /**
-   * Throws while the storage URL leads to another location than the owner's, where the whole team's
-   * objects would be missing. A confirmed location is checked again in the background.
+   * Throws while the storage URL leads to another location than the owner's, where the whole upload
+   * group's objects would be missing. A confirmed location is checked again in the background.
    */
   private void checkLocation() {
     if (!isLocationConfirmed) {

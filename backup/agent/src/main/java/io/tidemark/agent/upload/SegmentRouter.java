@@ -24,9 +24,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gets one node's segments into storage. It tries its team's uploader, then a second uploader, then
- * a direct upload, and starts the next route when the previous one fails or is slow. Every route
- * carries the identical bytes, so it does not matter how many of them store a copy. Thread-safe.
+ * Gets one node's segments into storage. It tries its upload group's uploader, then a second
+ * uploader, then a direct upload, and starts the next route when the previous one fails or is slow.
+ * Every route carries the identical bytes, so it does not matter how many of them store a copy.
+ * Thread-safe.
  */
 public final class SegmentRouter {
   private static final Logger logger = LoggerFactory.getLogger(SegmentRouter.class);
@@ -37,8 +38,8 @@ public final class SegmentRouter {
   private static final int MAX_COMBINED_SEGMENT_BYTES = 4 << 20;
 
   /**
-   * An uploader hedges a slow PUT itself, with one request for the whole team, so this waits
-   * longer.
+   * An uploader hedges a slow PUT itself, with one request for the whole upload group, so this
+   * waits longer.
    */
   private static final int HEDGE_DELAY_FACTOR = 2;
 
@@ -71,7 +72,7 @@ public final class SegmentRouter {
   private final RequestHedger latencies = new RequestHedger();
   private final UploaderHealth health = new UploaderHealth();
   private List<Member> knownNodes = List.of();
-  private List<Member> team = List.of();
+  private List<Member> uploadGroup = List.of();
 
   public SegmentRouter(
       String node,
@@ -90,7 +91,7 @@ public final class SegmentRouter {
 
   /** Returns whether this node shares objects with others, whose flushes must then coincide. */
   public boolean isCombining() {
-    return !listTeam().isEmpty();
+    return !listUploadGroup().isEmpty();
   }
 
   /**
@@ -209,23 +210,23 @@ public final class SegmentRouter {
 
   private synchronized List<Route> selectRelays() {
     long nowNanos = System.nanoTime();
-    return listTeam().stream()
+    return listUploadGroup().stream()
         .filter(member -> !health.isAvoided(member.name(), nowNanos))
         .limit(MAX_UPLOADER_COUNT)
         .map(Route::new)
         .toList();
   }
 
-  /** Returns this node's team, or an empty list if it uploads alone. */
-  private synchronized List<Member> listTeam() {
+  /** Returns this node's upload group, or an empty list if it uploads alone. */
+  private synchronized List<Member> listUploadGroup() {
     if (!config.combinedUploads() || !activeVersion.get().isAtLeast(ProtocolVersion.V2)) {
       return List.of();
     }
     List<Member> nodes = peers.nodes().get();
     if (!nodes.equals(knownNodes)) {
       knownNodes = nodes;
-      team = UploadTeams.findTeam(node, nodes);
+      uploadGroup = UploadGroups.findUploadGroup(node, nodes);
     }
-    return team.size() > 1 ? team : List.of();
+    return uploadGroup.size() > 1 ? uploadGroup : List.of();
   }
 }

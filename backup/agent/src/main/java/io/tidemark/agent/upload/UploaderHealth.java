@@ -11,7 +11,7 @@ import java.util.Map;
 final class UploaderHealth {
   static final Duration AVOIDANCE_DURATION = Duration.ofSeconds(30);
 
-  /** One slow PUT is no reason to split a team between two uploaders. */
+  /** One slow PUT is no reason to split an upload group between two uploaders. */
   static final int MAX_LOST_RACE_COUNT = 3;
 
   private record Losses(int lostRaceCount, long lastLossNanos) {}

@@ -105,7 +105,7 @@ class SegmentRouterTest {
     @Override
     public void relaySegment(
         RelaySegmentRequest request, StreamObserver<RelaySegmentResponse> observer) {
-      RpcErrors.respond(observer, () -> combiner.answerRelay(request));
+      RpcErrors.sendResponse(observer, () -> combiner.answerRelay(request));
     }
 
     private ObjectStore createInterceptedStore() {
@@ -170,12 +170,12 @@ class SegmentRouterTest {
   }
 
   @Test
-  void teamSharesOneObjectOfItsFirstUploader() {
+  void uploadGroupSharesOneObjectOfItsFirstUploader() {
     waitForOneObjectOf("node-1");
   }
 
   @Test
-  void teamMovesToASecondUploaderWhenTheFirstIsDead() {
+  void uploadGroupMovesToASecondUploaderWhenTheFirstIsDead() {
     nodes.get("node-1").server.shutdownNow();
     nodes.get("node-1").combiner.close();
     waitForOneObjectOf("node-2");

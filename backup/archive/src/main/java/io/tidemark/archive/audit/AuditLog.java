@@ -3,7 +3,7 @@ package io.tidemark.archive.audit;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.archive.BackupLayout;
-import io.tidemark.archive.format.Rereads;
+import io.tidemark.archive.format.ChecksumRetries;
 import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.runtime.text.Json;
 import io.tidemark.storage.ObjectStore;
@@ -93,7 +93,7 @@ public record AuditLog(ObjectStore store, BackupLayout layout) {
       return objects
           .map(ObjectSummary::name)
           .filter(ENTRY_NAME.asMatchPredicate())
-          .flatMap(name -> Rereads.readIntact(() -> readEntry(name)).stream())
+          .flatMap(name -> ChecksumRetries.readIntact(() -> readEntry(name)).stream())
           .toList();
     }
   }

@@ -65,7 +65,7 @@ public record Checkpoint(
   }
 
   /** Returns the published timestamp, or the task's start time before the first publish. */
-  public long getFloorTs() {
+  public long getBaselineTs() {
     return findCheckpointTs().orElse(task.startTs());
   }
 

@@ -4,7 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
-import io.tidemark.archive.format.Rereads;
+import io.tidemark.archive.format.ChecksumRetries;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.WriteResult;
 import java.util.ArrayList;
@@ -137,7 +137,7 @@ public final class CheckpointStore {
         return new TransitionResult.Rejected(RejectionReason.REVERTED, current.checkpoint());
       }
       switch (CheckpointTransitions.decideTransition(current.checkpoint(), transition)) {
-        case Decision.AlreadyApplied _ -> {
+        case TransitionPlan.AlreadyApplied _ -> {
           Optional<Exception> failure = storeMirror(current.checkpoint());
           if (failure.isEmpty()) {
             return new TransitionResult.Applied(current.checkpoint());
@@ -147,13 +147,13 @@ public final class CheckpointStore {
           }
           failures.add(failure.get());
         }
-        case Decision.Reject(RejectionReason reason) -> {
+        case TransitionPlan.Reject(RejectionReason reason) -> {
           return new TransitionResult.Rejected(reason, current.checkpoint());
         }
-        case Decision.Write _ when failures.size() == MAX_WRITE_ATTEMPTS -> {
+        case TransitionPlan.Write _ when failures.size() == MAX_WRITE_ATTEMPTS -> {
           return new TransitionResult.Unknown(failures.getLast());
         }
-        case Decision.Write(Checkpoint next) -> {
+        case TransitionPlan.Write(Checkpoint next) -> {
           Optional<Exception> failure = writeVersion(next, current.etag());
           if (failure.isEmpty()) {
             return new TransitionResult.Applied(next);
@@ -193,7 +193,7 @@ public final class CheckpointStore {
   }
 
   private Version readOrRestoreVersion() {
-    return Rereads.readIntact(this::findVersion)
+    return ChecksumRetries.readIntact(this::findVersion)
         .orElseGet(
             () -> {
               restoreLostObject();
@@ -202,7 +202,7 @@ public final class CheckpointStore {
   }
 
   private Version readVersion() {
-    return Rereads.readIntact(this::findVersion)
+    return ChecksumRetries.readIntact(this::findVersion)
         .orElseThrow(() -> new DamagedBackupException("checkpoint " + objectName + " is missing"));
   }
 

@@ -2,13 +2,13 @@ package io.tidemark.archive.checkpoint;
 
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.store.ClockStep;
-import io.tidemark.archive.checkpoint.Decision.AlreadyApplied;
-import io.tidemark.archive.checkpoint.Decision.Reject;
-import io.tidemark.archive.checkpoint.Decision.Write;
 import io.tidemark.archive.checkpoint.Transition.ChangeLifecycle;
 import io.tidemark.archive.checkpoint.Transition.Claim;
 import io.tidemark.archive.checkpoint.Transition.Publish;
 import io.tidemark.archive.checkpoint.Transition.RecordOffsets;
+import io.tidemark.archive.checkpoint.TransitionPlan.AlreadyApplied;
+import io.tidemark.archive.checkpoint.TransitionPlan.Reject;
+import io.tidemark.archive.checkpoint.TransitionPlan.Write;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +24,7 @@ import java.util.Optional;
 public final class CheckpointTransitions {
   private CheckpointTransitions() {}
 
-  public static Decision decideTransition(Checkpoint current, Transition transition) {
+  public static TransitionPlan decideTransition(Checkpoint current, Transition transition) {
     if (!transition.incarnation().equals(current.getIncarnation())) {
       return new Reject(RejectionReason.WRONG_INCARNATION);
     }
@@ -53,7 +53,7 @@ public final class CheckpointTransitions {
     };
   }
 
-  private static Decision decideClaim(Checkpoint current, Claim claim) {
+  private static TransitionPlan decideClaim(Checkpoint current, Claim claim) {
     if (current.getState() == CheckpointState.REMOVED) {
       return new Reject(RejectionReason.ILLEGAL_STATE);
     }
@@ -68,7 +68,7 @@ public final class CheckpointTransitions {
         : new Write(current.withTask(task.withStartTs(startTs)).withOwner(claim.owner()));
   }
 
-  private static Decision decidePublish(Checkpoint current, Publication next) {
+  private static TransitionPlan decidePublish(Checkpoint current, Publication next) {
     if (current.getState() != CheckpointState.RUNNING) {
       return new Reject(RejectionReason.ILLEGAL_STATE);
     }
@@ -84,7 +84,7 @@ public final class CheckpointTransitions {
         : new AlreadyApplied();
   }
 
-  private static Decision decideLifecycle(Checkpoint current, Lifecycle next) {
+  private static TransitionPlan decideLifecycle(Checkpoint current, Lifecycle next) {
     if (current.lifecycle().satisfiesRequest(next)) {
       return new AlreadyApplied();
     }

@@ -5,8 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.format.ChecksumRetries;
 import io.tidemark.archive.format.DamagedObjectException;
-import io.tidemark.archive.format.Rereads;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.StoredObject;
 import io.tidemark.storage.WriteResult;
@@ -53,7 +53,7 @@ public record FinalCheckpoint(ObjectStore store, BackupLayout layout) {
 
   private boolean isCopyDamaged() {
     try {
-      var _ = Rereads.readIntact(this::findCopy);
+      var _ = ChecksumRetries.readIntact(this::findCopy);
       return false;
     } catch (DamagedBackupException _) {
       return true;

@@ -92,7 +92,7 @@ public final class BlockFileReader {
       ObjectStore store, String name, long sizeBytes, Encryption encryption, int prefetchBytes) {
     int length = (int) Math.min(sizeBytes, Math.max(prefetchBytes, Trailer.SIZE_BYTES));
     long offset = sizeBytes - length;
-    return Rereads.readIntact(
+    return ChecksumRetries.readIntact(
         () ->
             new BlockFileReader(
                 store, name, fetchRange(store, name, offset, length), offset, encryption));
@@ -100,7 +100,7 @@ public final class BlockFileReader {
 
   /** Downloads a whole object of unknown size, such as a manifest. */
   public static BlockFileReader download(ObjectStore store, String name, Encryption encryption) {
-    return Rereads.readIntact(
+    return ChecksumRetries.readIntact(
         () ->
             store
                 .getObject(name)
@@ -134,7 +134,7 @@ public final class BlockFileReader {
     this.body = body;
     this.tail = tail;
     this.tailOffset = tailOffset;
-    Trailer trailer = Trailer.decode(name, tail);
+    Trailer trailer = Trailer.decodeTrailer(name, tail);
     if (trailer.isCombined()) {
       throw new DamagedObjectException(name, "is a combined object; expected a block file");
     }
@@ -210,7 +210,8 @@ public final class BlockFileReader {
   public Iterator<byte[]> readBlocks(int fromIndex, int toIndex, RecordSelector selector) {
     long start = blockOffsets[fromIndex];
     ByteBuffer frames =
-        Rereads.readIntact(() -> readRange(start, Math.toIntExact(blockOffsets[toIndex] - start)));
+        ChecksumRetries.readIntact(
+            () -> readRange(start, Math.toIntExact(blockOffsets[toIndex] - start)));
     return IntStream.range(fromIndex, toIndex)
         .mapToObj(
             index ->
@@ -314,7 +315,7 @@ public final class BlockFileReader {
 
   /** Bypasses the prefetched tail, which may be the damaged response. */
   private <T> T rereadFrame(long offset, int length, Function<ByteBuffer, T> decoder) {
-    return Rereads.readIntact(
+    return ChecksumRetries.readIntact(
         () -> decoder.apply(ByteBuffer.wrap(fetchRange(store, name, baseOffset + offset, length))));
   }
 

@@ -202,7 +202,7 @@ public final class BlockFileWriter {
                 footerBytes,
                 codec.encryption().isEnabled(),
                 hasExtendedRecord ? EXTENDED_VERSION : formatVersion)
-            .encode());
+            .encodeTrailer());
     byte[] content = Bytes.concat(frames.toArray(byte[][]::new));
     return new SealedFile(content, new FileMetadata(codec.fileId(), content.length, footer));
   }

@@ -62,7 +62,7 @@ public final class LogObjects {
             indexFrame.length,
             /* isEncrypted= */ false,
             Trailer.COMBINED_OBJECT_VERSION);
-    return object.put(indexFrame).put(trailer.encode()).array();
+    return object.put(indexFrame).put(trailer.encodeTrailer()).array();
   }
 
   /** Reads the footer of each segment in the object {@code name}. */
@@ -79,19 +79,19 @@ public final class LogObjects {
    */
   public static List<BlockFileReader> openSegments(
       ObjectStore store, String name, long sizeBytes, Encryption encryption, int prefetchBytes) {
-    return Rereads.readIntact(
+    return ChecksumRetries.readIntact(
         () -> new LogObjects(store, name, sizeBytes, encryption).readSegments(prefetchBytes));
   }
 
   /** Returns the footer's frame and the trailer of each segment of a combined object, undecoded. */
   static List<byte[]> readTails(ObjectStore store, String name, long sizeBytes) {
-    return Rereads.readIntact(
+    return ChecksumRetries.readIntact(
         () -> new LogObjects(store, name, sizeBytes, Encryption.NONE).readTails());
   }
 
   private List<byte[]> readTails() {
     fetchSuffix(Math.max(0, sizeBytes - BlockFileReader.FOOTER_PREFETCH_BYTES));
-    List<IndexEntry> entries = readIndex(Trailer.decode(name, suffix));
+    List<IndexEntry> entries = readIndex(Trailer.decodeTrailer(name, suffix));
     long offset = entries.stream().mapToLong(IndexEntry::blockBytes).sum();
     fetchSuffix(offset);
     List<byte[]> tails = new ArrayList<>();
@@ -103,13 +103,13 @@ public final class LogObjects {
   }
 
   private static IndexEntry measureSegment(byte[] segment) {
-    int tailBytes = Trailer.decode("segment", segment).footerBytes() + Trailer.SIZE_BYTES;
+    int tailBytes = Trailer.decodeTrailer("segment", segment).footerBytes() + Trailer.SIZE_BYTES;
     return new IndexEntry(segment.length - tailBytes, tailBytes);
   }
 
   private List<BlockFileReader> readSegments(int prefetchBytes) {
     fetchSuffix(Math.max(0, sizeBytes - Math.max(prefetchBytes, Trailer.SIZE_BYTES)));
-    Trailer trailer = Trailer.decode(name, suffix);
+    Trailer trailer = Trailer.decodeTrailer(name, suffix);
     if (!trailer.isCombined()) {
       return List.of(new BlockFileReader(store, name, suffix, getSuffixOffset(), encryption));
     }

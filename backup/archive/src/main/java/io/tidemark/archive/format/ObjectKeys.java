@@ -38,11 +38,11 @@ public final class ObjectKeys {
     String name = object.name();
     long trailerOffset = Math.max(0, object.sizeBytes() - Trailer.SIZE_BYTES);
     Optional<Trailer> trailer =
-        Rereads.readIntact(
+        ChecksumRetries.readIntact(
             () ->
                 store
                     .getRange(name, trailerOffset, Trailer.SIZE_BYTES)
-                    .map(bytes -> Trailer.decode(name, bytes)));
+                    .map(bytes -> Trailer.decodeTrailer(name, bytes)));
     if (trailer.filter(Trailer::isCombined).isPresent()) {
       return Prefixes.parseFrames(readSegmentFrames(store, object));
     }
@@ -58,7 +58,7 @@ public final class ObjectKeys {
   private static List<byte[]> readSegmentFrames(ObjectStore store, ObjectSummary object) {
     try {
       return LogObjects.readTails(store, object.name(), object.sizeBytes()).stream()
-          .filter(tail -> Trailer.decode(object.name(), tail).isEncrypted())
+          .filter(tail -> Trailer.decodeTrailer(object.name(), tail).isEncrypted())
           .toList();
     } catch (DamagedObjectException e) {
       if (store.containsObject(object.name())) {

@@ -14,7 +14,7 @@ record Trailer(long fileId, int footerBytes, boolean isEncrypted, short formatVe
   private static final int MAGIC = 0x46424d54; // "TMBF"
   private static final int CHECKED_BYTES = SIZE_BYTES - Integer.BYTES;
 
-  byte[] encode() {
+  byte[] encodeTrailer() {
     byte[] bytes = new byte[SIZE_BYTES];
     ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     buffer.putLong(fileId).putInt(footerBytes).putShort((short) (isEncrypted ? 1 : 0));
@@ -24,7 +24,7 @@ record Trailer(long fileId, int footerBytes, boolean isEncrypted, short formatVe
   }
 
   /** Decodes the trailer at the end of {@code tail}, a suffix of the object {@code name}. */
-  static Trailer decode(String name, byte[] tail) {
+  static Trailer decodeTrailer(String name, byte[] tail) {
     int start = tail.length - SIZE_BYTES;
     if (start < 0) {
       throw new DamagedObjectException(name, "is truncated to " + tail.length + " bytes");

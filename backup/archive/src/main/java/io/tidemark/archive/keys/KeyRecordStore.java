@@ -13,8 +13,8 @@ import io.tidemark.archive.encryption.Keyset;
 import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.BlockFileWriter;
+import io.tidemark.archive.format.ChecksumRetries;
 import io.tidemark.archive.format.DamagedObjectException;
-import io.tidemark.archive.format.Rereads;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.KeyRecord;
 import io.tidemark.archive.proto.RecordedKey;
@@ -276,7 +276,7 @@ public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
   }
 
   private Optional<StoredObject> readObject() {
-    return Rereads.readIntact(
+    return ChecksumRetries.readIntact(
         () -> {
           Optional<StoredObject> object = store.getObject(getName());
           var _ = object.map(this::decodeRecord);

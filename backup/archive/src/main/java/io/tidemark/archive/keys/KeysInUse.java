@@ -65,7 +65,7 @@ record KeysInUse(ObjectStore store, BackupLayout layout) {
   }
 
   private List<ObjectSummary> listNewestSegments(Checkpoint checkpoint) {
-    String position = layout.getLogPosition(Timestamps.toInstant(checkpoint.getFloorTs()));
+    String position = layout.getLogPosition(Timestamps.toInstant(checkpoint.getBaselineTs()));
     return store
         .listObjects(layout.getLogDirectory(), position)
         .filter(object -> BackupLayout.isSegmentName(object.name()))

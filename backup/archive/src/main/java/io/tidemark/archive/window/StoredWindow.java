@@ -8,8 +8,8 @@ import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.BlockFileWriter;
+import io.tidemark.archive.format.ChecksumRetries;
 import io.tidemark.archive.format.DamagedObjectException;
-import io.tidemark.archive.format.Rereads;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.Retirement;
@@ -26,11 +26,11 @@ import java.util.Optional;
  */
 public record StoredWindow(Window window, String etag) {
   /** Ends the message about a missing or damaged window. */
-  public static final String REPAIR_ADVICE = "rebuild it with 'tidemark backup repair'";
+  public static final String REPAIR_HINT = "rebuild it with 'tidemark backup repair'";
 
   /** Reads the window object, which does not exist until maintenance first runs. */
   public static Optional<StoredWindow> readWindow(ObjectStore store, BackupLayout layout) {
-    return Rereads.readIntact(() -> fetchWindow(store, layout));
+    return ChecksumRetries.readIntact(() -> fetchWindow(store, layout));
   }
 
   private static Optional<StoredWindow> fetchWindow(ObjectStore store, BackupLayout layout) {
@@ -45,7 +45,7 @@ public record StoredWindow(Window window, String etag) {
                 throw new DamagedObjectException(
                     name,
                     "is not a window of incarnation %s; %s"
-                        .formatted(layout.incarnation(), REPAIR_ADVICE));
+                        .formatted(layout.incarnation(), REPAIR_HINT));
               }
               return new StoredWindow(relocateNames(layout, footer.getWindow()), object.etag());
             });
@@ -72,10 +72,10 @@ public record StoredWindow(Window window, String etag) {
       return BlockFileReader.decodeObject(store, name, object, Encryption.NONE).getFooter();
     } catch (KeysetException e) {
       throw new DamagedObjectException(
-          name, "has been replaced by an encrypted file; " + REPAIR_ADVICE);
+          name, "has been replaced by an encrypted file; " + REPAIR_HINT);
     } catch (DamagedObjectException e) {
       throw new DamagedObjectException(
-          name, "is unreadable (%s); %s".formatted(e.getMessage(), REPAIR_ADVICE));
+          name, "is unreadable (%s); %s".formatted(e.getMessage(), REPAIR_HINT));
     }
   }
 

@@ -47,7 +47,8 @@ final class CheckpointFixtures {
     Checkpoint checkpoint = Checkpoint.createInitial(TASK);
     for (Transition transition : transitions) {
       checkpoint =
-          ((Decision.Write) CheckpointTransitions.decideTransition(checkpoint, transition)).next();
+          ((TransitionPlan.Write) CheckpointTransitions.decideTransition(checkpoint, transition))
+              .next();
     }
     return checkpoint;
   }

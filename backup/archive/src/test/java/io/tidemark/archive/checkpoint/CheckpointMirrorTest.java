@@ -190,13 +190,13 @@ class CheckpointMirrorTest {
   void knownIssueLossBetweenBothWritesLowersTheCheckpoint() {
     isMirrorFailing = true;
     var _ = ownerStore.applyTransition(createPublish(OWNER, 200));
-    long observedTs = readCheckpoint().getFloorTs();
+    long observedTs = readCheckpoint().getBaselineTs();
     deleteCheckpoint();
     isMirrorFailing = false;
 
     assertApplied(openOwnerStore().applyTransition(createClaim(SUCCESSOR)));
 
-    assertThatThrownBy(() -> assertThat(readCheckpoint().getFloorTs()).isEqualTo(observedTs))
+    assertThatThrownBy(() -> assertThat(readCheckpoint().getBaselineTs()).isEqualTo(observedTs))
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("but was: 100L");
   }
@@ -213,7 +213,7 @@ class CheckpointMirrorTest {
 
     assertApplied(openOwnerStore().applyTransition(createClaim(SUCCESSOR)));
 
-    assertThatThrownBy(() -> assertThat(readCheckpoint().getFloorTs()).isEqualTo(200))
+    assertThatThrownBy(() -> assertThat(readCheckpoint().getBaselineTs()).isEqualTo(200))
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("but was: 100L");
   }
@@ -224,7 +224,7 @@ class CheckpointMirrorTest {
 
     publishAfterSuccessor();
 
-    assertThat(readCheckpoint().getFloorTs()).isEqualTo(200);
+    assertThat(readCheckpoint().getBaselineTs()).isEqualTo(200);
   }
 
   /** Expected to fail: only the conditions of the two writes fence a deposed owner. */
@@ -234,7 +234,7 @@ class CheckpointMirrorTest {
 
     publishAfterSuccessor();
 
-    assertThatThrownBy(() -> assertThat(readCheckpoint().getFloorTs()).isEqualTo(200))
+    assertThatThrownBy(() -> assertThat(readCheckpoint().getBaselineTs()).isEqualTo(200))
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("but was: 150L");
   }

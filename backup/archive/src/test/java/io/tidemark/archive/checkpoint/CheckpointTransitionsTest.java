@@ -72,9 +72,9 @@ class CheckpointTransitionsTest {
         createPublish(OWNER, 99),
         RejectionReason.BEFORE_START);
     assertThat(decideTransition(published, createPublish(OWNER, 200)))
-        .isEqualTo(new Decision.AlreadyApplied());
+        .isEqualTo(new TransitionPlan.AlreadyApplied());
     assertThat(decideTransition(published, createPublish(OWNER, 199)))
-        .isEqualTo(new Decision.AlreadyApplied());
+        .isEqualTo(new TransitionPlan.AlreadyApplied());
   }
 
   @Test
@@ -121,7 +121,7 @@ class CheckpointTransitionsTest {
     Checkpoint paused = applyTransitions(createClaim(OWNER), createChange(OWNER, PAUSED, 5));
 
     assertThat(decideTransition(paused, createChange(OWNER, RUNNING, 4)))
-        .isEqualTo(new Decision.AlreadyApplied());
+        .isEqualTo(new TransitionPlan.AlreadyApplied());
   }
 
   @Test
@@ -136,6 +136,6 @@ class CheckpointTransitionsTest {
   private static void assertRejected(
       Checkpoint current, Transition transition, RejectionReason expectedReason) {
     assertThat(decideTransition(current, transition))
-        .isEqualTo(new Decision.Reject(expectedReason));
+        .isEqualTo(new TransitionPlan.Reject(expectedReason));
   }
 }

@@ -76,7 +76,7 @@ class ParserFuzzTest {
             blockFrame,
             footerFrame,
             new Trailer(codec.fileId(), footerFrame.length, false, Trailer.BLOCK_FILE_VERSION)
-                .encode());
+                .encodeTrailer());
 
     for (byte[] content : List.of(block, framed)) {
       parseOrReject(

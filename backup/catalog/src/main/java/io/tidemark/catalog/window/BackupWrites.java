@@ -5,8 +5,8 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.format.BlockFileWriter;
+import io.tidemark.archive.format.ChecksumRetries;
 import io.tidemark.archive.format.DamagedObjectException;
-import io.tidemark.archive.format.Rereads;
 import io.tidemark.archive.format.SealedFile;
 import io.tidemark.archive.keys.WriteKeySelector;
 import io.tidemark.archive.proto.CompactedLogEntry;
@@ -66,7 +66,7 @@ public final class BackupWrites {
   @CanIgnoreReturnValue
   public static FileReference uploadFile(Backup backup, String name, SealedFile file) {
     uploadObject(backup, name, file.content());
-    return Rereads.readIntact(
+    return ChecksumRetries.readIntact(
         () -> {
           checkContent(backup.store(), name, file.content());
           return file.metadata().toReference(name);
@@ -147,7 +147,7 @@ public final class BackupWrites {
     if (stored.isEmpty() && !current.equals(backup.window())) {
       // A new window would omit the existing logs and snapshots.
       throw new DamagedObjectException(
-          layout.getWindowName(), "has been deleted; " + StoredWindow.REPAIR_ADVICE);
+          layout.getWindowName(), "has been deleted; " + StoredWindow.REPAIR_HINT);
     }
     writeWindow(backup, next, stored.map(StoredWindow::etag));
   }

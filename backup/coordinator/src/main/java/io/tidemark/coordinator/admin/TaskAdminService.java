@@ -48,7 +48,7 @@ public final class TaskAdminService extends TaskAdminGrpc.TaskAdminImplBase {
 
   @Override
   public void startTask(StartTaskRequest request, StreamObserver<TaskReference> observer) {
-    RpcErrors.respond(
+    RpcErrors.sendResponse(
         observer,
         () -> {
           var audit = new CommandAudit("task start", request.getName(), request.getIncarnation());
@@ -64,12 +64,12 @@ public final class TaskAdminService extends TaskAdminGrpc.TaskAdminImplBase {
 
   @Override
   public void changeTask(ChangeTaskRequest request, StreamObserver<ChangeTaskResponse> observer) {
-    RpcErrors.respond(observer, () -> applyChange(request));
+    RpcErrors.sendResponse(observer, () -> applyChange(request));
   }
 
   @Override
   public void checkAdmission(StartTaskRequest request, StreamObserver<Empty> observer) {
-    RpcErrors.respond(
+    RpcErrors.sendResponse(
         observer,
         () -> {
           starter.checkAdmission(request);
@@ -79,7 +79,7 @@ public final class TaskAdminService extends TaskAdminGrpc.TaskAdminImplBase {
 
   @Override
   public void updateTask(UpdateTaskRequest request, StreamObserver<UpdateTaskResponse> observer) {
-    RpcErrors.respond(observer, () -> new TaskUpdater(context).updateTask(request));
+    RpcErrors.sendResponse(observer, () -> new TaskUpdater(context).updateTask(request));
   }
 
   private ChangeTaskResponse applyChange(ChangeTaskRequest request) {

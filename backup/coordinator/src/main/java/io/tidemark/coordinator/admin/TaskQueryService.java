@@ -47,7 +47,7 @@ public final class TaskQueryService extends TaskQueryGrpc.TaskQueryImplBase {
 
   @Override
   public void checkCoordinator(Empty request, StreamObserver<CheckCoordinatorResponse> observer) {
-    RpcErrors.respond(
+    RpcErrors.sendResponse(
         observer,
         () ->
             CheckCoordinatorResponse.newBuilder()
@@ -57,7 +57,7 @@ public final class TaskQueryService extends TaskQueryGrpc.TaskQueryImplBase {
 
   @Override
   public void resolveTask(TaskNameRequest request, StreamObserver<TaskReference> observer) {
-    RpcErrors.respond(
+    RpcErrors.sendResponse(
         observer,
         () -> {
           RegistryState registry = context.getRegistry().readState();
@@ -78,12 +78,13 @@ public final class TaskQueryService extends TaskQueryGrpc.TaskQueryImplBase {
 
   @Override
   public void getTaskStatus(TaskNameRequest request, StreamObserver<TaskStatus> observer) {
-    RpcErrors.respond(observer, () -> statusReader.readStatus(new TaskName(request.getName())));
+    RpcErrors.sendResponse(
+        observer, () -> statusReader.readStatus(new TaskName(request.getName())));
   }
 
   @Override
   public void listTasks(Empty request, StreamObserver<ListTasksResponse> observer) {
-    RpcErrors.respond(
+    RpcErrors.sendResponse(
         observer,
         () -> ListTasksResponse.newBuilder().addAllTasks(statusReader.listStatuses()).build());
   }
@@ -91,7 +92,7 @@ public final class TaskQueryService extends TaskQueryGrpc.TaskQueryImplBase {
   @Override
   public void pollCheckpoint(
       PollCheckpointRequest request, StreamObserver<PollCheckpointResponse> observer) {
-    RpcErrors.respond(
+    RpcErrors.sendResponse(
         observer,
         () -> {
           TaskRecord task =

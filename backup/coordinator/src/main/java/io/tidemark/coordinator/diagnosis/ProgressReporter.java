@@ -63,7 +63,7 @@ public final class ProgressReporter {
   public TaskProgress reportProgress(Observation observation) {
     long stallTs = Lag.computeStallTs(spec, observation.time());
     boolean stalled =
-        observation.checkpoint().map(Checkpoint::getFloorTs).orElse(spec.startTs()) < stallTs;
+        observation.checkpoint().map(Checkpoint::getBaselineTs).orElse(spec.startTs()) < stallTs;
     var explainer = new BlockerExplainer(observation.conditions());
     var progress =
         TaskProgress.newBuilder()

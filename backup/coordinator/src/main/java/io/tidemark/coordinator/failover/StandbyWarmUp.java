@@ -59,7 +59,7 @@ public final class StandbyWarmUp implements PeriodicTask.Action {
         && !context.getRegistry().getCachedState().tasks().isEmpty()) {
       isWarmedUp = true;
       // Uses the code path of a claim.
-      var _ = new OwnerDuties(context).probeDuties(ProbeDutiesRequest.getDefaultInstance());
+      var _ = new OwnerHealthChecks(context).probeDuties(ProbeDutiesRequest.getDefaultInstance());
       runSyntheticRebuild();
     }
   }

@@ -21,7 +21,7 @@ public final class SyntheticCoverage {
 
   /** Returns an advancer that accepts the reports of {@link #createReports}. */
   public static Advancer createAdvancer() {
-    return new Advancer(INCARNATION, KeyRanges.ALL, /* floorTs= */ 0);
+    return new Advancer(INCARNATION, KeyRanges.ALL, /* baselineTs= */ 0);
   }
 
   /** Assigns {@code regions} to the groups in turn, so that no neighbors share a span. */

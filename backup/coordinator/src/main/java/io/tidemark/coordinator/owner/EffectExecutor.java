@@ -105,9 +105,9 @@ final class EffectExecutor implements AutoCloseable {
           runAsync(() -> writeCheckpoint(write), TaskEvent.WriteFailed::new);
       case TaskEffect.FindObject(String name) ->
           runAsync(() -> findObject(name), error -> new TaskEvent.ObjectCheckFailed(name, error));
-      case TaskEffect.ScanLog(long floorTs) ->
+      case TaskEffect.ScanLog(long baselineTs) ->
           runAsync(
-              () -> new TaskEvent.LogScanned(logScanner.readNewFooters(storage.get(), floorTs)),
+              () -> new TaskEvent.LogScanned(logScanner.readNewFooters(storage.get(), baselineTs)),
               TaskEvent.LogScanFailed::new);
       case TaskEffect.RecoverLineages recovery ->
           runAsync(() -> recoverLineages(recovery), TaskEvent.RecoveryFailed::new);
@@ -198,10 +198,10 @@ final class EffectExecutor implements AutoCloseable {
     var barrier =
         new RejoinBarrier(
             version,
-            recovery.followsRejoin() || RejoinBarrier.isRequired(version, recovery.floorTs())
+            recovery.followsRejoin() || RejoinBarrier.isRequired(version, recovery.baselineTs())
                 ? OptionalLong.of(context.sourceStore().fetchTimestamp())
                 : OptionalLong.empty());
-    var search = new LineageRecovery(storage.get(), recovery.floorTs(), barrier);
+    var search = new LineageRecovery(storage.get(), recovery.baselineTs(), barrier);
     var event = new TaskEvent.LineagesRecovered(barrier, search.recoverLineages());
     Consumer<List<Map<GroupId, Lineage>>> listener =
         lineages -> eventConsumer.accept(new TaskEvent.LateLineagesFound(lineages));
@@ -213,7 +213,7 @@ final class EffectExecutor implements AutoCloseable {
         .flatMap(
             rejoin ->
                 LateSegmentWatch.findUnfinishedWatch(
-                    storage.get(), rejoin, recovery.floorTs(), listener))
+                    storage.get(), rejoin, recovery.baselineTs(), listener))
         .ifPresent(executor::execute);
     return event;
   }

@@ -34,17 +34,19 @@ record LateSegmentWatch(LineageRecovery recovery, Consumer<List<Map<GroupId, Lin
 
   /**
    * Returns the watch that an earlier owner may have left unfinished, if that owner can have
-   * published {@code floorTs} after {@code rejoin}. The late segments are then before the floor.
+   * published {@code baselineTs} after {@code rejoin}. The late segments are then before the
+   * baseline.
    */
   static Optional<LateSegmentWatch> findUnfinishedWatch(
       TaskStorage storage,
       RejoinVersion rejoin,
-      long floorTs,
+      long baselineTs,
       Consumer<List<Map<GroupId, Lineage>>> listener) {
     Instant earliestTime = rejoin.time().minus(RejoinBarrier.MAX_CLOCK_SKEW);
     Instant latestTime = rejoin.time().plus(RejoinBarrier.MAX_CLOCK_SKEW);
-    Instant floorTime = Timestamps.toInstant(floorTs);
-    if (floorTime.isBefore(earliestTime) || floorTime.isAfter(latestTime.plus(WATCH_DURATION))) {
+    Instant baselineTime = Timestamps.toInstant(baselineTs);
+    if (baselineTime.isBefore(earliestTime)
+        || baselineTime.isAfter(latestTime.plus(WATCH_DURATION))) {
       return Optional.empty();
     }
     var barrier =

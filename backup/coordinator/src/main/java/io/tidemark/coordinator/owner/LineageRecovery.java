@@ -41,7 +41,7 @@ final class LineageRecovery {
   private record GroupEpoch(GroupId group, long epochId) {}
 
   private final TaskStorage storage;
-  private final Instant floorTime;
+  private final Instant baselineTime;
   private final RejoinBarrier barrier;
   private final Instant minModifiedTime;
 
@@ -51,8 +51,8 @@ final class LineageRecovery {
   private final Set<Long> readNameHashes = new HashSet<>();
 
   /** Read {@code barrier} first. */
-  LineageRecovery(TaskStorage storage, long floorTs, RejoinBarrier barrier) {
-    this(storage, floorTs, barrier, Instant.MIN);
+  LineageRecovery(TaskStorage storage, long baselineTs, RejoinBarrier barrier) {
+    this(storage, baselineTs, barrier, Instant.MIN);
   }
 
   /**
@@ -60,16 +60,16 @@ final class LineageRecovery {
    * minModifiedTime}.
    */
   LineageRecovery(
-      TaskStorage storage, long floorTs, RejoinBarrier barrier, Instant minModifiedTime) {
+      TaskStorage storage, long baselineTs, RejoinBarrier barrier, Instant minModifiedTime) {
     this.minModifiedTime = minModifiedTime;
     this.storage = storage;
-    this.floorTime = Timestamps.toInstant(floorTs);
+    this.baselineTime = Timestamps.toInstant(baselineTs);
     this.barrier = barrier;
   }
 
   /**
-   * Returns the lineages of the segments after the floor, in the order of their closed timestamps.
-   * A repeated call reads only the segments that have arrived since.
+   * Returns the lineages of the segments after the baseline, in the order of their closed
+   * timestamps. A repeated call reads only the segments that have arrived since.
    */
   List<Map<GroupId, Lineage>> recoverLineages() {
     Encryption encryption = storage.loadEncryption();
@@ -97,8 +97,9 @@ final class LineageRecovery {
     BackupLayout layout = storage.getLayout();
     Instant now = Instant.now();
     if (barrier.barrierTs().isEmpty()) {
-      return floorTime.plus(MIN_STALL_DURATION).isBefore(now)
-          ? new LastSegmentSearch(storage.store(), layout).findLastSegments(floorTime, now).stream()
+      return baselineTime.plus(MIN_STALL_DURATION).isBefore(now)
+          ? new LastSegmentSearch(storage.store(), layout)
+              .findLastSegments(baselineTime, now).stream()
           : Stream.empty();
     }
     // After a leaderless rejoin, any segment can hold the only evidence of a loss: the later ones
@@ -107,7 +108,7 @@ final class LineageRecovery {
         layout.getLogPosition(Timestamps.toInstant(barrier.barrierTs().getAsLong()).plusMillis(1));
     return storage
         .store()
-        .listObjects(layout.getLogDirectory(), layout.getLogPosition(floorTime))
+        .listObjects(layout.getLogDirectory(), layout.getLogPosition(baselineTime))
         .takeWhile(object -> object.name().compareTo(end) < 0)
         .filter(object -> BackupLayout.isSegmentName(object.name()));
   }

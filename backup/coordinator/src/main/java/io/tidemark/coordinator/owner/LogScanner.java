@@ -27,10 +27,10 @@ final class LogScanner {
   private final NavigableSet<String> readNames = new TreeSet<>();
 
   /** Returns the offsets and the report IDs of the segments that no earlier call has returned. */
-  synchronized List<SegmentFooter> readNewFooters(TaskStorage storage, long floorTs) {
+  synchronized List<SegmentFooter> readNewFooters(TaskStorage storage, long baselineTs) {
     BackupLayout layout = storage.getLayout();
     Encryption encryption = storage.loadEncryption();
-    String position = layout.getLogPosition(Timestamps.toInstant(floorTs));
+    String position = layout.getLogPosition(Timestamps.toInstant(baselineTs));
     readNames.headSet(position).clear();
     List<Map.Entry<String, List<SegmentFooter>>> objects;
     try (Stream<ObjectSummary> listed =

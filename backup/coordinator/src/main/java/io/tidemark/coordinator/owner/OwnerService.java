@@ -62,12 +62,12 @@ public final class OwnerService extends TaskOwnerGrpc.TaskOwnerImplBase
 
   @Override
   public void getTaskProgress(TaskReference task, StreamObserver<TaskProgress> observer) {
-    RpcErrors.respond(observer, () -> getDriver(task).reportProgress());
+    RpcErrors.sendResponse(observer, () -> getDriver(task).reportProgress());
   }
 
   @Override
   public void summarizeKeySpace(TaskReference task, StreamObserver<KeySpaceSummary> observer) {
-    RpcErrors.respond(observer, () -> getDriver(task).summarizeKeySpace());
+    RpcErrors.sendResponse(observer, () -> getDriver(task).summarizeKeySpace());
   }
 
   private TaskDriver getDriver(TaskReference task) {

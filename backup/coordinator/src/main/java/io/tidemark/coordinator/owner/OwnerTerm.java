@@ -153,7 +153,7 @@ final class OwnerTerm implements AutoCloseable {
         .forEach(incarnation -> request.addUnconfirmedIncarnations(incarnation.value()));
     watchdog.checkProgress(
         term,
-        () -> drivers.values().stream().flatMap(TaskDriver::streamStalledDuties).collect(toSet()),
+        () -> drivers.values().stream().flatMap(TaskDriver::streamStalledChecks).collect(toSet()),
         request.build());
   }
 

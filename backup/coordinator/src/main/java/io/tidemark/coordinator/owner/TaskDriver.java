@@ -21,7 +21,7 @@ import io.tidemark.coordinator.context.LifecycleCheck;
 import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.coordinator.diagnosis.ProgressReporter;
 import io.tidemark.coordinator.diagnosis.TaskBlockers;
-import io.tidemark.coordinator.failover.OwnerDuties;
+import io.tidemark.coordinator.failover.OwnerHealthChecks;
 import io.tidemark.coordinator.statemachine.RejoinBarrier;
 import io.tidemark.coordinator.statemachine.TaskEvent;
 import io.tidemark.coordinator.statemachine.TaskStateMachine;
@@ -148,22 +148,24 @@ final class TaskDriver implements AutoCloseable {
     return storedCheckpoint.map(Checkpoint::findCheckpointTs).orElse(OptionalLong.empty());
   }
 
-  /** Returns the duties of this task that make no progress, as {@link OwnerDuties} names them. */
-  Stream<String> streamStalledDuties() {
+  /**
+   * Returns the duties of this task that make no progress, as {@link OwnerHealthChecks} names them.
+   */
+  Stream<String> streamStalledChecks() {
     Stream.Builder<String> duties = Stream.builder();
     synchronized (machine) {
       if (machine.isStorageStalled(System.nanoTime()) || executor.isSnapshotBlockedByKeyset()) {
-        duties.add(OwnerDuties.nameWriteDuty(spec));
+        duties.add(OwnerHealthChecks.nameWriteCheck(spec));
       }
     }
     if (findMissingUploads().isPresent()) {
-      duties.add(OwnerDuties.nameLocationDuty(spec));
+      duties.add(OwnerHealthChecks.nameLocationCheck(spec));
     }
     if (hasUnconfirmedLifecycle) {
-      duties.add(OwnerDuties.nameLifecycleDuty(spec));
+      duties.add(OwnerHealthChecks.nameLifecycleCheck(spec));
     }
     if (task.intent() == TaskIntent.RUN && subscriptions.areAllNodesUnresponsive()) {
-      duties.add(OwnerDuties.REPORT_DUTY);
+      duties.add(OwnerHealthChecks.REPORT_CHECK);
     }
     return duties.build();
   }

@@ -46,12 +46,12 @@ final class ReferencedGroups {
   }
 
   /**
-   * Returns the lowest limit of the groups on which a time after {@code floorTs} depends, and whose
-   * last report precedes the entry or {@code barrier}.
+   * Returns the lowest limit of the groups on which a time after {@code baselineTs} depends, and
+   * whose last report precedes the entry or {@code barrier}.
    */
-  Optional<Limit> findLimit(long floorTs, RejoinBarrier barrier) {
+  Optional<Limit> findLimit(long baselineTs, RejoinBarrier barrier) {
     return references.entrySet().stream()
-        .filter(entry -> entry.getValue().lastTs() > floorTs)
+        .filter(entry -> entry.getValue().lastTs() > baselineTs)
         .filter(
             entry -> {
               Lineage lineage = getLineage(entry.getKey());

@@ -25,19 +25,20 @@ public record RejoinBarrier(Optional<RejoinVersion> markerVersion, OptionalLong 
 
   /**
    * Returns whether the rejoin of {@code version} may be later than a checkpoint at {@code
-   * floorTs}.
+   * baselineTs}.
    */
-  public static boolean isRequired(Optional<RejoinVersion> version, long floorTs) {
-    Instant earliestTime = Timestamps.toInstant(floorTs).minus(MAX_CLOCK_SKEW);
+  public static boolean isRequired(Optional<RejoinVersion> version, long baselineTs) {
+    Instant earliestTime = Timestamps.toInstant(baselineTs).minus(MAX_CLOCK_SKEW);
     return version.filter(last -> last.time().isAfter(earliestTime)).isPresent();
   }
 
   /**
-   * Returns whether a request from before the rejoin may still take effect after {@code floorTs}.
+   * Returns whether a request from before the rejoin may still take effect after {@code
+   * baselineTs}.
    */
-  boolean isRecentAt(long floorTs) {
+  boolean isRecentAt(long baselineTs) {
     Instant earliestTime =
-        Timestamps.toInstant(floorTs).minus(MAX_REQUEST_DELAY).minus(MAX_CLOCK_SKEW);
+        Timestamps.toInstant(baselineTs).minus(MAX_REQUEST_DELAY).minus(MAX_CLOCK_SKEW);
     return markerVersion.filter(last -> last.time().isAfter(earliestTime)).isPresent();
   }
 

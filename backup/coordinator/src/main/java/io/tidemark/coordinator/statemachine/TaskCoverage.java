@@ -26,8 +26,10 @@ public final class TaskCoverage {
   private final KeyRange span;
   private Optional<GroupReport> truncatedStream = Optional.empty();
 
-  /** Until the first {@link #raiseFloor}, the advancer's floor is only the task's start time. */
-  private boolean isFloorKnown;
+  /**
+   * Until the first {@link #raiseBaseline}, the advancer's baseline is only the task's start time.
+   */
+  private boolean isBaselineKnown;
 
   public TaskCoverage(TaskSpec spec) {
     advancer = new Advancer(spec.incarnation(), spec.ranges(), spec.startTs());
@@ -38,7 +40,7 @@ public final class TaskCoverage {
     advancer.mergeReports(reports);
   }
 
-  /** Records, for diagnosis only, a report that has a hole and retention above the floor. */
+  /** Records, for diagnosis only, a report that has a hole and retention above the baseline. */
   synchronized void recordTruncatedStream(GroupReport report) {
     truncatedStream = Optional.of(report);
   }
@@ -49,10 +51,12 @@ public final class TaskCoverage {
     }
   }
 
-  /** Records that storage holds a checkpoint at {@code floorTs}, which can release gated spans. */
-  public synchronized void raiseFloor(long floorTs) {
-    isFloorKnown = true;
-    advancer.raiseFloor(floorTs);
+  /**
+   * Records that storage holds a checkpoint at {@code baselineTs}, which can release gated spans.
+   */
+  public synchronized void raiseBaseline(long baselineTs) {
+    isBaselineKnown = true;
+    advancer.raiseBaseline(baselineTs);
   }
 
   /** Records lineages that were read from storage. */
@@ -84,13 +88,13 @@ public final class TaskCoverage {
 
   /**
    * See {@link Advancer#findBlockers(int, long)}. Omits {@code RETENTION} blockers until {@link
-   * #raiseFloor} has supplied the stored checkpoint, because retention above the start time is
+   * #raiseBaseline} has supplied the stored checkpoint, because retention above the start time is
    * normal.
    */
   public synchronized List<Blocker> findBlockers(int limit, long targetTs) {
     Stream<Blocker> truncation =
         truncatedStream.stream()
-            .filter(report -> report.getWatermark().retentionTs() > advancer.getFloorTs())
+            .filter(report -> report.getWatermark().retentionTs() > advancer.getBaselineTs())
             .map(
                 report ->
                     new Blocker(
@@ -101,7 +105,7 @@ public final class TaskCoverage {
                         report.node()));
     return Stream.concat(truncation, advancer.findBlockers(limit, targetTs).stream())
         .limit(limit)
-        .filter(blocker -> isFloorKnown || blocker.reason() != Blocker.Reason.RETENTION)
+        .filter(blocker -> isBaselineKnown || blocker.reason() != Blocker.Reason.RETENTION)
         .toList();
   }
 

@@ -17,15 +17,15 @@ public sealed interface TaskEffect {
   /** Tests whether an object exists. {@code objectName} is relative to the incarnation. */
   record FindObject(String objectName) implements TaskEffect {}
 
-  /** Reads the footers of the segments from {@code floorTs} on, unless an earlier scan has. */
-  record ScanLog(long floorTs) implements TaskEffect {}
+  /** Reads the footers of the segments from {@code baselineTs} on, unless an earlier scan has. */
+  record ScanLog(long baselineTs) implements TaskEffect {}
 
   /**
-   * Reads a barrier, and then the lineages of the segments after {@code floorTs}.
+   * Reads a barrier, and then the lineages of the segments after {@code baselineTs}.
    *
    * @param followsRejoin whether this term has seen the rejoin marker change
    */
-  record RecoverLineages(long floorTs, boolean followsRejoin) implements TaskEffect {}
+  record RecoverLineages(long baselineTs, boolean followsRejoin) implements TaskEffect {}
 
   /** Completes the base snapshot, and retries until {@link StopSnapshot}. */
   record StartSnapshot() implements TaskEffect {}

@@ -108,9 +108,9 @@ public final class TaskStateMachine {
     Checkpoint checkpoint = stored;
     if (checkpoint != null) {
       coverage.mergeReports(
-          verifier.releaseReports(checkpoint.getFloorTs(), coverage::recordTruncatedStream));
+          verifier.releaseReports(checkpoint.getBaselineTs(), coverage::recordTruncatedStream));
       if (logScans.startScan(nowNanos)) {
-        effects.add(new TaskEffect.ScanLog(checkpoint.getFloorTs()));
+        effects.add(new TaskEffect.ScanLog(checkpoint.getBaselineTs()));
       }
       decideRegistryUpdate(checkpoint, nowNanos, effects);
       decideSnapshot(checkpoint, effects);
@@ -254,7 +254,7 @@ public final class TaskStateMachine {
     }
     stored = checkpoint;
     verifier.addRecordedStreams(checkpoint.streams());
-    coverage.raiseFloor(checkpoint.getFloorTs());
+    coverage.raiseBaseline(checkpoint.getBaselineTs());
     uploadsBeforeClaim.values().forEach(verifier::addUploads);
     uploadsBeforeClaim.clear();
   }
@@ -308,7 +308,7 @@ public final class TaskStateMachine {
     }
     if (isAdvancing(checkpoint)) {
       recovery.recordStart(nowNanos);
-      effects.add(new TaskEffect.RecoverLineages(checkpoint.getFloorTs(), followsRejoin));
+      effects.add(new TaskEffect.RecoverLineages(checkpoint.getBaselineTs(), followsRejoin));
     } else {
       recovery.recordCompletion();
     }
@@ -317,7 +317,8 @@ public final class TaskStateMachine {
   private void decideFeedback(Checkpoint checkpoint, long nowNanos, List<TaskEffect> effects) {
     long intervalNanos =
         FEEDBACK_INTERVAL.toNanos() * Math.ceilDiv(nodes.size(), MAX_FEEDBACK_CALLS_PER_SECOND);
-    boolean isIdle = spec.idleFlushInterval() != null && activity.isIdle(checkpoint.getFloorTs());
+    boolean isIdle =
+        spec.idleFlushInterval() != null && activity.isIdle(checkpoint.getBaselineTs());
     if (task.isLive()
         && !isSuspended
         && checkpoint.getState() != CheckpointState.REMOVED
@@ -388,8 +389,8 @@ public final class TaskStateMachine {
    * Only a leaderless rejoin can lose entries, so at other times no task waits for other groups.
    */
   private Optional<ReferencedGroups.Limit> findDependencyLimit() {
-    return stored != null && barrier != null && barrier.isRecentAt(stored.getFloorTs())
-        ? referencedGroups.findLimit(stored.getFloorTs(), barrier)
+    return stored != null && barrier != null && barrier.isRecentAt(stored.getBaselineTs())
+        ? referencedGroups.findLimit(stored.getBaselineTs(), barrier)
         : Optional.empty();
   }
 
@@ -399,7 +400,7 @@ public final class TaskStateMachine {
    */
   private Map<GroupId, Lineage> exportLineages(
       Checkpoint checkpoint, RejoinBarrier currentBarrier) {
-    return currentBarrier.isRecentAt(checkpoint.getFloorTs())
+    return currentBarrier.isRecentAt(checkpoint.getBaselineTs())
         ? coverage.extendLineages(
             checkpoint.publication().map(Publication::lineages).orElse(Map.of()))
         : coverage.exportLineages();

@@ -153,22 +153,22 @@ final class UploadVerifier {
    * hole although all its segments have been checked. Call {@link #addRecordedStreams} first.
    *
    * @param truncationListener receives, instead of a rejection, each stream whose hole cannot be
-   *     uploaded again, because its group retains less than the history after {@code floorTs}
+   *     uploaded again, because its group retains less than the history after {@code baselineTs}
    */
-  List<FlushReport> releaseReports(long floorTs, Consumer<GroupReport> truncationListener) {
+  List<FlushReport> releaseReports(long baselineTs, Consumer<GroupReport> truncationListener) {
     List<FlushReport> reports = new ArrayList<>();
     for (Run run : changedRuns) {
-      while (!run.isRejected && run.hasCheckedReport() && !awaitsScan(run, floorTs)) {
+      while (!run.isRejected && run.hasCheckedReport() && !awaitsScan(run, baselineTs)) {
         FlushReport report = run.pendingReports.remove();
         run.scanNumbers.remove(report.sequence());
-        if (!confirmFooters(run, report, floorTs)) {
+        if (!confirmFooters(run, report, baselineTs)) {
           continue;
         }
         if (report.streams().stream().allMatch(foundOffsets::containsStream)) {
           reports.add(report);
         } else {
           report.streams().stream()
-              .filter(stream -> stream.watermark().retentionTs() > floorTs)
+              .filter(stream -> stream.watermark().retentionTs() > baselineTs)
               .map(stream -> new GroupReport(report.node(), stream))
               .findFirst()
               .ifPresentOrElse(truncationListener, () -> rejectRun(run));
@@ -264,14 +264,14 @@ final class UploadVerifier {
    * release 0.4.0, or those that an owner in another location has recorded. The store may have
    * truncated their records, so only the log can fill such a hole.
    */
-  private boolean awaitsScan(Run run, long floorTs) {
+  private boolean awaitsScan(Run run, long baselineTs) {
     FlushReport report = run.pendingReports.element();
     Long scanNumber = run.scanNumbers.get(report.sequence());
-    // Retention above the floor defers the report even without a hole.
+    // Retention above the baseline defers the report even without a hole.
     if (scanNumber == null
         || (!run.hasUncheckedCursors
             && report.streams().stream()
-                .anyMatch(stream -> stream.watermark().retentionTs() > floorTs))) {
+                .anyMatch(stream -> stream.watermark().retentionTs() > baselineTs))) {
       return false;
     }
     boolean isFound =
@@ -281,7 +281,7 @@ final class UploadVerifier {
   }
 
   /** Returns whether storage has the footers that encode {@code report}. */
-  private boolean confirmFooters(Run run, FlushReport report, long floorTs) {
+  private boolean confirmFooters(Run run, FlushReport report, long baselineTs) {
     if (run.namesObjects || scans.containsReport(report)) {
       run.missingObject = Optional.empty();
       scans.discardEarlierReports(report);
@@ -292,8 +292,8 @@ final class UploadVerifier {
             .mapToLong(stream -> stream.watermark().closedTs())
             .max()
             .orElse(0);
-    // A scan starts at the floor.
-    if (closedTs > floorTs) {
+    // A scan starts at the baseline.
+    if (closedTs > baselineTs) {
       run.missingObject =
           Optional.of(
               layout.toRelativeName(

@@ -36,27 +36,27 @@ class ProgressReporterTest {
   }
 
   @Test
-  void reportsNoLossOfHistoryBeforeTheFloorIsKnown() {
+  void reportsNoLossOfHistoryBeforeTheBaselineIsKnown() {
     assertThat(listReasons()).isEmpty();
   }
 
   @Test
   void reportsNoLossOfHistoryIfTheCheckpointHasReachedRetention() {
-    coverage.raiseFloor(RETENTION_TS);
+    coverage.raiseBaseline(RETENTION_TS);
 
     assertThat(listReasons()).doesNotContain(Reason.HISTORY_UNAVAILABLE);
   }
 
   @Test
   void reportsLossOfHistoryIfTheCheckpointIsStillAtTheStartTime() {
-    coverage.raiseFloor(START_TS);
+    coverage.raiseBaseline(START_TS);
 
     assertThat(listReasons()).containsExactly(Reason.HISTORY_UNAVAILABLE);
   }
 
   @Test
   void reportsAPendingWriteOnlyIfNoRejoinHoldsThePublish() {
-    coverage.raiseFloor(RETENTION_TS);
+    coverage.raiseBaseline(RETENTION_TS);
     coverage.mergeReports(List.of(createReport(/* sequence= */ 2, NOW_TS, RETENTION_TS)));
 
     assertThat(listReasons()).containsExactly(Reason.PUBLISH_FAILING);

@@ -96,7 +96,7 @@ class LineageRecoveryTest {
     var storage = new TaskStorage(SPEC, ObjectStores.open("file://" + directory));
     var rejoin = new RejoinVersion(1, Instant.now());
     long rejoinTs = Timestamps.fromInstant(rejoin.time());
-    long floorTs = Timestamps.plus(rejoinTs, Duration.ofMinutes(5));
+    long baselineTs = Timestamps.plus(rejoinTs, Duration.ofMinutes(5));
     var afterLoss =
         new Lineage(30, rejoinTs + 30, List.of(FIRST_EPOCH, new Lineage.LeaderEpoch(2, 15)));
     storeFooter(
@@ -112,12 +112,12 @@ class LineageRecoveryTest {
         /* index= */ 20);
     var coverage = new TaskCoverage(SPEC);
     coverage.inheritLineages(
-        Map.of(GROUP, new Lineage(90, floorTs, List.of(new Lineage.LeaderEpoch(3, 60)))));
+        Map.of(GROUP, new Lineage(90, baselineTs, List.of(new Lineage.LeaderEpoch(3, 60)))));
 
     Thread watch =
         Thread.startVirtualThread(
             LateSegmentWatch.findUnfinishedWatch(
-                    storage, rejoin, floorTs, coverage::inheritLateLineages)
+                    storage, rejoin, baselineTs, coverage::inheritLateLineages)
                 .orElseThrow());
     try {
       await().atMost(Duration.ofMinutes(1)).until(() -> coverage.findFork().isPresent());
@@ -226,14 +226,14 @@ class LineageRecoveryTest {
     return coverage;
   }
 
-  private void assertDetectsFork(long floorTs, OptionalLong barrierTs) {
+  private void assertDetectsFork(long baselineTs, OptionalLong barrierTs) {
     var storage = new TaskStorage(SPEC, ObjectStores.open("file://" + directory));
-    storeSegment(storage, floorTs, /* runId= */ 1, /* index= */ 10);
-    storeSegment(storage, floorTs, /* runId= */ 1, /* index= */ 20);
-    storeSegment(storage, floorTs, /* runId= */ 2, /* index= */ 5);
+    storeSegment(storage, baselineTs, /* runId= */ 1, /* index= */ 10);
+    storeSegment(storage, baselineTs, /* runId= */ 1, /* index= */ 20);
+    storeSegment(storage, baselineTs, /* runId= */ 2, /* index= */ 5);
     var coverage = new TaskCoverage(SPEC);
 
-    new LineageRecovery(storage, floorTs, new RejoinBarrier(Optional.empty(), barrierTs))
+    new LineageRecovery(storage, baselineTs, new RejoinBarrier(Optional.empty(), barrierTs))
         .recoverLineages()
         .forEach(coverage::inheritLineages);
 
@@ -242,12 +242,13 @@ class LineageRecoveryTest {
     coverage.inheritLineages(
         Map.of(
             GROUP,
-            new Lineage(30, floorTs + 30, List.of(FIRST_EPOCH, new Lineage.LeaderEpoch(2, 15)))));
-    assertThat(coverage.findFork()).hasValue(new ForkDetector.Fork(GROUP, floorTs + 20));
+            new Lineage(
+                30, baselineTs + 30, List.of(FIRST_EPOCH, new Lineage.LeaderEpoch(2, 15)))));
+    assertThat(coverage.findFork()).hasValue(new ForkDetector.Fork(GROUP, baselineTs + 20));
   }
 
-  private static void storeSegment(TaskStorage storage, long floorTs, long runId, long index) {
-    var lineage = new Lineage(index, floorTs + index, List.of(FIRST_EPOCH));
+  private static void storeSegment(TaskStorage storage, long baselineTs, long runId, long index) {
+    var lineage = new Lineage(index, baselineTs + index, List.of(FIRST_EPOCH));
     SegmentFooter footer =
         SegmentFooter.newBuilder().putLineages(GROUP.value(), lineage.toMessage()).build();
     storeFooter(storage, lineage.closedTs(), runId, index, footer);

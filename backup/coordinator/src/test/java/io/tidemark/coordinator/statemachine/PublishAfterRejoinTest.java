@@ -21,9 +21,9 @@ import io.tidemark.api.proto.StreamOffsetsMessage;
 import io.tidemark.api.store.RejoinVersion;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointTransitions;
-import io.tidemark.archive.checkpoint.Decision;
 import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
+import io.tidemark.archive.checkpoint.TransitionPlan;
 import io.tidemark.coordinator.statemachine.TaskEffect.WriteCheckpoint;
 import io.tidemark.coordinator.statemachine.TaskEvent.LineagesRecovered;
 import io.tidemark.coordinator.statemachine.TaskEvent.ObjectChecked;
@@ -207,7 +207,7 @@ class PublishAfterRejoinTest {
     WriteCheckpoint write =
         Iterables.getOnlyElement(Iterables.filter(effects, WriteCheckpoint.class));
     stored =
-        ((Decision.Write) CheckpointTransitions.decideTransition(stored, write.transition()))
+        ((TransitionPlan.Write) CheckpointTransitions.decideTransition(stored, write.transition()))
             .next();
     return handleEvents(new TaskEvent.WriteCompleted(stored));
   }

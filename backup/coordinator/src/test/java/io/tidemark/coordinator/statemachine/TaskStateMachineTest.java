@@ -24,11 +24,11 @@ import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointCodec;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointTransitions;
-import io.tidemark.archive.checkpoint.Decision;
 import io.tidemark.archive.checkpoint.Owner;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.archive.checkpoint.Transition;
+import io.tidemark.archive.checkpoint.TransitionPlan;
 import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.coordinator.statemachine.TaskEffect.FindObject;
 import io.tidemark.coordinator.statemachine.TaskEffect.RecoverLineages;
@@ -260,7 +260,7 @@ class TaskStateMachineTest {
   }
 
   /**
-   * Expected to fail: the store has discarded history above the floor. The task does not fail,
+   * Expected to fail: the store has discarded history above the baseline. The task does not fail,
    * because storage may still return to a later state.
    */
   @Test
@@ -365,7 +365,7 @@ class TaskStateMachineTest {
 
     var _ = completeWrite(findObject("log/0"));
 
-    assertThatThrownBy(() -> assertThat(stored.getFloorTs()).isEqualTo(earlierTs))
+    assertThatThrownBy(() -> assertThat(stored.getBaselineTs()).isEqualTo(earlierTs))
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("but was: " + FLUSH_TS);
   }
@@ -556,7 +556,8 @@ class TaskStateMachineTest {
   }
 
   private void applyTransition(Transition transition) {
-    stored = ((Decision.Write) CheckpointTransitions.decideTransition(stored, transition)).next();
+    stored =
+        ((TransitionPlan.Write) CheckpointTransitions.decideTransition(stored, transition)).next();
   }
 
   private List<TaskEffect> reportSegments(SegmentReference... segments) {

@@ -18,7 +18,7 @@ import io.tidemark.archive.keys.SealedRetention;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.BackupCatalog;
 import io.tidemark.catalog.BackupLocation;
-import io.tidemark.catalog.window.IncarnationEnd;
+import io.tidemark.catalog.window.IncarnationTerminator;
 import io.tidemark.catalog.window.Pins;
 import io.tidemark.registry.task.RestoreReservation;
 import io.tidemark.registry.task.TaskSpec;
@@ -158,7 +158,7 @@ record Continuation(
     var layout = new BackupLayout(task, child);
     try (ObjectStore store = ObjectStores.open(storageUrl)) {
       if (store.containsObject(layout.getCheckpointName())) {
-        new IncarnationEnd(store, layout)
+        new IncarnationTerminator(store, layout)
             .closeIncarnation(new BackupCatalog(store).readCheckpoint(layout));
       }
     }

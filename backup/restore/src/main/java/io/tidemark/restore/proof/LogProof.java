@@ -40,7 +40,7 @@ import java.util.function.ToLongFunction;
  * hole, so the invariant holds for any subset of the log in any order. Name order proves the most.
  *
  * <p>Memory depends on the number of groups and regions, not of segments. To that end one pass
- * drops reports that wait too long for a hole or for the floor, so it can prove less than the
+ * drops reports that wait too long for a hole or for the baseline, so it can prove less than the
  * segments do. {@link #startNextPass} recovers them. There is no I/O. Not thread-safe.
  */
 public final class LogProof {
@@ -109,7 +109,7 @@ public final class LogProof {
       IncarnationId incarnation,
       KeyRanges ranges,
       KeyRanges taskRanges,
-      ToLongFunction<Scope> getFloorTs,
+      ToLongFunction<Scope> getBaselineTs,
       Map<GroupId, OffsetRange> publishedStreams,
       ReplayState state,
       StoredOffsets storedOffsets) {
@@ -121,13 +121,13 @@ public final class LogProof {
     this.chains = new ReportChains(state);
     this.publishedStreams = publishedStreams;
     this.blockedReports = new BlockedReports(publishedStreams, storedOffsets);
-    var advancer = new Advancer(incarnation, ranges, getFloorTs.applyAsLong(Scope.RANGES));
+    var advancer = new Advancer(incarnation, ranges, getBaselineTs.applyAsLong(Scope.RANGES));
     this.advancers =
         taskRanges.equals(ranges)
             ? List.of(advancer)
             : List.of(
                 advancer,
-                new Advancer(incarnation, taskRanges, getFloorTs.applyAsLong(Scope.TASK)));
+                new Advancer(incarnation, taskRanges, getBaselineTs.applyAsLong(Scope.TASK)));
     state.getStoredIntervalsList().forEach(storedOffsets::addInterval);
     state.getReportedIntervalsList().forEach(this::restoreReportedInterval);
     state
@@ -139,8 +139,8 @@ public final class LogProof {
   /**
    * Returns a proof that replaces this one, and starts with its proven time and its stored offsets.
    * Pass every footer to its {@link #addReport} again. No report then waits for offsets that a
-   * segment holds, and one that waits for the floor is of no use unless the floor rises. So a pass
-   * that does not raise the proven time has proven everything that the segments can.
+   * segment holds, and one that waits for the baseline is of no use unless the baseline rises. So a
+   * pass that does not raise the proven time has proven everything that the segments can.
    */
   public LogProof startNextPass() {
     return new LogProof(
@@ -155,13 +155,13 @@ public final class LogProof {
 
   /** Tells the advancers how far a stream is flushed, which later predecessors may depend on. */
   private void restoreReportedInterval(StreamInterval interval) {
-    long floorTs = Math.min(getProvenTs(Scope.RANGES), getProvenTs(Scope.TASK));
+    long baselineTs = Math.min(getProvenTs(Scope.RANGES), getProvenTs(Scope.TASK));
     var watermark =
         new Watermark(
             new GroupId(interval.getGroup()),
             interval.getLastOffset(),
-            floorTs,
-            floorTs,
+            baselineTs,
+            baselineTs,
             RegionSet.EMPTY);
     mergeReport(
         new FlushReport(
@@ -202,17 +202,17 @@ public final class LogProof {
     } catch (InvalidInputException | IllegalArgumentException e) {
       throw new DamagedObjectException(name, "has a malformed footer: " + e.getMessage());
     }
-    advancers.forEach(LogProof::raiseFloorToMinimum);
+    advancers.forEach(LogProof::raiseBaselineToMinimum);
   }
 
   /**
-   * A higher floor can release gated spans and deferred reports, and so raise the minimum again.
+   * A higher baseline can release gated spans and deferred reports, and so raise the minimum again.
    */
-  private static void raiseFloorToMinimum(Advancer advancer) {
+  private static void raiseBaselineToMinimum(Advancer advancer) {
     for (OptionalLong minimumTs = advancer.findMinimumTs();
-        minimumTs.isPresent() && minimumTs.getAsLong() > advancer.getFloorTs();
+        minimumTs.isPresent() && minimumTs.getAsLong() > advancer.getBaselineTs();
         minimumTs = advancer.findMinimumTs()) {
-      advancer.raiseFloor(minimumTs.getAsLong());
+      advancer.raiseBaseline(minimumTs.getAsLong());
     }
   }
 
@@ -283,7 +283,7 @@ public final class LogProof {
   }
 
   public long getProvenTs(Scope scope) {
-    return getAdvancer(scope).getFloorTs();
+    return getAdvancer(scope).getBaselineTs();
   }
 
   private Advancer getAdvancer(Scope scope) {

@@ -82,19 +82,19 @@ public final class RestoreWorkerService extends RestoreWorkerGrpc.RestoreWorkerI
 
   @Override
   public void scanFiles(ScanFilesRequest request, StreamObserver<ScanResponse> observer) {
-    RpcErrors.respond(
+    RpcErrors.sendResponse(
         observer, () -> getSession(request.getSessionId()).scanFiles(request.getScan()));
   }
 
   @Override
   public void finishSort(FinishSortRequest request, StreamObserver<FinishSortResponse> observer) {
-    RpcErrors.respond(
+    RpcErrors.sendResponse(
         observer, () -> getSession(request.getSessionId()).finishSort(request.getMaxSampleCount()));
   }
 
   @Override
   public void loadSlice(LoadSliceRequest request, StreamObserver<LoadSliceResponse> observer) {
-    RpcErrors.respond(
+    RpcErrors.sendResponse(
         observer,
         () -> {
           WorkerSession session = getSession(request.getSessionId());
@@ -115,12 +115,12 @@ public final class RestoreWorkerService extends RestoreWorkerGrpc.RestoreWorkerI
 
   @Override
   public void readPage(ReadPageRequest request, StreamObserver<ReadPageResponse> observer) {
-    RpcErrors.respond(observer, () -> getSession(request.getSessionId()).readPage(request));
+    RpcErrors.sendResponse(observer, () -> getSession(request.getSessionId()).readPage(request));
   }
 
   @Override
   public void getCpuTime(GetCpuTimeRequest request, StreamObserver<GetCpuTimeResponse> observer) {
-    RpcErrors.respond(
+    RpcErrors.sendResponse(
         observer,
         () ->
             GetCpuTimeResponse.newBuilder()

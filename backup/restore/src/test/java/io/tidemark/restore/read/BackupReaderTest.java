@@ -269,7 +269,7 @@ class BackupReaderTest {
   }
 
   @Test
-  void provesCheckpointWhenManyReportsWaitForTheFloor() {
+  void provesCheckpointWhenManyReportsWaitForTheBaseline() {
     high.commitWrite("n", "new");
     long checkpointTs = flushWithRisingRetention(300, high);
     low.flushSegment();

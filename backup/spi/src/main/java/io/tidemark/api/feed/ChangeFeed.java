@@ -25,17 +25,17 @@ public interface ChangeFeed {
   void addLeadershipListener(Runnable listener);
 
   /**
-   * Opens the incarnation's stream before every change above {@code floorTs}, unless it is already
-   * open. The stream is replicated state, and holds the changelog from its cursor onwards.
+   * Opens the incarnation's stream before every change above {@code baselineTs}, unless it is
+   * already open. The stream is replicated state, and holds the changelog from its cursor onwards.
    *
    * @param registryVersion the version of the task registry at which the incarnation was registered
-   * @param floorTs the task's start time, or its published checkpoint
+   * @param baselineTs the task's start time, or its published checkpoint
    * @return the offset at which the stream was opened, and its committed cursor
-   * @throws HistoryUnavailableException if the stream is not open and {@code floorTs} is below the
-   *     group's retention timestamp
+   * @throws HistoryUnavailableException if the stream is not open and {@code baselineTs} is below
+   *     the group's retention timestamp
    */
   OffsetRange openStream(
-      GroupId group, IncarnationId incarnation, long registryVersion, long floorTs);
+      GroupId group, IncarnationId incarnation, long registryVersion, long baselineTs);
 
   /**
    * Closes a fresh timestamp, and returns the group's watermark. No later prewrite can commit at or
@@ -45,11 +45,11 @@ public interface ChangeFeed {
 
   /**
    * As {@link #closeTimestamp(GroupId)}, for one task. The watermark may omit the history that only
-   * other tasks need, by stating a retention timestamp of up to {@code floorTs}.
+   * other tasks need, by stating a retention timestamp of up to {@code baselineTs}.
    *
-   * @param floorTs the task's start time, or its published checkpoint
+   * @param baselineTs the task's start time, or its published checkpoint
    */
-  default Watermark closeTimestamp(GroupId group, long floorTs) {
+  default Watermark closeTimestamp(GroupId group, long baselineTs) {
     return closeTimestamp(group);
   }
 
@@ -66,8 +66,8 @@ public interface ChangeFeed {
    * </ul>
    */
   default WatermarkWithLocks closeTimestampPastLocks(
-      GroupId group, long floorTs, KeyRanges taskRanges) {
-    return new WatermarkWithLocks(closeTimestamp(group, floorTs));
+      GroupId group, long baselineTs, KeyRanges taskRanges) {
+    return new WatermarkWithLocks(closeTimestamp(group, baselineTs));
   }
 
   /**

@@ -158,13 +158,13 @@ public record Watermark(
   }
 
   /**
-   * Returns this watermark without the dependencies that only times up to {@code floorTs} have, and
-   * with the others merged into one for each epoch.
+   * Returns this watermark without the dependencies that only times up to {@code baselineTs} have,
+   * and with the others merged into one for each epoch.
    */
-  public Watermark dropDependenciesUpTo(long floorTs) {
+  public Watermark dropDependenciesUpTo(long baselineTs) {
     Map<Dependency.GroupEpoch, Dependency> merged = new LinkedHashMap<>();
     dependencies.stream()
-        .filter(dependency -> dependency.lastTs() > floorTs)
+        .filter(dependency -> dependency.lastTs() > baselineTs)
         .forEach(dependency -> merged.merge(dependency.epoch(), dependency, Dependency::mergeWith));
     return new Watermark(
         group,

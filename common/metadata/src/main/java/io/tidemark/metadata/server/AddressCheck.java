@@ -26,7 +26,7 @@ import java.util.function.IntConsumer;
  */
 final class AddressCheck {
   private final Ensemble ensemble;
-  private final PeerCaller peers;
+  private final EnsembleCaller peers;
   private final UUID runId;
   private final VoteRule rule;
   private final Map<Integer, UUID> lastRunIdsByServer = new ConcurrentHashMap<>();
@@ -38,7 +38,7 @@ final class AddressCheck {
   private volatile int requiredPeerCount;
   private volatile IntConsumer supersessionListener = _ -> {};
 
-  AddressCheck(Ensemble ensemble, PeerCaller peers, UUID runId, VoteRule rule) {
+  AddressCheck(Ensemble ensemble, EnsembleCaller peers, UUID runId, VoteRule rule) {
     this.ensemble = ensemble;
     this.peers = peers;
     this.runId = runId;

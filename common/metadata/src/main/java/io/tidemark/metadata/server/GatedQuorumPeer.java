@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A ZooKeeper peer whose elections obey a {@link VoteGate}.
  *
- * <p>Without a floor it presents the zxid of an empty disk. ZooKeeper then ignores its vote, and
- * lets it join only a leader that a quorum of the other servers follows.
+ * <p>Without a required state it presents the zxid of an empty disk. ZooKeeper then ignores its
+ * vote, and lets it join only a leader that a quorum of the other servers follows.
  */
 final class GatedQuorumPeer extends QuorumPeer {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
@@ -52,7 +52,7 @@ final class GatedQuorumPeer extends QuorumPeer {
   GatedQuorumPeer(ServerDisk disk, VoteGate gate) throws SaslException {
     this.disk = disk;
     this.gate = gate;
-    gate.setFloorListener(this::interruptRound);
+    gate.setRequiredStateListener(this::interruptRound);
     gate.setLeaderStartCheck(this::isStartingToLead);
     gate.getAddressCheck().setSupersessionListener(this::disconnectServer);
   }
@@ -181,7 +181,7 @@ final class GatedQuorumPeer extends QuorumPeer {
 
   private @Nullable Vote runRounds(Election election) throws IOException, InterruptedException {
     while (isRunning()) {
-      Optional<VoterState> floor = beginRound();
+      Optional<VoterState> requiredState = beginRound();
       Vote vote;
       try {
         vote = election.lookForLeader();
@@ -194,9 +194,10 @@ final class GatedQuorumPeer extends QuorumPeer {
         return null;
       }
       setCurrentVote(vote); // ZooKeeper already answers its peers as a leader or follower.
-      if (floor.isPresent()
-          && !new LogPosition(vote.getPeerEpoch(), vote.getZxid()).covers(floor.get().position())) {
-        gate.discardFloor();
+      if (requiredState.isPresent()
+          && !new LogPosition(vote.getPeerEpoch(), vote.getZxid())
+              .covers(requiredState.get().position())) {
+        gate.discardRequiredState();
       } else if (gate.getAddressCheck().mayJoinLeader(gate.hasRejoined())) {
         awaitLeaderStart(vote);
         return vote;
@@ -233,19 +234,20 @@ final class GatedQuorumPeer extends QuorumPeer {
   private Optional<VoterState> beginRound() throws IOException {
     var position = new LogPosition(getCurrentEpoch(), super.getLastLoggedZxid());
     synchronized (roundLock) {
-      Optional<VoterState> floor = gate.findFloor();
-      if (floor.isPresent() && floor.get().acceptedEpoch() > getAcceptedEpoch()) {
-        setAcceptedEpoch(floor.get().acceptedEpoch());
+      Optional<VoterState> requiredState = gate.findRequiredState();
+      if (requiredState.isPresent() && requiredState.get().acceptedEpoch() > getAcceptedEpoch()) {
+        setAcceptedEpoch(requiredState.get().acceptedEpoch());
       }
-      if (floor.isPresent() && !position.hasData()) {
+      if (requiredState.isPresent() && !position.hasData()) {
         createEmptyDatabase();
       }
       gate.beginElection(new VoterState(getAcceptedEpoch(), position));
-      if (floor.isPresent() && position.covers(floor.get().position())) {
+      if (requiredState.isPresent() && position.covers(requiredState.get().position())) {
         gate.markRejoined();
       }
-      roundZxid = floor.isPresent() ? Math.max(0, position.zxid()) : LogPosition.EMPTY.zxid();
-      return floor;
+      roundZxid =
+          requiredState.isPresent() ? Math.max(0, position.zxid()) : LogPosition.EMPTY.zxid();
+      return requiredState;
     }
   }
 

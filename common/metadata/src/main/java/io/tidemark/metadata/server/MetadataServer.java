@@ -51,7 +51,7 @@ public final class MetadataServer extends QuorumPeerMain {
     disk = new ServerDisk(settings.dataDirectory());
     // The files of a single server are the last copy.
     VoterState state =
-        ensemble.listPeerIds().isEmpty() ? disk.readState() : disk.readStateOrSetAside();
+        ensemble.listPeerIds().isEmpty() ? disk.readState() : disk.readStateOrQuarantine();
     gate = new VoteGate(ensemble, new ElectionPort(settings.config()), state, this::isInQuorum);
     peer = new GatedQuorumPeer(disk, gate);
   }

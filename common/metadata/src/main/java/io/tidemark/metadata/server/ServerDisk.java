@@ -81,7 +81,7 @@ record ServerDisk(Path dataDirectory) {
   }
 
   /** As {@link #readState}, but renames damaged files, so that the disk counts as empty. */
-  VoterState readStateOrSetAside() throws IOException {
+  VoterState readStateOrQuarantine() throws IOException {
     try {
       return readState();
     } catch (DamageException e) {

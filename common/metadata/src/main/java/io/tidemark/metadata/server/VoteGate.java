@@ -37,17 +37,17 @@ final class VoteGate {
   private final VoteRule rule;
   private final UUID runId = UUID.randomUUID();
   private final Stopwatch runTime = Stopwatch.createStarted();
-  private final ShutdownRecords records = new ShutdownRecords();
-  private final PeerCaller peers;
+  private final PeerShutdownRecords records = new PeerShutdownRecords();
+  private final EnsembleCaller peers;
   private final AddressCheck addressCheck;
-  private volatile Runnable floorListener = () -> {};
+  private volatile Runnable requiredStateListener = () -> {};
   private volatile LongPredicate leaderStartCheck = _ -> false;
 
   private VoterState disk;
   private boolean isElecting;
   private boolean hasRejoined;
   private boolean isOverridden;
-  private @Nullable VoterState floor;
+  private @Nullable VoterState requiredState;
   private Map<Integer, PollResponse> answersByPeer = Map.of();
   private String loggedDetail = "";
 
@@ -57,7 +57,7 @@ final class VoteGate {
     this.disk = disk;
     this.isServing = isServing;
     rule = new VoteRule(ensemble.peersById().size());
-    peers = new PeerCaller(ensemble, port);
+    peers = new EnsembleCaller(ensemble, port);
     addressCheck = new AddressCheck(ensemble, peers, runId, rule);
   }
 
@@ -65,8 +65,8 @@ final class VoteGate {
     return addressCheck;
   }
 
-  void setFloorListener(Runnable listener) {
-    floorListener = listener;
+  void setRequiredStateListener(Runnable listener) {
+    requiredStateListener = listener;
     addressCheck.addConfirmationListener(listener);
   }
 
@@ -80,16 +80,18 @@ final class VoteGate {
     return peers.callPeer(peerId, new IsStartingToLead(electionRound), Boolean.class).orElse(false);
   }
 
-  /** Returns the floor of this server's vote, or empty if it must not vote. */
-  synchronized Optional<VoterState> findFloor() {
+  /** Returns the required state of this server's vote, or empty if it must not vote. */
+  synchronized Optional<VoterState> findRequiredState() {
     return hasRejoined
         ? Optional.of(VoterState.EMPTY)
-        : Optional.ofNullable(floor).filter(_ -> addressCheck.isConfirmed());
+        : Optional.ofNullable(requiredState).filter(_ -> addressCheck.isConfirmed());
   }
 
-  /** The peer that held the floor's position may be gone, so the next poll decides again. */
-  synchronized void discardFloor() {
-    floor = null;
+  /**
+   * The peer that held the required state's position may be gone, so the next poll decides again.
+   */
+  synchronized void discardRequiredState() {
+    requiredState = null;
   }
 
   synchronized void beginElection(VoterState currentDisk) {
@@ -122,7 +124,7 @@ final class VoteGate {
   void pollPeers() {
     Duration runAge = runTime.elapsed();
     if (!hasRejoined() && applyAnswers(collectAnswers(runId), runAge)) {
-      announceFloor();
+      announceRequiredState();
     }
   }
 
@@ -159,7 +161,7 @@ final class VoteGate {
 
   private synchronized GateStatus describeWait() {
     int id = ensemble.localId();
-    if (findFloor().isPresent()) {
+    if (findRequiredState().isPresent()) {
       return new GateStatus(
           id,
           State.ELECTING,
@@ -206,18 +208,18 @@ final class VoteGate {
       case GetStatus _ -> getStatus();
       case OverrideGate _ -> {
         if (applyOverride(collectAnswers(runId))) {
-          announceFloor();
+          announceRequiredState();
         }
         yield getStatus();
       }
     };
   }
 
-  private void announceFloor() {
+  private void announceRequiredState() {
     if (areEarlierRunsStopped()) {
       addressCheck.markEarlierRunsStopped();
     }
-    floorListener.run();
+    requiredStateListener.run();
   }
 
   private synchronized boolean areEarlierRunsStopped() {
@@ -228,16 +230,17 @@ final class VoteGate {
     return isElecting ? disk : null;
   }
 
-  /** Returns whether the floor has changed. */
+  /** Returns whether the required state has changed. */
   private synchronized boolean applyAnswers(Map<Integer, PollResponse> answers, Duration runAge) {
     answersByPeer = answers;
-    Optional<VoterState> newFloor = rule.findFloor(disk, answers.values(), runAge);
-    if (isOverridden && floor == null) {
-      newFloor = newFloor.or(() -> rule.findQuorumFloor(disk, answers.values()));
+    Optional<VoterState> newRequiredState = rule.findRequiredState(disk, answers.values(), runAge);
+    if (isOverridden && requiredState == null) {
+      newRequiredState =
+          newRequiredState.or(() -> rule.findQuorumRequiredState(disk, answers.values()));
     }
-    boolean hasChanged = newFloor.isPresent() && floor == null;
+    boolean hasChanged = newRequiredState.isPresent() && requiredState == null;
     if (hasChanged) {
-      floor = newFloor.get();
+      requiredState = newRequiredState.get();
     }
     String detail = describeWait().detail();
     if (!detail.equals(loggedDetail)) {
@@ -248,13 +251,14 @@ final class VoteGate {
   }
 
   private synchronized boolean applyOverride(Map<Integer, PollResponse> answers) {
-    if (findFloor().isPresent()) {
+    if (findRequiredState().isPresent()) {
       return false;
     }
-    floor = rule.findOverrideFloor(disk, answers.values()).orElse(null);
-    isOverridden |= floor != null;
-    logger.warn("An operator requested an override; the floor of the vote is {}", floor);
-    return floor != null;
+    requiredState = rule.findOverrideRequiredState(disk, answers.values()).orElse(null);
+    isOverridden |= requiredState != null;
+    logger.warn(
+        "An operator requested an override; the required state of the vote is {}", requiredState);
+    return requiredState != null;
   }
 
   private Map<Integer, PollResponse> collectAnswers(UUID pollRunId) {

@@ -13,8 +13,8 @@ import java.util.Optional;
  * learn from its peers what it may have acknowledged. journal/metadata-vote-gate.md has the
  * argument.
  *
- * <p>A decision is a <b>floor</b>: the server adopts its accepted epoch, and helps to elect only a
- * candidate whose log covers its position.
+ * <p>A decision is a <b>required state</b>: the server adopts its accepted epoch, and helps to
+ * elect only a candidate whose log covers its position.
  */
 record VoteRule(int serverCount) {
   /** ZooKeeper's {@code initLimit}: how long a candidate waits for a quorum to accept its epoch. */
@@ -36,7 +36,7 @@ record VoteRule(int serverCount) {
    *
    * @param runAge the time from this server's start to the poll
    */
-  Optional<VoterState> findFloor(
+  Optional<VoterState> findRequiredState(
       VoterState disk, Collection<PollResponse> answers, Duration runAge) {
     if (!disk.position().hasData()) {
       return Optional.empty();
@@ -54,19 +54,20 @@ record VoteRule(int serverCount) {
   }
 
   /** Returns the newest data of a quorum, which may lack acknowledged writes. */
-  Optional<VoterState> findQuorumFloor(VoterState disk, Collection<PollResponse> answers) {
+  Optional<VoterState> findQuorumRequiredState(VoterState disk, Collection<PollResponse> answers) {
     return mergeElectingPeers(disk, answers, getQuorumPeerCount())
-        .filter(floor -> floor.position().hasData());
+        .filter(requiredState -> requiredState.position().hasData());
   }
 
-  /** Returns the floor of an override, which starts a new generation. */
-  Optional<VoterState> findOverrideFloor(VoterState disk, Collection<PollResponse> answers) {
-    return findQuorumFloor(disk, answers)
+  /** Returns the required state of an override, which starts a new generation. */
+  Optional<VoterState> findOverrideRequiredState(
+      VoterState disk, Collection<PollResponse> answers) {
+    return findQuorumRequiredState(disk, answers)
         .map(
-            floor ->
+            requiredState ->
                 new VoterState(
-                    MetadataGeneration.fromEpoch(floor.acceptedEpoch()).getEndEpoch(),
-                    floor.position()));
+                    MetadataGeneration.fromEpoch(requiredState.acceptedEpoch()).getEndEpoch(),
+                    requiredState.position()));
   }
 
   /**

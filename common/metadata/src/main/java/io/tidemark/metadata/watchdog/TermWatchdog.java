@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class TermWatchdog extends DutyProbeGrpc.DutyProbeImplBase {
   private static final Logger logger = LoggerFactory.getLogger(TermWatchdog.class);
-  private static final String CONNECTION_DUTY = "open connections";
+  private static final String CONNECTION_CHECK = "open connections";
   private static final int MAX_CONCURRENT_PROBES = 8;
 
   /**
@@ -56,27 +56,27 @@ public final class TermWatchdog extends DutyProbeGrpc.DutyProbeImplBase {
   private final MetadataClient metadata;
   private final MemberRole role;
   private final ChannelPool channels;
-  private final Function<ProbeDutiesRequest, Map<String, String>> dutyProbe;
+  private final Function<ProbeDutiesRequest, Map<String, String>> healthProbe;
   private final Duration callTimeout;
   private final Ticker ticker;
   private volatile long earliestResignationNanos;
 
   /**
-   * {@code dutyProbe} returns the error of each duty that this server cannot perform, within {@code
-   * probeTimeout}.
+   * {@code healthProbe} returns the error of each duty that this server cannot perform, within
+   * {@code probeTimeout}.
    */
   public TermWatchdog(
       MetadataClient metadata,
       MemberRole role,
       ChannelPool channels,
-      Function<ProbeDutiesRequest, Map<String, String>> dutyProbe,
+      Function<ProbeDutiesRequest, Map<String, String>> healthProbe,
       Duration probeTimeout,
       Ticker ticker) {
     callTimeout = probeTimeout.multipliedBy(2);
     this.metadata = metadata;
     this.role = role;
     this.channels = channels;
-    this.dutyProbe = dutyProbe;
+    this.healthProbe = healthProbe;
     this.ticker = ticker;
     earliestResignationNanos = ticker.read();
   }
@@ -84,16 +84,16 @@ public final class TermWatchdog extends DutyProbeGrpc.DutyProbeImplBase {
   @Override
   public void probeDuties(
       ProbeDutiesRequest request, StreamObserver<ProbeDutiesResponse> observer) {
-    RpcErrors.respond(
+    RpcErrors.sendResponse(
         observer, () -> ProbeDutiesResponse.newBuilder().putAllErrors(runProbes(request)).build());
   }
 
   /** Call periodically during {@code term}. It does I/O only while a duty is stalled. */
   public void checkProgress(
-      Term term, Supplier<Set<String>> stalledDuties, ProbeDutiesRequest request) {
-    Supplier<Set<String>> allStalledDuties =
-        () -> Sets.union(stalledDuties.get(), probeConnections().keySet());
-    if (ticker.read() - earliestResignationNanos < 0 || allStalledDuties.get().isEmpty()) {
+      Term term, Supplier<Set<String>> stalledChecks, ProbeDutiesRequest request) {
+    Supplier<Set<String>> allStalledChecks =
+        () -> Sets.union(stalledChecks.get(), probeConnections().keySet());
+    if (ticker.read() - earliestResignationNanos < 0 || allStalledChecks.get().isEmpty()) {
       return;
     }
     List<String> standbys =
@@ -112,10 +112,10 @@ public final class TermWatchdog extends DutyProbeGrpc.DutyProbeImplBase {
             && metadata.getClusterVersion().getActiveVersion().isAtLeast(ProtocolVersion.V2);
     Set<String> answeringStandbys = Set.copyOf(answers.keySet());
     var duties =
-        new ProgressRule.Duties() {
+        new ProgressRule.HealthChecks() {
           @Override
-          public Set<String> listStalledDuties() {
-            return allStalledDuties.get();
+          public Set<String> listStalledChecks() {
+            return allStalledChecks.get();
           }
 
           @Override
@@ -158,7 +158,7 @@ public final class TermWatchdog extends DutyProbeGrpc.DutyProbeImplBase {
   }
 
   private Map<String, String> runProbes(ProbeDutiesRequest request) {
-    Map<String, String> errors = new HashMap<>(dutyProbe.apply(request));
+    Map<String, String> errors = new HashMap<>(healthProbe.apply(request));
     errors.putAll(probeConnections());
     return errors;
   }
@@ -168,7 +168,7 @@ public final class TermWatchdog extends DutyProbeGrpc.DutyProbeImplBase {
     try (var _ = SocketChannel.open()) {
       return Map.of();
     } catch (IOException e) {
-      return Map.of(CONNECTION_DUTY, String.valueOf(e.getMessage()));
+      return Map.of(CONNECTION_CHECK, String.valueOf(e.getMessage()));
     }
   }
 }

@@ -88,7 +88,7 @@ class ServerDiskTest {
     var disk = new ServerDisk(directory);
     writeLogs(disk, List.of(List.of(0x1_0000_0001L), List.of(0x1_0000_0003L)));
 
-    assertThat(disk.readStateOrSetAside()).isEqualTo(VoterState.EMPTY);
+    assertThat(disk.readStateOrQuarantine()).isEqualTo(VoterState.EMPTY);
 
     assertThat(directory.resolve("version-2")).doesNotExist();
     assertThat(directory).isDirectoryRecursivelyContaining("glob:**/damaged-*/*/log.100000003");

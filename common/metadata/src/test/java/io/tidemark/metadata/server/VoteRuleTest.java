@@ -22,14 +22,16 @@ class VoteRuleTest {
   private static final PollResponse HOLDER = new PollResponse(null, DISK, VERSION);
 
   @Test
-  void floorHasTheNewestLogAndTheHighestEpoch() {
-    assertThat(new VoteRule(3).findFloor(DISK, List.of(NEWER_LOG, HIGHER_EPOCH), LATE))
+  void requiredStateHasTheNewestLogAndTheHighestEpoch() {
+    assertThat(new VoteRule(3).findRequiredState(DISK, List.of(NEWER_LOG, HIGHER_EPOCH), LATE))
         .contains(new VoterState(7, new LogPosition(3, 20)));
   }
 
   @Test
   void peerThatFollowsALeaderDoesNotCount() {
-    assertThat(new VoteRule(5).findFloor(DISK, List.of(NEWER_LOG, HIGHER_EPOCH, FOLLOWER), LATE))
+    assertThat(
+            new VoteRule(5)
+                .findRequiredState(DISK, List.of(NEWER_LOG, HIGHER_EPOCH, FOLLOWER), LATE))
         .isEmpty();
   }
 
@@ -39,12 +41,12 @@ class VoteRuleTest {
     var answer = new PollResponse(DISK, null, VERSION);
     List<PollResponse> threeAnswers = List.of(answer, answer, answer);
 
-    assertThat(rule.findFloor(DISK, threeAnswers, VoteRule.EPOCH_TIMEOUT)).isEmpty();
-    assertThat(rule.findFloor(DISK, threeAnswers, LATE)).contains(DISK);
-    assertThat(rule.findFloor(DISK, List.of(answer, answer, answer, answer), Duration.ZERO))
+    assertThat(rule.findRequiredState(DISK, threeAnswers, VoteRule.EPOCH_TIMEOUT)).isEmpty();
+    assertThat(rule.findRequiredState(DISK, threeAnswers, LATE)).contains(DISK);
+    assertThat(rule.findRequiredState(DISK, List.of(answer, answer, answer, answer), Duration.ZERO))
         .contains(DISK);
-    assertThat(rule.findFloor(DISK, List.of(HOLDER, HOLDER), Duration.ZERO)).contains(DISK);
-    assertThat(new VoteRule(3).findFloor(DISK, List.of(answer, answer), Duration.ZERO))
+    assertThat(rule.findRequiredState(DISK, List.of(HOLDER, HOLDER), Duration.ZERO)).contains(DISK);
+    assertThat(new VoteRule(3).findRequiredState(DISK, List.of(answer, answer), Duration.ZERO))
         .contains(DISK);
   }
 
@@ -52,16 +54,17 @@ class VoteRuleTest {
   void fiveServersNeedBothCopiesOfAMatchingRecord() {
     var rule = new VoteRule(5);
 
-    assertThat(rule.findFloor(DISK, List.of(HOLDER, FOLLOWER), LATE)).isEmpty();
-    assertThat(rule.findFloor(DISK, List.of(HOLDER, HOLDER), LATE)).contains(DISK);
+    assertThat(rule.findRequiredState(DISK, List.of(HOLDER, FOLLOWER), LATE)).isEmpty();
+    assertThat(rule.findRequiredState(DISK, List.of(HOLDER, HOLDER), LATE)).contains(DISK);
     assertThat(
-            rule.findFloor(new VoterState(2, new LogPosition(2, 9)), List.of(HOLDER, HOLDER), LATE))
+            rule.findRequiredState(
+                new VoterState(2, new LogPosition(2, 9)), List.of(HOLDER, HOLDER), LATE))
         .isEmpty();
   }
 
   @Test
   void recordThatArrivesAfterTheNextStartIsRefused() {
-    var records = new ShutdownRecords();
+    var records = new PeerShutdownRecords();
     UUID version = records.answerPoll(new PollRequest(1, new UUID(0, 1)), null).version();
     var _ = records.answerPoll(new PollRequest(1, new UUID(0, 2)), null);
 
@@ -70,7 +73,7 @@ class VoteRuleTest {
 
   @Test
   void recordIsRepeatedOnlyToTheRunThatConsumedIt() {
-    var records = new ShutdownRecords();
+    var records = new PeerShutdownRecords();
     UUID version = records.answerPoll(new PollRequest(1, new UUID(0, 1)), null).version();
     assertThat(records.storeRecord(new StoreRecord(1, version, DISK))).isTrue();
     var poll = new PollRequest(1, new UUID(0, 2));

@@ -23,9 +23,9 @@ public final class ProgressRule {
   private static final int CANDIDATE_PROBES_PER_ROUND = 3;
 
   /** A leader's view of its work. A duty is identified by its description. */
-  public interface Duties {
+  public interface HealthChecks {
     /** Returns the duties whose pending work is overdue. */
-    Set<String> listStalledDuties();
+    Set<String> listStalledChecks();
 
     /** Returns the error of each duty whose probe fails on the leader. */
     Map<String, String> probeLeader();
@@ -40,22 +40,22 @@ public final class ProgressRule {
   private ProgressRule() {}
 
   /** Returns the handoff to the first of {@code candidates} that qualifies. */
-  public static Optional<Handoff> findHandoff(Duties duties, List<String> candidates) {
+  public static Optional<Handoff> findHandoff(HealthChecks duties, List<String> candidates) {
     return candidates.stream()
         .flatMap(candidate -> compareWithCandidate(duties, candidate).stream())
         .findFirst();
   }
 
-  private static Optional<Handoff> compareWithCandidate(Duties duties, String candidate) {
-    SortedSet<String> gainedDuties = new TreeSet<>(duties.listStalledDuties());
+  private static Optional<Handoff> compareWithCandidate(HealthChecks duties, String candidate) {
+    SortedSet<String> gainedChecks = new TreeSet<>(duties.listStalledChecks());
     Map<String, String> leaderErrors = Map.of();
-    for (int round = 0; round < ROUND_COUNT && !gainedDuties.isEmpty(); round++) {
+    for (int round = 0; round < ROUND_COUNT && !gainedChecks.isEmpty(); round++) {
       Set<String> candidateFailures = new HashSet<>();
       for (int probe = 0; probe < CANDIDATE_PROBES_PER_ROUND; probe++) {
         Optional<Set<String>> failures = duties.probeCandidate(candidate);
         failures.ifPresent(candidateFailures::addAll);
-        gainedDuties.removeAll(candidateFailures);
-        if (failures.isEmpty() || gainedDuties.isEmpty()) {
+        gainedChecks.removeAll(candidateFailures);
+        if (failures.isEmpty() || gainedChecks.isEmpty()) {
           return Optional.empty();
         }
       }
@@ -64,14 +64,14 @@ public final class ProgressRule {
       if (!leaderErrors.keySet().containsAll(candidateFailures)) {
         return Optional.empty();
       }
-      gainedDuties.retainAll(leaderErrors.keySet());
+      gainedChecks.retainAll(leaderErrors.keySet());
       // Work that has completed during the probes, as under random errors, is no longer stalled.
-      gainedDuties.retainAll(duties.listStalledDuties());
+      gainedChecks.retainAll(duties.listStalledChecks());
     }
-    if (gainedDuties.isEmpty()) {
+    if (gainedChecks.isEmpty()) {
       return Optional.empty();
     }
-    String duty = gainedDuties.first();
+    String duty = gainedChecks.first();
     return Optional.of(
         new Handoff(candidate, "it cannot %s: %s".formatted(duty, leaderErrors.get(duty))));
   }

@@ -43,6 +43,6 @@ final class NumberMethod {
         method,
         ServerCalls.asyncUnaryCall(
             (_, observer) ->
-                RpcErrors.respond(observer, () -> Int64Value.of(handler.getAsLong()))));
+                RpcErrors.sendResponse(observer, () -> Int64Value.of(handler.getAsLong()))));
   }
 }

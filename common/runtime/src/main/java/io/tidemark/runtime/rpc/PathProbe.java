@@ -52,6 +52,6 @@ final class PathProbe {
     return ServerMethodDefinition.create(
         METHOD,
         ServerCalls.asyncUnaryCall(
-            (request, observer) -> RpcErrors.respond(observer, () -> request)));
+            (request, observer) -> RpcErrors.sendResponse(observer, () -> request)));
   }
 }

@@ -26,7 +26,7 @@ public final class RpcErrors {
   private RpcErrors() {}
 
   /** Completes a unary call with the result of {@code handler}, or the status of its exception. */
-  public static <T> void respond(StreamObserver<T> observer, Callable<T> handler) {
+  public static <T> void sendResponse(StreamObserver<T> observer, Callable<T> handler) {
     T response;
     try {
       response = handler.call();

@@ -14,15 +14,15 @@ import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-class ProgressRuleTest implements ProgressRule.Duties {
-  private final Set<String> stalledDuties = new HashSet<>(Set.of("write"));
+class ProgressRuleTest implements ProgressRule.HealthChecks {
+  private final Set<String> stalledChecks = new HashSet<>(Set.of("write"));
   private final Set<String> leaderFailures = new HashSet<>(Set.of("write"));
   private final Map<String, Set<String>> failuresByCandidate = new HashMap<>();
   private Runnable probeListener = () -> {};
 
   @Override
-  public Set<String> listStalledDuties() {
-    return Set.copyOf(stalledDuties);
+  public Set<String> listStalledChecks() {
+    return Set.copyOf(stalledChecks);
   }
 
   @Override
@@ -71,7 +71,7 @@ class ProgressRuleTest implements ProgressRule.Duties {
   @Test
   void keepsTheLeaderIfItsWorkCompletesDespiteAFailedProbe() {
     failuresByCandidate.put("a", Set.of());
-    probeListener = stalledDuties::clear;
+    probeListener = stalledChecks::clear;
     assertThat(findHandoff()).isEmpty();
   }
 
@@ -87,7 +87,7 @@ class ProgressRuleTest implements ProgressRule.Duties {
   }
 
   /** Serial writes and probes in simulated time. A third of all requests take from 1.5 to 6 s. */
-  private static final class SlowStorage implements ProgressRule.Duties {
+  private static final class SlowStorage implements ProgressRule.HealthChecks {
     private static final double TIMEOUT_SECONDS = 1.5;
 
     private final Random random = new Random(1);
@@ -97,7 +97,7 @@ class ProgressRuleTest implements ProgressRule.Duties {
     int probeCount;
 
     @Override
-    public Set<String> listStalledDuties() {
+    public Set<String> listStalledChecks() {
       while (writeEndSeconds <= nowSeconds) {
         writeStartSeconds = writeEndSeconds;
         writeEndSeconds += drawLatency();

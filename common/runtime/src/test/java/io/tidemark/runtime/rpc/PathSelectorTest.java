@@ -70,7 +70,7 @@ class PathSelectorTest {
                 .addMethod(
                     ECHO,
                     ServerCalls.asyncUnaryCall(
-                        (request, observer) -> RpcErrors.respond(observer, () -> request)))
+                        (request, observer) -> RpcErrors.sendResponse(observer, () -> request)))
                 .build(),
         Role.CLIENT);
     targetAddress = "127.0.0.1:" + startProxy(target.getPort());

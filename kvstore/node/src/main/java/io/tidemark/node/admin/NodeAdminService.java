@@ -44,7 +44,7 @@ public final class NodeAdminService extends NodeAdminGrpc.NodeAdminImplBase {
   @Override
   public void initializeCluster(
       InitializeClusterRequest request, StreamObserver<InitializeClusterResponse> observer) {
-    RpcErrors.respond(
+    RpcErrors.sendResponse(
         observer,
         () -> {
           int groupCount =
@@ -92,6 +92,6 @@ public final class NodeAdminService extends NodeAdminGrpc.NodeAdminImplBase {
 
   @Override
   public void pingNode(PingNodeRequest request, StreamObserver<PingNodeResponse> observer) {
-    RpcErrors.respond(observer, () -> groups.describeNode(request));
+    RpcErrors.sendResponse(observer, () -> groups.describeNode(request));
   }
 }

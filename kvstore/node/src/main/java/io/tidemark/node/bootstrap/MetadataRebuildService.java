@@ -66,7 +66,7 @@ public final class MetadataRebuildService extends MetadataRebuildGrpc.MetadataRe
 
   @Override
   public void getInventory(GetInventoryRequest request, StreamObserver<NodeInventory> observer) {
-    RpcErrors.respond(
+    RpcErrors.sendResponse(
         observer,
         () ->
             NodeInventory.newBuilder()
@@ -84,7 +84,7 @@ public final class MetadataRebuildService extends MetadataRebuildGrpc.MetadataRe
   @Override
   public void rebuildMetadata(
       RebuildMetadataRequest request, StreamObserver<RebuildMetadataResponse> observer) {
-    RpcErrors.respond(
+    RpcErrors.sendResponse(
         observer,
         () ->
             RebuildMetadataResponse.newBuilder()

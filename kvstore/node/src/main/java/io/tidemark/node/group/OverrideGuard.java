@@ -69,7 +69,7 @@ final class OverrideGuard {
       if (!hasOtherMember(assignment)) {
         return false;
       }
-      setAsideReplica(group);
+      quarantineReplica(group);
       progress.forgetGroup(group);
       files.writeNumber(group, override.get().number());
     } else if (assignment.change() != null
@@ -77,7 +77,7 @@ final class OverrideGuard {
         && version.getActiveVersion().isAtLeast(ProtocolVersion.V3)
         && files.findNumber(group).isEmpty()) {
       // An override before protocol version 3 left no record. The number spares a restarted join.
-      setAsideReplica(group);
+      quarantineReplica(group);
       files.writeNumber(group, 0);
     }
     return true;
@@ -90,9 +90,9 @@ final class OverrideGuard {
             node -> assignment.change() == null || !node.equals(assignment.change().joiningNode()));
   }
 
-  private void setAsideReplica(GroupId group) {
+  private void quarantineReplica(GroupId group) {
     if (replicaHost.listStoredGroups().contains(group)) {
-      replicaHost.setAsideReplica(group);
+      replicaHost.quarantineReplica(group);
       logger.warn("Set aside the replica of group {}, which continued without this node", group);
     }
   }

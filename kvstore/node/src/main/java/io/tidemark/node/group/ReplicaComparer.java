@@ -68,7 +68,7 @@ public final class ReplicaComparer implements AutoCloseable {
       @Override
       public void listDigests(
           ListDigestsRequest request, StreamObserver<ListDigestsResponse> observer) {
-        RpcErrors.respond(
+        RpcErrors.sendResponse(
             observer,
             () -> {
               RecentDigests digests = groups.getGroup(new GroupId(request.getGroup())).getDigests();
@@ -117,7 +117,7 @@ public final class ReplicaComparer implements AutoCloseable {
           List<Long> peerHashes =
               peerDigests.stream().flatMap(hashes -> Stream.ofNullable(hashes.get(index))).toList();
           if (!peerHashes.isEmpty()) {
-            reportVerdict(
+            reportComparison(
                 group.getId(),
                 index,
                 DigestComparison.compareHashes(hash, peerHashes, members.size()));
@@ -125,7 +125,7 @@ public final class ReplicaComparer implements AutoCloseable {
         });
   }
 
-  private void reportVerdict(GroupId id, long index, DigestComparison verdict) {
+  private void reportComparison(GroupId id, long index, DigestComparison verdict) {
     COMPARISONS.labelValues(verdict.name().toLowerCase(Locale.ROOT)).inc();
     switch (verdict) {
       case MATCHING -> {}

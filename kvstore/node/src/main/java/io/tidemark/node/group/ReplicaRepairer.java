@@ -75,7 +75,7 @@ final class ReplicaRepairer {
     }
     // The replica stops only after the decision, because damaged files may not start again.
     replicaStopper.accept(id);
-    replicaHost.setAsideReplica(id);
+    replicaHost.quarantineReplica(id);
     damagedGroups.remove(id);
     REBUILDS.inc();
     logger.warn("Set aside the damaged replica of group {}, and will rebuild it", id);

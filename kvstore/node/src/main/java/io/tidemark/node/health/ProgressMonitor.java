@@ -26,7 +26,7 @@ import java.util.function.Supplier;
  * may hold it. Not thread-safe. See journal/slow-nodes.md.
  */
 public final class ProgressMonitor {
-  private static final String REPLICATION_DUTY = "complete Raft entries";
+  private static final String REPLICATION_CHECK = "complete Raft entries";
 
   /** A successor stays below the limit by this factor, so that similar nodes trade no groups. */
   private static final int SUCCESSOR_MARGIN_FACTOR = 4;
@@ -75,7 +75,7 @@ public final class ProgressMonitor {
       Replica<?> replica = group.getReplica();
       boolean isStalled = stalledGroups.contains(group.getId());
       List<String> followers = isStalled ? replica.listSuccessors() : replica.listCaughtUpMembers();
-      ProgressRule.findHandoff(new GroupDuties(group.getId(), stalledGroups), followers)
+      ProgressRule.findHandoff(new GroupHealthChecks(group.getId(), stalledGroups), followers)
           .ifPresent(
               handoff -> {
                 String peer = handoff.successor();
@@ -116,25 +116,25 @@ public final class ProgressMonitor {
   }
 
   /** While a replica is stalled, storage is not probed, because commits come first. */
-  private final class GroupDuties implements ProgressRule.Duties {
+  private final class GroupHealthChecks implements ProgressRule.HealthChecks {
     private final GroupId group;
     private final List<GroupId> stalledGroups;
     private final Stopwatch elapsedTime = Stopwatch.createStarted();
 
-    GroupDuties(GroupId group, List<GroupId> stalledGroups) {
+    GroupHealthChecks(GroupId group, List<GroupId> stalledGroups) {
       this.group = group;
       this.stalledGroups = stalledGroups;
     }
 
     @Override
-    public Set<String> listStalledDuties() {
+    public Set<String> listStalledChecks() {
       if (!stalledGroups.isEmpty()) {
-        return Set.of(REPLICATION_DUTY);
+        return Set.of(REPLICATION_CHECK);
       }
       Duration minimumAge = STALLED_UPLOAD_AGE.plus(elapsedTime.elapsed());
       return uploadAges.get().entrySet().stream()
           .filter(task -> task.getValue().compareTo(minimumAge) >= 0)
-          .map(task -> nameUploadDuty(task.getKey()))
+          .map(task -> nameUploadCheck(task.getKey()))
           .collect(toSet());
     }
 
@@ -143,7 +143,7 @@ public final class ProgressMonitor {
       return stalledGroups.isEmpty()
           ? probeUploads(probe.nodeName()).orElse(Map.of())
           : Map.of(
-              REPLICATION_DUTY, "its replica of group " + stalledGroups.getFirst() + " stalled");
+              REPLICATION_CHECK, "its replica of group " + stalledGroups.getFirst() + " stalled");
     }
 
     @Override
@@ -160,10 +160,10 @@ public final class ProgressMonitor {
       return errorsByTask.map(
           errors ->
               errors.entrySet().stream()
-                  .collect(toMap(error -> nameUploadDuty(error.getKey()), Map.Entry::getValue)));
+                  .collect(toMap(error -> nameUploadCheck(error.getKey()), Map.Entry::getValue)));
     }
 
-    private static String nameUploadDuty(String task) {
+    private static String nameUploadCheck(String task) {
       return "upload for task " + task;
     }
   }

@@ -24,7 +24,7 @@ public final class Redirects {
   /** Completes a unary call with the result of {@code handler}, a redirect or an error status. */
   public static <R> void respondOrRedirect(
       StreamObserver<R> observer, Supplier<R> handler, Function<AdminRedirect, R> toResponse) {
-    RpcErrors.respond(
+    RpcErrors.sendResponse(
         observer,
         () -> {
           AdminRedirect.Builder redirect = AdminRedirect.newBuilder();

@@ -23,11 +23,11 @@ class DiskHealthTest {
 
   @Test
   void failsUntilAProbeSucceeds(@TempDir Path directory) throws IOException {
-    Path obstacle = Files.createDirectory(directory.resolve("disk-probe"));
+    Path blockingDirectory = Files.createDirectory(directory.resolve("disk-probe"));
     health.probeDisk(directory);
     assertThat(health.findFailure().orElseThrow()).contains(directory.toString(), "has failed");
 
-    Files.delete(obstacle);
+    Files.delete(blockingDirectory);
     health.probeDisk(directory);
     assertThat(health.findFailure()).isEmpty();
   }

@@ -98,7 +98,7 @@ class BoundCopyTest {
             () -> {
               throw new UnavailableException("the periodic copy is disabled");
             })) {
-      Files.createDirectories(file.resolve("obstacle"));
+      Files.createDirectories(file.resolve("blockingDirectory"));
 
       assertThatCode(() -> copy.secureBound(600)).doesNotThrowAnyException();
     }

@@ -2,7 +2,7 @@ package io.tidemark.simulation.backup;
 
 import io.tidemark.agent.flush.FlushRun;
 import io.tidemark.agent.flush.Segment;
-import io.tidemark.agent.flush.UploadLedger;
+import io.tidemark.agent.flush.UnconfirmedUploads;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.feed.HistoryUnavailableException;
@@ -38,7 +38,7 @@ final class AgentRun {
   private final Agent agent;
   private final Backup backup;
   private final FlushRun run;
-  private final UploadLedger ledger;
+  private final UnconfirmedUploads ledger;
   private final Set<GroupId> openGroups = new HashSet<>();
   private final Map<GroupId, Replica> replicas = new HashMap<>();
   private final List<WatermarkWithLocks> watermarks = new ArrayList<>();
@@ -73,7 +73,7 @@ final class AgentRun {
     long runId = environment.drawInt(Integer.MAX_VALUE);
     run = new FlushRun(settings, runId);
     ledger =
-        new UploadLedger(
+        new UnconfirmedUploads(
             agent.getNode(),
             runId,
             /* hasUncheckedCursors= */ false,

@@ -122,7 +122,7 @@ public final class Tasks {
 
   private void raiseRetention(Duration historyWindow) {
     Map<IncarnationId, Long> floors =
-        Maps.transformValues(backups, backup -> backup.getCheckpoint().getFloorTs());
+        Maps.transformValues(backups, backup -> backup.getCheckpoint().getBaselineTs());
     registry =
         registry.raiseRetention(
             Timestamps.minus(environment.issueTimestamp(), historyWindow), floors);

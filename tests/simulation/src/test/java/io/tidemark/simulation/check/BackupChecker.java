@@ -165,9 +165,9 @@ public final class BackupChecker {
     }
     long checkpointTs = next.findCheckpointTs().orElse(0);
     checkProperty(
-        checkpointTs >= previous.getFloorTs(),
+        checkpointTs >= previous.getBaselineTs(),
         "the checkpoint fell from %d to %d",
-        previous.getFloorTs(),
+        previous.getBaselineTs(),
         checkpointTs);
     for (Key key : Iterables.filter(CommitHistory.KEYS, spec.ranges()::contains)) {
       checkProperty(snapshotKeys.contains(key), "the base snapshot lacks key %s", key);

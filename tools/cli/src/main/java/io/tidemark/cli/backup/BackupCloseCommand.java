@@ -12,7 +12,7 @@ import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointTransitions;
 import io.tidemark.archive.checkpoint.Publication;
 import io.tidemark.catalog.BackupCatalog;
-import io.tidemark.catalog.window.IncarnationEnd;
+import io.tidemark.catalog.window.IncarnationTerminator;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.option.ClusterOption;
 import io.tidemark.coordinator.client.ClusterLiveness;
@@ -78,7 +78,7 @@ final class BackupCloseCommand extends BaseCommand {
       }
       Checkpoint result = observed;
       if (isConfirmed) {
-        result = new IncarnationEnd(store, layout).closeIncarnation(observed);
+        result = new IncarnationTerminator(store, layout).closeIncarnation(observed);
         new AuditLog(store, layout).recordClose();
       }
       Long checkpointTs = result.publication().map(Publication::checkpointTs).orElse(null);

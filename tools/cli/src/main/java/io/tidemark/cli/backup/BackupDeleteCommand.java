@@ -5,7 +5,7 @@ import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.catalog.BackupCatalog;
 import io.tidemark.catalog.Usage;
-import io.tidemark.catalog.window.IncarnationEnd;
+import io.tidemark.catalog.window.IncarnationTerminator;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.storage.ObjectStore;
 import picocli.CommandLine.Command;
@@ -31,7 +31,7 @@ final class BackupDeleteCommand extends BaseCommand {
   protected void execute() {
     try (ObjectStore store = backupOptions.openStore()) {
       BackupLayout layout = backupOptions.createSelector(store).selectOnly();
-      var end = new IncarnationEnd(store, layout);
+      var end = new IncarnationTerminator(store, layout);
       Usage usage = end.planDeletion();
       printProgress(
           "Restorable now: " + new BackupCatalog(store).summarizeBackup(layout).describeWindow());

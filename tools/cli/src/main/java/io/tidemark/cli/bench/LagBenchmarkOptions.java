@@ -3,7 +3,7 @@ package io.tidemark.cli.bench;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Comparators;
-import io.tidemark.cli.option.ConfigOverrideOption;
+import io.tidemark.cli.option.ConfigSettingOption;
 import io.tidemark.cli.workload.LedgerStressOptions;
 import io.tidemark.cli.workload.SeedOption;
 import io.tidemark.launcher.plan.ClusterOptions;
@@ -92,7 +92,7 @@ final class LagBenchmarkOptions {
   private List<String> nodeJvmOptions = new ArrayList<>();
 
   @Mixin private LedgerStressOptions stress;
-  @Mixin private ConfigOverrideOption overrides;
+  @Mixin private ConfigSettingOption overrides;
   @Mixin private SeedOption seed;
 
   LagOptions buildOptions(Duration duration) {

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.cli.bench.WorkingDirectoryOption;
 import io.tidemark.cli.command.BaseCommand;
-import io.tidemark.cli.option.ConfigOverrideOption;
+import io.tidemark.cli.option.ConfigSettingOption;
 import io.tidemark.cli.workload.SeedOption;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.ProcessRole;
@@ -93,7 +93,7 @@ public final class ChaosCommand extends BaseCommand {
   private boolean tls;
 
   @Mixin private SeedOption seed;
-  @Mixin private ConfigOverrideOption overrides;
+  @Mixin private ConfigSettingOption overrides;
   @Mixin private WorkingDirectoryOption workingDirectory;
 
   @Override

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.store.SidecarAdapter;
-import io.tidemark.cli.option.ConfigOverrideOption;
+import io.tidemark.cli.option.ConfigSettingOption;
 import io.tidemark.launcher.plan.ClusterOptions;
 import io.tidemark.launcher.plan.HostList;
 import io.tidemark.launcher.plan.ProcessRole;
@@ -92,7 +92,7 @@ final class NewClusterOptions {
       description = "Keep MinIO's data here instead of in the cluster directory.")
   private @Nullable Path objectStoreDirectory;
 
-  @Mixin private ConfigOverrideOption overrideOption;
+  @Mixin private ConfigSettingOption overrideOption;
 
   @Option(
       names = "--lightweight",

@@ -1,7 +1,7 @@
 package io.tidemark.cli.server;
 
 import io.tidemark.cli.option.ClusterOption;
-import io.tidemark.cli.option.ConfigOverrideOption;
+import io.tidemark.cli.option.ConfigSettingOption;
 import io.tidemark.runtime.ServerSettings;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,7 @@ public final class ServerOptions {
   private String name;
 
   @Mixin private ClusterOption clusterOption;
-  @Mixin private ConfigOverrideOption overrideOption;
+  @Mixin private ConfigSettingOption overrideOption;
 
   @Option(
       names = "--data-directory",

@@ -3,7 +3,7 @@ package io.tidemark.cli.workload;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.command.ShutdownGuard;
 import io.tidemark.cli.option.ClusterOption;
-import io.tidemark.cli.option.ConfigOverrideOption;
+import io.tidemark.cli.option.ConfigSettingOption;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.config.ClusterConfig;
 import io.tidemark.testkit.history.HistoryWriter;
@@ -70,7 +70,7 @@ final class LedgerCommand extends BaseCommand {
 
   @Mixin private LedgerStressOptions stress;
   @Mixin private SeedOption seed;
-  @Mixin private ConfigOverrideOption overrides;
+  @Mixin private ConfigSettingOption overrides;
 
   @Override
   protected void execute() throws IOException, InterruptedException {

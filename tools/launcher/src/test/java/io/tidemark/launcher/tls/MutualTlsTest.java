@@ -149,7 +149,7 @@ class MutualTlsTest {
           public void splitRegion(
               SplitRegionRequest request, StreamObserver<GroupAdminResponse> observer) {
             lastCaller = Caller.getCurrent();
-            RpcErrors.respond(observer, GroupAdminResponse::getDefaultInstance);
+            RpcErrors.sendResponse(observer, GroupAdminResponse::getDefaultInstance);
           }
         };
     context.getRpcServer().addService(service, Role.ADMIN);

@@ -98,12 +98,14 @@ public record LedgerBackupGenerator(int groupCount, int regionCount, LoadProfile
               .parallel()
               .mapToObj(index -> sealSegment(writer, index, postingsByGroup.get(index), flushTs))
               .toList();
-      var teams =
+      var uploadGroups =
           Lists.partition(Lists.transform(flushes, GroupFlush::segment), SEGMENTS_PER_OBJECT);
-      IntStream.range(0, teams.size())
+      IntStream.range(0, uploadGroups.size())
           .parallel()
           .forEach(
-              team -> writer.writeCombinedObject("uploader-" + team, teams.get(team), flushTs));
+              uploadGroup ->
+                  writer.writeCombinedObject(
+                      "uploader-" + uploadGroup, uploadGroups.get(uploadGroup), flushTs));
       checksum =
           flushes.stream().map(GroupFlush::checksumDelta).reduce(checksum, StateChecksum::plus);
       closedTs = flushTs;

@@ -234,7 +234,7 @@ public final class AdvancerBenchmark {
     Thread.sleep(MOVE_AGE);
     fleet.reportFlush(closeNextFlush());
     Thread.sleep(WRONG_PUBLISH_TIMEOUT);
-    checkpointsExact &= checkpoints.readCheckpoint().getFloorTs() < droppedTs;
+    checkpointsExact &= checkpoints.readCheckpoint().getBaselineTs() < droppedTs;
   }
 
   private List<Watermark> closeNextFlush() {
@@ -258,8 +258,8 @@ public final class AdvancerBenchmark {
         waitForCheckpoint(
             "checkpoint " + expectedTs,
             checkpoint ->
-                checkpoint.publication().isPresent() && checkpoint.getFloorTs() >= expectedTs);
-    checkpointsExact &= published.getFloorTs() == expectedTs;
+                checkpoint.publication().isPresent() && checkpoint.getBaselineTs() >= expectedTs);
+    checkpointsExact &= published.getBaselineTs() == expectedTs;
   }
 
   @CanIgnoreReturnValue

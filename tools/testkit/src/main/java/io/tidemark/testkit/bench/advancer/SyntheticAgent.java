@@ -104,7 +104,7 @@ final class SyntheticAgent extends AgentGrpc.AgentImplBase {
   @Override
   public void acknowledgeUploads(
       UploadFeedback feedback, StreamObserver<AcknowledgeUploadsResponse> observer) {
-    RpcErrors.respond(observer, AcknowledgeUploadsResponse::getDefaultInstance);
+    RpcErrors.sendResponse(observer, AcknowledgeUploadsResponse::getDefaultInstance);
   }
 
   /** Replaces the previous subscriber, which is a deposed owner or a failed stream. */
@@ -121,6 +121,6 @@ final class SyntheticAgent extends AgentGrpc.AgentImplBase {
   @Override
   public void snapshotRanges(
       SnapshotRangesRequest request, StreamObserver<SnapshotRangesResponse> observer) {
-    RpcErrors.respond(observer, () -> snapshotFile);
+    RpcErrors.sendResponse(observer, () -> snapshotFile);
   }
 }

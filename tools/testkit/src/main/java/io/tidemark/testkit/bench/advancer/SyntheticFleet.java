@@ -71,7 +71,9 @@ final class SyntheticFleet implements AutoCloseable {
 
   /** Stores the empty log objects that {@code flushCount} flushes refer to. */
   void storeObjects(ObjectStore storage, BackupLayout layout, long flushCount) {
-    for (int index = 0; index < Math.min(MAX_OBJECT_COUNT, flushCount * countTeams()); index++) {
+    for (int index = 0;
+        index < Math.min(MAX_OBJECT_COUNT, flushCount * countUploadGroups());
+        index++) {
       objectNames.add("log/synthetic-" + index);
     }
     ConcurrentCalls.runAll(
@@ -89,14 +91,14 @@ final class SyntheticFleet implements AutoCloseable {
   }
 
   void reportWatermark(int nodeIndex, Watermark watermark) {
-    int objectIndex = flushCount * countTeams() + nodeIndex / NODES_PER_OBJECT;
+    int objectIndex = flushCount * countUploadGroups() + nodeIndex / NODES_PER_OBJECT;
     nodes
         .get(nodeIndex)
         .agent()
         .reportFlush(watermark, objectNames.get(objectIndex % objectNames.size()));
   }
 
-  private int countTeams() {
+  private int countUploadGroups() {
     return Math.ceilDiv(nodes.size(), NODES_PER_OBJECT);
   }
 

@@ -75,7 +75,7 @@ final class SimulatedCompactor {
     writer.writeCheckpoint(START_TS, Optional.of(simulation.retention()));
     MaintenanceSchedule schedule = createSchedule(operations);
     MaintenanceSchedule deletion = createSchedule(operations.withTimedChecks());
-    MaintenanceSchedule thinning = createSchedule(operations.withTimedChecks());
+    MaintenanceSchedule pruning = createSchedule(operations.withTimedChecks());
     List<Runnable> steps =
         List.of(
             () -> writeAndCompactLog(schedule),
@@ -86,7 +86,7 @@ final class SimulatedCompactor {
               var _ = deletion.runDirectoryDeletionStep(openBackup());
             },
             () -> {
-              var _ = thinning.runThinningStep(openBackup());
+              var _ = pruning.runSnapshotPruningStep(openBackup());
             });
     try (var pool = new ThreadPool("simulate-compactor", THREAD_COUNT)) {
       pool.mapAll(

@@ -16,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Sends requests to the configured addresses of the other metadata servers. Thread-safe. */
-record PeerCaller(Ensemble ensemble, ElectionPort port) {
-  private static final Logger logger = LoggerFactory.getLogger(PeerCaller.class);
+record EnsembleCaller(Ensemble ensemble, ElectionPort port) {
+  private static final Logger logger = LoggerFactory.getLogger(EnsembleCaller.class);
 
   /** Returns the answers by peer ID, once every call has ended. */
   <T> Map<Integer, T> callPeers(Request request, Class<T> responseType) {

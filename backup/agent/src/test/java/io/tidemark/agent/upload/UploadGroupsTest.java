@@ -12,10 +12,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class UploadTeamsTest {
+class UploadGroupsTest {
   @ParameterizedTest
   @CsvSource({"3, 1, 1", "3, 3, 1", "30, 1, 2", "30, 3, 3", "300, 1, 19", "300, 3, 21"})
-  void everyNodeAgreesOnItsTeam(int nodeCount, int zoneCount, int expectedTeamCount) {
+  void everyNodeAgreesOnItsUploadGroup(int nodeCount, int zoneCount, int expectedUploadGroupCount) {
     List<Member> nodes =
         IntStream.range(0, nodeCount)
             .mapToObj(
@@ -26,17 +26,20 @@ class UploadTeamsTest {
                         "",
                         Map.of(Member.ZONE_LABEL, "zone-" + index % zoneCount)))
             .toList();
-    Set<List<Member>> teams = new HashSet<>();
+    Set<List<Member>> uploadGroups = new HashSet<>();
     for (Member node : nodes) {
-      List<Member> team = UploadTeams.findTeam(node.name(), nodes);
-      assertThat(team).contains(node).hasSizeLessThanOrEqualTo(UploadTeams.MAX_TEAM_SIZE);
-      assertThat(UploadTeams.findTeam(node.name(), nodes.reversed())).isEqualTo(team);
-      if (nodeCount / zoneCount >= UploadTeams.MIN_ZONE_SIZE) {
-        assertThat(team).map(Member::getZone).containsOnly(node.getZone());
+      List<Member> uploadGroup = UploadGroups.findUploadGroup(node.name(), nodes);
+      assertThat(uploadGroup)
+          .contains(node)
+          .hasSizeLessThanOrEqualTo(UploadGroups.MAX_UPLOAD_GROUP_SIZE);
+      assertThat(UploadGroups.findUploadGroup(node.name(), nodes.reversed()))
+          .isEqualTo(uploadGroup);
+      if (nodeCount / zoneCount >= UploadGroups.MIN_ZONE_SIZE) {
+        assertThat(uploadGroup).map(Member::getZone).containsOnly(node.getZone());
       }
-      teams.add(team);
+      uploadGroups.add(uploadGroup);
     }
-    assertThat(teams).hasSize(expectedTeamCount);
-    assertThat(UploadTeams.findTeam("unregistered", nodes)).isEmpty();
+    assertThat(uploadGroups).hasSize(expectedUploadGroupCount);
+    assertThat(UploadGroups.findUploadGroup("unregistered", nodes)).isEmpty();
   }
 }

@@ -36,7 +36,7 @@ import java.util.stream.Stream;
  *     at a later offset, and its reports then prove nothing.
  * @param forkBoundary present after a fork
  */
-record LogSurvey(
+record LogBounds(
     List<String> problems,
     long maxTs,
     Map<GroupId, OffsetRange> streams,
@@ -51,7 +51,7 @@ record LogSurvey(
         backup.getCompactedTs(), backup.window().getSnapshotsList().getLast().getSnapshotTs());
   }
 
-  static LogSurvey surveyLog(Backup backup) {
+  static LogBounds surveyLog(Backup backup) {
     BackupLayout layout = backup.layout();
     Map<GroupId, Long> firstOffsets = new HashMap<>();
     var forkDetector = new ForkDetector();
@@ -98,7 +98,7 @@ record LogSurvey(
     if (proof.hasOpenGap()) {
       problems.add(proof.describeMissingSegment());
     }
-    return new LogSurvey(
+    return new LogBounds(
         List.copyOf(problems),
         maxTs,
         Maps.transformValues(firstOffsets, offset -> new OffsetRange(offset, offset)),

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a segment stays listed until the checkpoint object records all of its offsets and
  * the newest report can be decoded without its footer.
  */
-public final class UploadLedger {
+public final class UnconfirmedUploads {
   /** Bounds the memory while no owner records offsets. The next run uploads those records again. */
   private static final int MAX_SEGMENT_COUNT = 4096;
 
@@ -46,8 +46,11 @@ public final class UploadLedger {
    * @param hasUncheckedCursors see {@link RunUploads#hasUncheckedCursors}
    * @param predecessor the ledger of the previous run of this process, or null
    */
-  public UploadLedger(
-      String node, long runId, boolean hasUncheckedCursors, @Nullable UploadLedger predecessor) {
+  public UnconfirmedUploads(
+      String node,
+      long runId,
+      boolean hasUncheckedCursors,
+      @Nullable UnconfirmedUploads predecessor) {
     this.node = node;
     this.runId = runId;
     this.hasUncheckedCursors = hasUncheckedCursors;

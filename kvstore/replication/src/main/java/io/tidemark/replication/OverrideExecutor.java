@@ -21,8 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Carries out one replica's part of an operator's override. Thread-safe. */
-final class LossOverride {
-  private static final Logger logger = LoggerFactory.getLogger(LossOverride.class);
+final class OverrideExecutor {
+  private static final Logger logger = LoggerFactory.getLogger(OverrideExecutor.class);
 
   private final GroupId group;
   private final RaftNode node;
@@ -33,7 +33,7 @@ final class LossOverride {
   /** A repeated reset of the voters would restart the election timer before it expires. */
   private @Nullable OverridePlan appliedPlan;
 
-  LossOverride(
+  OverrideExecutor(
       GroupId group, RaftNode node, RejoinGate gate, PeerCaller caller, Duration callTimeout) {
     this.group = group;
     this.node = node;

@@ -14,11 +14,11 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-class UploadLedgerTest {
+class UnconfirmedUploadsTest {
   private static final GroupId GROUP = new GroupId(1);
   private static final long RUN_ID = 7;
 
-  private final UploadLedger ledger = new UploadLedger("node-1", RUN_ID, false, null);
+  private final UnconfirmedUploads ledger = new UnconfirmedUploads("node-1", RUN_ID, false, null);
   private long nextSequence;
 
   @Test
@@ -46,7 +46,7 @@ class UploadLedgerTest {
         .isFalse();
     assertThat(ledger.applyFeedback(createFeedback(3).setRejectedRunId(RUN_ID).build())).isTrue();
 
-    var successor = new UploadLedger("node-1", RUN_ID + 1, false, ledger);
+    var successor = new UnconfirmedUploads("node-1", RUN_ID + 1, false, ledger);
 
     var committed = new OffsetRange(0, 9);
     assertThat(successor.limitStoredOffsets(GROUP, committed)).isEqualTo(new OffsetRange(0, 3));

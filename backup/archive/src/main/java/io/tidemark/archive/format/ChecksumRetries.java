@@ -4,10 +4,10 @@ import io.tidemark.api.DamagedBackupException;
 import java.util.function.Supplier;
 
 /** Distinguishes a damaged object from a response that was damaged in transit. */
-public final class Rereads {
+public final class ChecksumRetries {
   private static final int MAX_READ_COUNT = 3;
 
-  private Rereads() {}
+  private ChecksumRetries() {}
 
   /** Calls {@code read}, which fetches and checks something, and repeats it if it finds damage. */
   public static <T> T readIntact(Supplier<T> read) {

@@ -25,23 +25,23 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /** Names the duties of an owner, and probes whether this coordinator could perform them. */
-public record OwnerDuties(CoordinatorContext context) {
+public record OwnerHealthChecks(CoordinatorContext context) {
   /** One reachable node suffices, because it relays the calls to the others. */
-  public static final String REPORT_DUTY = "reach a node";
+  public static final String REPORT_CHECK = "reach a node";
 
   public static final Duration TIMEOUT = Duration.ofMillis(1500);
   private static final int CONCURRENT_LOOKUP_COUNT = 64;
   private static final ExecutorService EXECUTOR = Executors.newVirtualThreadPerTaskExecutor();
 
-  public static String nameWriteDuty(TaskSpec task) {
+  public static String nameWriteCheck(TaskSpec task) {
     return "write the checkpoint of task %s (%s)".formatted(task.name(), task.incarnation());
   }
 
-  public static String nameLocationDuty(TaskSpec task) {
+  public static String nameLocationCheck(TaskSpec task) {
     return "find the uploads of task %s (%s)".formatted(task.name(), task.incarnation());
   }
 
-  public static String nameLifecycleDuty(TaskSpec task) {
+  public static String nameLifecycleCheck(TaskSpec task) {
     return "store the state of task %s (%s) where the nodes read it"
         .formatted(task.name(), task.incarnation());
   }
@@ -49,16 +49,18 @@ public record OwnerDuties(CoordinatorContext context) {
   /** Probes all duties concurrently, and returns the error of each that fails or times out. */
   public Map<String, String> probeDuties(ProbeDutiesRequest request) {
     Map<String, Runnable> probes = new LinkedHashMap<>();
-    probes.put(REPORT_DUTY, this::checkNodes);
+    probes.put(REPORT_CHECK, this::checkNodes);
     for (TaskRecord task : context.getRegistry().readState().tasks()) {
       TaskSpec spec = task.spec();
-      probes.put(nameWriteDuty(spec), () -> context.storages().getStorage(spec).checkWriteAccess());
+      probes.put(
+          nameWriteCheck(spec), () -> context.storages().getStorage(spec).checkWriteAccess());
       if (request.getUnconfirmedIncarnationsList().contains(spec.incarnation().value())) {
-        probes.put(nameLifecycleDuty(spec), () -> confirmLifecycle(spec));
+        probes.put(nameLifecycleCheck(spec), () -> confirmLifecycle(spec));
       }
       request.getMissingUploadsList().stream()
           .filter(missing -> new IncarnationId(missing.getIncarnation()).equals(spec.incarnation()))
-          .forEach(missing -> probes.put(nameLocationDuty(spec), () -> findUploads(spec, missing)));
+          .forEach(
+              missing -> probes.put(nameLocationCheck(spec), () -> findUploads(spec, missing)));
     }
     List<String> duties = List.copyOf(probes.keySet());
     List<Future<Object>> results =

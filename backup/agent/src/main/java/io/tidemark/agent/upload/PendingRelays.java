@@ -8,7 +8,7 @@ import java.util.Map;
  * Which nodes an uploader waits for: those that have relayed recently, but not yet for a tick. The
  * checkpoint needs all of them, so that wait adds no lag. It has no clock. Not thread-safe.
  */
-final class TickArrivals {
+final class PendingRelays {
   private record Arrival(long tick, long nanos) {}
 
   private final Duration flushInterval;
@@ -19,7 +19,7 @@ final class TickArrivals {
   /** Excludes the ticks that all nodes skip while the cluster is idle. */
   private long activeNanos;
 
-  TickArrivals(Duration flushInterval) {
+  PendingRelays(Duration flushInterval) {
     this.flushInterval = flushInterval;
     expiry = flushInterval.plusSeconds(1);
   }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The states in which peers stopped cleanly. A record serves one start of its peer. It is kept only
  * in memory, so that an old disk of this server cannot revive it. Thread-safe.
  */
-final class ShutdownRecords {
+final class PeerShutdownRecords {
   private record Entry(UUID version, @Nullable VoterState disk, @Nullable UUID consumerRunId) {}
 
   private final Map<Integer, Entry> entriesByPeer = new HashMap<>();

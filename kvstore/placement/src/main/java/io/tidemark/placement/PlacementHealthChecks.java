@@ -15,11 +15,11 @@ import java.util.Optional;
 import java.util.Set;
 
 /** Probes whether this placement server could perform the duties of the leader. Thread-safe. */
-final class PlacementDuties {
-  private static final String TIMESTAMP_DUTY = "issue timestamps";
+final class PlacementHealthChecks {
+  private static final String TIMESTAMP_CHECK = "issue timestamps";
 
   /** One reachable node suffices, because it relays the calls of the others. */
-  private static final String ROUTING_DUTY = "reach a node";
+  private static final String ROUTING_CHECK = "reach a node";
 
   private final Membership membership;
   private final ChannelPool channels;
@@ -27,7 +27,7 @@ final class PlacementDuties {
   private volatile boolean isPartitioned;
 
   /** Blocks for up to a second, so that the first term already knows the nodes' clocks. */
-  PlacementDuties(Membership membership, ChannelPool channels) {
+  PlacementHealthChecks(Membership membership, ChannelPool channels) {
     this.membership = membership;
     this.channels = channels;
     pingNodes(membership.readMembers(MemberRole.NODE));
@@ -40,7 +40,7 @@ final class PlacementDuties {
   }
 
   /** Never blocks. */
-  Set<String> listStalledDuties() {
+  Set<String> listStalledChecks() {
     return listErrors().keySet();
   }
 
@@ -70,9 +70,9 @@ final class PlacementDuties {
 
   private Map<String, String> listErrors() {
     Map<String, String> errors = new HashMap<>();
-    findClockError().ifPresent(error -> errors.put(TIMESTAMP_DUTY, error));
+    findClockError().ifPresent(error -> errors.put(TIMESTAMP_CHECK, error));
     if (isPartitioned) {
-      errors.put(ROUTING_DUTY, "none answers");
+      errors.put(ROUTING_CHECK, "none answers");
     }
     return errors;
   }

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Closes and deletes one incarnation through its storage alone. Each step can be repeated. */
-public record IncarnationEnd(ObjectStore store, BackupLayout layout) {
+public record IncarnationTerminator(ObjectStore store, BackupLayout layout) {
   /**
    * Ends the incarnation as a removal does, and keeps its data.
    *

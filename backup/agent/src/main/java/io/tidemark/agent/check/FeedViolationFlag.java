@@ -8,12 +8,12 @@ import org.jspecify.annotations.Nullable;
  * Remembers that one task's feed has broken its contract. A new run would not know the watermarks
  * that exposed the violation, so none may start. Thread-safe.
  */
-public final class ViolationLatch {
+public final class FeedViolationFlag {
   private final Consumer<String> taskFailer;
   private volatile @Nullable FeedViolationException violation;
 
   /** {@code taskFailer} fails the task with the given reason, or throws. */
-  public ViolationLatch(Consumer<String> taskFailer) {
+  public FeedViolationFlag(Consumer<String> taskFailer) {
     this.taskFailer = taskFailer;
   }
 

@@ -5,7 +5,7 @@ import java.util.Map;
 import picocli.CommandLine.Option;
 
 /** The {@code --set} option, which overrides keys of the cluster configuration. */
-public final class ConfigOverrideOption {
+public final class ConfigSettingOption {
   @Option(
       names = "--set",
       paramLabel = "KEY=VALUE",

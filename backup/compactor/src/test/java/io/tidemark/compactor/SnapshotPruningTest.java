@@ -26,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The backup has an empty base snapshot and three later ones, of which the second is redundant. */
-class ThinningTest extends MaintenanceFixture {
+class SnapshotPruningTest extends MaintenanceFixture {
   private final List<Long> snapshotTimes = new ArrayList<>();
 
   @BeforeEach
@@ -82,11 +82,11 @@ class ThinningTest extends MaintenanceFixture {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void retiredSnapshotStaysInStorageIfItsReplacementBecomesCorrupt(boolean isSnapshotCorrupt) {
-    Backup thinned = createSchedule(Duration.ZERO).runThinningStep(source.openBackup());
+    Backup pruned = createSchedule(Duration.ZERO).runSnapshotPruningStep(source.openBackup());
     String file = corruptReplacement(isSnapshotCorrupt);
     List<String> names = source.listNames("");
 
-    assertThatThrownBy(() -> createSchedule(Duration.ZERO).runDeletionStep(thinned))
+    assertThatThrownBy(() -> createSchedule(Duration.ZERO).runDeletionStep(pruned))
         .hasMessageContaining(file);
     assertThat(source.listNames("")).isEqualTo(names);
   }
@@ -129,7 +129,7 @@ class ThinningTest extends MaintenanceFixture {
 
   private void thinAndDelete(Backup backup) {
     MaintenanceSchedule schedule = createSchedule(Duration.ZERO);
-    var _ = schedule.runDeletionStep(schedule.runThinningStep(backup));
+    var _ = schedule.runDeletionStep(schedule.runSnapshotPruningStep(backup));
   }
 
   private void assertThinned() {

@@ -12,23 +12,25 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Divides the nodes into teams, each of which uploads one object per flush. Nodes that disagree
- * about the teams only upload more objects.
+ * Divides the nodes into upload groups, each of which uploads one object per flush. Nodes that
+ * disagree about the upload groups only upload more objects.
  */
-final class UploadTeams {
+final class UploadGroups {
   /** Trades PUTs against the object size and the load on an uploader. */
-  static final int MAX_TEAM_SIZE = 16;
-
-  /** Smaller zones share teams: their PUTs would cost more than the traffic between them. */
-  static final int MIN_ZONE_SIZE = 8;
-
-  private UploadTeams() {}
+  static final int MAX_UPLOAD_GROUP_SIZE = 16;
 
   /**
-   * Returns the team of {@code node}, preferred uploader first; empty if it is not in {@code
-   * nodes}.
+   * Smaller zones share upload groups: their PUTs would cost more than the traffic between them.
    */
-  static List<Member> findTeam(String node, List<Member> nodes) {
+  static final int MIN_ZONE_SIZE = 8;
+
+  private UploadGroups() {}
+
+  /**
+   * Returns the upload group of {@code node}, preferred uploader first; empty if it is not in
+   * {@code nodes}.
+   */
+  static List<Member> findUploadGroup(String node, List<Member> nodes) {
     Map<String, Long> zoneSizes = nodes.stream().collect(groupingBy(Member::getZone, counting()));
     Map<String, List<Member>> pools =
         nodes.stream()
@@ -42,16 +44,17 @@ final class UploadTeams {
     for (List<Member> pool : pools.values()) {
       int index = Iterables.indexOf(pool, member -> member.name().equals(node));
       if (index >= 0) {
-        // Nodes with adjacent names often share a host, so a team takes every teamCount-th one.
-        int teamCount = Math.ceilDiv(pool.size(), MAX_TEAM_SIZE);
-        int firstIndex = index % teamCount;
-        List<Member> team = new ArrayList<>();
-        for (int member = firstIndex; member < pool.size(); member += teamCount) {
-          team.add(pool.get(member));
+        // Nodes with adjacent names often share a host, so an upload group takes every
+        // uploadGroupCount-th one.
+        int uploadGroupCount = Math.ceilDiv(pool.size(), MAX_UPLOAD_GROUP_SIZE);
+        int firstIndex = index % uploadGroupCount;
+        List<Member> uploadGroup = new ArrayList<>();
+        for (int member = firstIndex; member < pool.size(); member += uploadGroupCount) {
+          uploadGroup.add(pool.get(member));
         }
-        // Spreads the uploaders of different teams over the hosts too.
-        Collections.rotate(team, -firstIndex);
-        return team;
+        // Spreads the uploaders of different upload groups over the hosts too.
+        Collections.rotate(uploadGroup, -firstIndex);
+        return uploadGroup;
       }
     }
     return List.of();

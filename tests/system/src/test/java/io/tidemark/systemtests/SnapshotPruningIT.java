@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A compactor thins the snapshots of a running task, whose times must still match the history. */
-class ThinningIT {
+class SnapshotPruningIT {
   private static final long SEED = 1;
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
