@@ -3,6 +3,9 @@
 # root_directory and call select_jdk.
 
 readonly build_library_directory=$root_directory/tools/cli/target/lib
+# shellcheck disable=SC2034  # bin/test and its jobs use these two.
+readonly test_repository=$root_directory/target/test-repository \
+  test_log_directory=$root_directory/target/test-logs
 
 run_maven() {
   (cd "$root_directory" &&

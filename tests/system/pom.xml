@@ -65,8 +65,6 @@
         <configuration>
           <argLine>${argLine} -XX:TieredStopAtLevel=1 -XX:+UseSerialGC</argLine>
           <reuseForks>false</reuseForks>
-          <!-- The same on every machine, and ChaosIT, the longest class, starts early. -->
-          <runOrder>alphabetical</runOrder>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <systemPropertyVariables>
             <tidemark.class.path>${program.directory}/tidemark-cli.jar</tidemark.class.path>
