@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Checks that storage permits the requests of a task, and enforces the conditions on which
- * checkpoint fencing depends.
+ * checkpoint fencing depends, and the order of listings.
  */
 public final class ConditionalWriteProbe {
   private static final Logger logger = LoggerFactory.getLogger(ConditionalWriteProbe.class);
@@ -26,12 +26,14 @@ public final class ConditionalWriteProbe {
   private ConditionalWriteProbe() {}
 
   /**
-   * Writes, reads and lists a one-byte object in {@code directory}, and deletes it if permitted.
+   * Writes, reads and lists three one-byte objects in {@code directory}, and deletes them if
+   * permitted.
    *
    * @return a warning if storage ignores {@code If-Match} for a missing object. That is harmless
    *     while nobody deletes a replaceable object, so it is no reason to refuse the storage.
    * @throws UnavailableException if storage is unreachable
-   * @throws StorageAccessException if storage refuses a request or ignores its condition
+   * @throws StorageAccessException if storage refuses a request, ignores its condition, or lists
+   *     out of order
    */
   @CanIgnoreReturnValue
   public static Optional<String> checkStorage(ObjectStore store, String directory) {
@@ -39,7 +41,10 @@ public final class ConditionalWriteProbe {
   }
 
   private static Optional<String> probeDirectory(ObjectStore store, String directory) {
-    String name = directory + "probe-" + UUID.randomUUID();
+    String namePrefix = directory + "probe-" + UUID.randomUUID();
+    List<String> names = List.of(namePrefix + "-1", namePrefix + "-2", namePrefix + "-3");
+    // The order of creation is neither the order of the names nor its reverse.
+    String name = names.get(1);
     Optional<String> unexpectedEtag =
         store.mayReplaceMissingObjects()
             ? findEtag(store.replaceObject(name, new byte[] {1}, UNUSED_ETAG))
@@ -52,22 +57,42 @@ public final class ConditionalWriteProbe {
       requireAccepted(store.replaceObject(name, new byte[] {3}, firstEtag), "If-Match");
       requireRejected(store.replaceObject(name, new byte[] {4}, firstEtag), "If-Match");
       // A policy or a KMS key can permit writes but not reads.
-      if (store.getObject(name).isEmpty() || store.listObjects(directory).findAny().isEmpty()) {
+      if (store.getObject(name).isEmpty()) {
         throw new StorageAccessException(
             "storage does not return %s after writing it".formatted(name), null);
       }
+      requireAccepted(store.createObject(names.getFirst(), new byte[] {1}), "If-None-Match");
+      requireAccepted(store.createObject(names.getLast(), new byte[] {1}), "If-None-Match");
+      checkListing(store, directory, namePrefix, names);
+      checkListing(store, directory, names.getFirst(), names.subList(1, names.size()));
     } finally {
-      deleteIfPermitted(store, name);
+      deleteIfPermitted(store, names);
     }
     return unexpectedEtag.map(_ -> MISSING_OBJECT_WARNING);
   }
 
+  private static void checkListing(
+      ObjectStore store, String directory, String startAfter, List<String> expectedNames) {
+    List<String> names =
+        store
+            .listObjects(directory, startAfter)
+            .limit(expectedNames.size())
+            .map(ObjectSummary::name)
+            .toList();
+    if (!names.equals(expectedNames)) {
+      throw new StorageAccessException(
+          "storage does not list objects in name order: after %s, expected %s but got %s"
+              .formatted(startAfter, expectedNames, names),
+          null);
+    }
+  }
+
   /** Coordinators run the probe, and need no permission to delete anything from a backup. */
-  private static void deleteIfPermitted(ObjectStore store, String name) {
+  private static void deleteIfPermitted(ObjectStore store, List<String> names) {
     try {
-      store.deleteObjects(List.of(name));
+      store.deleteObjects(names);
     } catch (StorageAccessException e) {
-      logger.info("The probe object stays in storage: {}", e.getMessage());
+      logger.info("The probe objects stay in storage: {}", e.getMessage());
     }
   }
 

@@ -1,6 +1,5 @@
 package io.tidemark.storage.file;
 
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -28,7 +27,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.channels.FileLock;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.ClosedDirectoryStreamException;
 import java.nio.file.DirectoryNotEmptyException;
@@ -55,18 +53,14 @@ import org.slf4j.LoggerFactory;
  * compares the ETag, and renames its own. Of two concurrent replaces, one therefore either sees the
  * other's result or has lost the file that it would rename, however long either was paused.
  *
- * <p>The ETag is a hash of the content. Temporary and lock files start with a dot and are not
- * objects.
+ * <p>The ETag is a hash of the content. Files whose names start with a dot are not objects.
  */
 final class FileObjectStore implements ObjectStore {
   private static final int MAX_READ_ATTEMPTS = 3;
   private static final String CREATION_PREFIX = ".create-";
   private static final Logger logger = LoggerFactory.getLogger(FileObjectStore.class);
 
-  /** The prefix of every temporary file of release 0.4.0. */
-  private static final String OLD_TEMPORARY_PREFIX = ".upload-";
-
-  /** A file lock belongs to the whole process, so its threads must also exclude each other. */
+  /** Keeps the threads of one process from aborting each other's replaces. */
   private static final Interner<String> REPLACE_MONITORS = Interners.newWeakInterner();
 
   private final Path rootPath;
@@ -210,24 +204,14 @@ final class FileObjectStore implements ObjectStore {
         });
   }
 
-  /**
-   * Writers of release 0.4.0 delete no temporary files, and rely on an exclusive lock. The shared
-   * lock excludes them, but a paused holder of it delays no other writer.
-   */
   private boolean replaceFile(RootDirectory root, Path file, byte[] content, String expectedEtag)
       throws IOException {
     String temporaryPrefix = "." + file.getFileName() + ".replace-";
     Path temporary = file.resolveSibling(temporaryPrefix + UUID.randomUUID());
-    Path lockFile = file.resolveSibling("." + file.getFileName() + ".lock");
-    try (FileChannel channel = root.openFile(lockFile, CREATE, READ, WRITE);
-        FileLock lock = channel.tryLock(0, Long.MAX_VALUE, /* shared= */ true)) {
-      if (lock == null) {
-        throw new IOException("another process holds " + lockFile);
-      }
+    try {
       writeDurably(root, temporary, content);
       for (String sibling : root.listNames(getDirectory(file))) {
-        if ((sibling.startsWith(temporaryPrefix) || sibling.startsWith(OLD_TEMPORARY_PREFIX))
-            && !temporary.endsWith(sibling)) {
+        if (sibling.startsWith(temporaryPrefix) && !temporary.endsWith(sibling)) {
           root.deleteFileIfExists(file.resolveSibling(sibling));
         }
       }

@@ -1,7 +1,5 @@
 package io.tidemark.storage.file;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -207,21 +205,6 @@ class FileObjectStoreTest extends ObjectStoreContract {
     assertThat(store.replaceObject(NAME, new byte[] {2}, createCheckpoint(store)))
         .isNotInstanceOf(WriteResult.Accepted.class);
     assertThat(directory.resolve(NAME)).hasBinaryContent(new byte[] {3});
-  }
-
-  @Test
-  void excludesWriterOfPreviousReleaseAndFencesItOnceItsLockExpires() throws IOException {
-    var _ = createCheckpoint(openStore());
-    Path oldTemporary = Files.createFile(directory.resolve("task/.upload-1"));
-    try (var channel =
-            FileChannel.open(directory.resolve("task/.checkpoint.json.lock"), CREATE, WRITE);
-        var _ = channel.lock()) {
-      assertThat(replaceInAnotherProcess()).isEqualTo("Unknown");
-    }
-    assertThat(directory.resolve(NAME)).hasBinaryContent(new byte[] {1});
-
-    assertThat(replaceInAnotherProcess()).isEqualTo("Accepted");
-    assertThat(oldTemporary).doesNotExist();
   }
 
   @Test

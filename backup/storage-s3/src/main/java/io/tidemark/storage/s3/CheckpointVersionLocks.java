@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ObjectLockMode;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 
 /**
  * Keeps a bucket's default Object Lock from retaining every version of a checkpoint. One version in
@@ -26,8 +27,13 @@ final class CheckpointVersionLocks {
   /** No lifecycle rule expires a version sooner. */
   private static final Duration SHORT_LOCK = Duration.ofDays(1);
 
-  private final Cache<String, Boolean> recentlyLockedKeys =
+  /**
+   * The storage's time at each key's last fully locked write. A compliance lock can never be
+   * shortened, so the local clock must not decide its end.
+   */
+  private final Cache<String, Instant> fullLockTimes =
       CacheBuilder.newBuilder().expireAfterWrite(FULL_LOCK_INTERVAL).build();
+
   private volatile @Nullable ObjectLockMode mode;
   private volatile boolean isShortLockRefused;
 
@@ -38,6 +44,14 @@ final class CheckpointVersionLocks {
     }
   }
 
+  /** Records an accepted write. */
+  void observeWrite(PutObjectRequest request, PutObjectResponse response) {
+    if (mode != null && isCheckpointName(request.key()) && request.objectLockMode() == null) {
+      S3ObjectLocks.findStorageTime(response)
+          .ifPresent(time -> fullLockTimes.put(request.key(), time));
+    }
+  }
+
   private static boolean isCheckpointName(String key) {
     return key.endsWith("/" + ObjectStores.CHECKPOINT_NAME);
   }
@@ -45,21 +59,15 @@ final class CheckpointVersionLocks {
   /** Passes {@code request} to {@code send}, with the lock that is due. */
   WriteResult sendWrite(PutObjectRequest request, Function<PutObjectRequest, WriteResult> send) {
     ObjectLockMode currentMode = mode;
-    if (currentMode == null || isShortLockRefused || !isCheckpointName(request.key())) {
+    Instant fullLockTime = fullLockTimes.getIfPresent(request.key());
+    if (currentMode == null || fullLockTime == null || isShortLockRefused) {
       return send.apply(request);
-    }
-    if (recentlyLockedKeys.getIfPresent(request.key()) == null) {
-      WriteResult result = send.apply(request);
-      if (result instanceof WriteResult.Accepted) {
-        recentlyLockedKeys.put(request.key(), true);
-      }
-      return result;
     }
     try {
       return send.apply(
           request.toBuilder()
               .objectLockMode(currentMode)
-              .objectLockRetainUntilDate(Instant.now().plus(SHORT_LOCK))
+              .objectLockRetainUntilDate(fullLockTime.plus(SHORT_LOCK))
               .build());
     } catch (StorageAccessException e) {
       // The refused write has not landed. If the lock was not the cause, this one also throws.

@@ -24,9 +24,9 @@ public final class S3Backend implements StorageBackend {
     if (location == null || !location.bucket().matches("[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]")) {
       return Optional.empty();
     }
-    if (location.bucket().endsWith("--x-s3")) {
+    if (location.bucket().endsWith("--x-s3") || location.bucket().endsWith("--xa-s3")) {
       throw new InvalidInputException(
-          "storage URL '%s' names an S3 directory bucket, which does not list objects in order; use a general purpose bucket"
+          "storage URL '%s' names an S3 directory bucket or its access point, which does not list objects in order; use a general purpose bucket"
               .formatted(url));
     }
     return Optional.of(location);

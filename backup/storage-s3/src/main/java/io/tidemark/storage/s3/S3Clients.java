@@ -8,6 +8,7 @@ import io.tidemark.storage.StorageAccessException;
 import io.tidemark.storage.StorageOptions;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -20,6 +21,7 @@ import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.profiles.Profile;
 import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.profiles.ProfileFileSystemSetting;
 import software.amazon.awssdk.profiles.ProfileProperty;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -57,7 +59,7 @@ public final class S3Clients {
 
   /** Returns a client for {@code settings}, or for the process's AWS configuration if null. */
   public static S3Client createClient(@Nullable S3Settings settings) {
-    return buildClient(settings == null ? createBuilder() : createBuilder(settings));
+    return buildClient(settings == null ? createStandardBuilder() : createBuilder(settings));
   }
 
   static S3Client createClientWithOptions(StorageOptions options) {
@@ -78,7 +80,8 @@ public final class S3Clients {
             .orElseThrow(
                 () -> new InvalidInputException("AWS profile '%s' does not exist".formatted(name)));
     S3ClientBuilder builder =
-        createBuilder().credentialsProvider(ProfileCredentialsProvider.create(name));
+        createBuilder(profile.properties())
+            .credentialsProvider(ProfileCredentialsProvider.create(name));
     profile.property(ProfileProperty.REGION).map(Region::of).ifPresent(builder::region);
     profile
         .property(ProfileProperty.ENDPOINT_URL)
@@ -88,7 +91,7 @@ public final class S3Clients {
   }
 
   static S3ClientBuilder createBuilder(S3Settings settings) {
-    return createBuilder()
+    return createBuilder(Map.of())
         .endpointOverride(settings.endpoint())
         .region(Region.of(settings.region()))
         .credentialsProvider(
@@ -96,7 +99,15 @@ public final class S3Clients {
                 AwsBasicCredentials.create(settings.accessKeyId(), settings.secretAccessKey())));
   }
 
-  private static S3ClientBuilder createBuilder() {
+  private static S3ClientBuilder createStandardBuilder() {
+    return createBuilder(
+        ProfileFile.defaultProfileFile()
+            .profile(ProfileFileSystemSetting.AWS_PROFILE.getStringValueOrThrow())
+            .map(Profile::properties)
+            .orElse(Map.of()));
+  }
+
+  private static S3ClientBuilder createBuilder(Map<String, String> profileProperties) {
     // The SDK's own reloading ignores a replacement with an older modification time.
     Supplier<ProfileFile> profiles =
         Suppliers.memoizeWithExpiration(ProfileFile::defaultProfileFile, PROFILE_RELOAD_INTERVAL);
@@ -107,11 +118,12 @@ public final class S3Clients {
             override ->
                 override
                     .retryStrategy(AwsRetryStrategy.doNotRetry())
+                    .addExecutionInterceptor(new RequestHeaders(profileProperties))
                     .defaultProfileFileSupplier(profiles))
         // A disaster recovery reads a bucket in another region than its own.
         .crossRegionAccessEnabled(true)
-        // Readers verify the checksums of the stored formats. Uploads keep the SDK's default
-        // checksum, which lets S3 refuse a damaged one, and which Object Lock requires.
+        // Readers verify the checksums of the stored formats. Uploads carry CRC-32, or else
+        // Content-MD5, which lets S3 refuse a damaged one, and which Object Lock requires.
         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
         .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
         .endpointProvider(createEndpointProvider());

@@ -10,13 +10,14 @@ import io.tidemark.storage.StorageUrl;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.SdkResponse;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.DefaultRetention;
@@ -27,6 +28,7 @@ import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectLockConfiguration;
 import software.amazon.awssdk.services.s3.model.ObjectLockRule;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.DateUtils;
 
 /** The Object Lock retention of the objects under one S3 URL. Thread-safe. */
 final class S3ObjectLocks implements ObjectLocks {
@@ -71,11 +73,20 @@ final class S3ObjectLocks implements ObjectLocks {
   }
 
   private static Instant parseDate(GetObjectLockConfigurationResponse response) {
-    return response
-        .sdkHttpResponse()
-        .firstMatchingHeader("Date")
-        .map(date -> DateTimeFormatter.RFC_1123_DATE_TIME.parse(date, Instant::from))
-        .orElseThrow(() -> new UnavailableException("the response of S3 has no Date header"));
+    return findStorageTime(response)
+        .orElseThrow(() -> new UnavailableException("the response of S3 has no valid Date header"));
+  }
+
+  /** Returns the time of {@code response} by the storage's clock, unless it states no valid one. */
+  static Optional<Instant> findStorageTime(SdkResponse response) {
+    try {
+      return response
+          .sdkHttpResponse()
+          .firstMatchingHeader("Date")
+          .map(DateUtils::parseRfc1123Date);
+    } catch (DateTimeParseException _) {
+      return Optional.empty();
+    }
   }
 
   @Override

@@ -4,11 +4,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static io.tidemark.storage.s3.S3Failures.BRIEF_RETRIES;
 import static io.tidemark.storage.s3.S3Failures.BULK_RETRIES;
 import static io.tidemark.storage.s3.S3Failures.hasErrorCode;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.io.ByteStreams;
 import io.tidemark.api.UnavailableException;
@@ -23,11 +26,14 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -47,6 +53,7 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -203,7 +210,10 @@ final class S3ObjectStore implements ObjectStore {
 
   private WriteResult putObject(PutObjectRequest request, RequestBody body) {
     try {
-      return new WriteResult.Accepted(requireField("ETag", client.putObject(request, body).eTag()));
+      PutObjectResponse response = client.putObject(request, body);
+      String etag = requireField("ETag", response.eTag());
+      locks.observeWrite(request, response);
+      return new WriteResult.Accepted(etag);
     } catch (S3Exception e) {
       if (e.statusCode() == PRECONDITION_FAILED || hasErrorCode(e, "NoSuchKey")) {
         return new WriteResult.Rejected();
@@ -218,12 +228,34 @@ final class S3ObjectStore implements ObjectStore {
     if (startAfter.compareTo(directory) > 0) {
       request.startAfter(prefix + startAfter);
     }
+    var previousName = new AtomicReference<>(startAfter);
     return listPages(directory, request)
-        .flatMap(page -> page.contents().stream())
-        .filter(object -> !object.key().endsWith("/")) // Directory markers made by copy tools.
-        .map(
-            object ->
-                new ObjectSummary(toName(object.key()), object.size(), object.lastModified()));
+        .flatMap(
+            page -> {
+              List<ObjectSummary> objects =
+                  page.contents().stream()
+                      // Directory markers made by copy tools.
+                      .filter(object -> !object.key().endsWith("/"))
+                      .map(
+                          object ->
+                              new ObjectSummary(
+                                  toName(object.key()), object.size(), object.lastModified()))
+                      .toList();
+              // The whole page is checked first, because a caller may stop at its first object.
+              objects.forEach(
+                  object -> checkOrder(previousName.getAndSet(object.name()), object.name()));
+              return objects.stream();
+            });
+  }
+
+  /** S3 orders keys by their UTF-8 bytes. */
+  private void checkOrder(String previousName, String name) {
+    if (Arrays.compareUnsigned(previousName.getBytes(UTF_8), name.getBytes(UTF_8)) >= 0) {
+      throw new StorageAccessException(
+          "storage does not list objects in name order: s3://%s/%s has %s after %s; copy its objects to a directory or to supported storage"
+              .formatted(bucket, prefix, name, previousName),
+          null);
+    }
   }
 
   @Override
@@ -304,34 +336,37 @@ final class S3ObjectStore implements ObjectStore {
   @Override
   public void deleteObjects(Collection<String> names) {
     for (List<String> batch : Iterables.partition(names, MAX_KEYS_PER_DELETE)) {
-      List<ObjectIdentifier> objects =
-          batch.stream()
-              .map(name -> ObjectIdentifier.builder().key(prefix + name).build())
-              .toList();
-      var request =
-          DeleteObjectsRequest.builder()
-              .bucket(bucket)
-              .delete(delete -> delete.objects(objects).quiet(true))
-              .build();
-      S3Failures.retryRequest(
-          BULK_RETRIES,
-          () ->
-              checkDeleted(
-                  sendRequest("delete", batch.getFirst(), () -> client.deleteObjects(request))));
+      // In a versioned bucket, each repetition of a key would add a delete marker.
+      Set<String> remainingKeys = new LinkedHashSet<>(Lists.transform(batch, prefix::concat));
+      S3Failures.retryRequest(BULK_RETRIES, () -> deleteKeys(remainingKeys));
     }
   }
 
-  /** A successful response lists the keys that were not deleted. */
-  private DeleteObjectsResponse checkDeleted(DeleteObjectsResponse response) {
-    if (!response.errors().isEmpty()) {
-      S3Error error = response.errors().getFirst();
-      String message =
-          "cannot delete s3://%s/%s: %s".formatted(bucket, error.key(), error.message());
-      throw TRANSIENT_DELETE_ERROR_CODES.contains(error.code())
-          ? new UnavailableException(message, toException(error))
-          : new StorageAccessException(message, null);
+  /** Sends one request, and removes the keys that it has deleted from {@code remainingKeys}. */
+  private DeleteObjectsResponse deleteKeys(Set<String> remainingKeys) {
+    List<ObjectIdentifier> objects =
+        remainingKeys.stream().map(key -> ObjectIdentifier.builder().key(key).build()).toList();
+    var request =
+        DeleteObjectsRequest.builder()
+            .bucket(bucket)
+            .delete(delete -> delete.objects(objects).quiet(true))
+            .build();
+    DeleteObjectsResponse response =
+        sendRequest(
+            "delete", toName(objects.getFirst().key()), () -> client.deleteObjects(request));
+    // A successful response lists the keys that were not deleted.
+    if (response.errors().isEmpty()) {
+      return response;
     }
-    return response;
+    Set<String> failedKeys = response.errors().stream().map(S3Error::key).collect(toSet());
+    if (remainingKeys.containsAll(failedKeys)) {
+      remainingKeys.retainAll(failedKeys);
+    }
+    S3Error error = response.errors().getFirst();
+    String message = "cannot delete s3://%s/%s: %s".formatted(bucket, error.key(), error.message());
+    throw TRANSIENT_DELETE_ERROR_CODES.contains(error.code())
+        ? new UnavailableException(message, toException(error))
+        : new StorageAccessException(message, null);
   }
 
   /** The retry policy recognizes throttling by the cause of a failure. */

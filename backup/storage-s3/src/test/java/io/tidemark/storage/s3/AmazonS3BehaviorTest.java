@@ -136,6 +136,42 @@ class AmazonS3BehaviorTest {
     assertThat(server.getRequests().getLast().uri()).hasParameter("continuation-token", "second");
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', b, a", "'', a, a", "a, a, b", "b, a, c"})
+  void refusesPageThatIsOutOfOrder(String startAfter, String firstName, String secondName) {
+    server.enqueueResponses(
+        createPage(
+            "<IsTruncated>false</IsTruncated>" + formatEntry(firstName) + formatEntry(secondName)));
+    assertThatThrownBy(() -> store.listObjects("", startAfter).findFirst())
+        .isInstanceOf(StorageAccessException.class)
+        .hasMessageContaining("does not list objects in name order");
+  }
+
+  @Test
+  void refusesPageThatStartsBeforeTheEndOfThePreviousOne() {
+    server.enqueueResponses(
+        createPage("<IsTruncated>true</IsTruncated>" + formatToken("first") + formatEntry("b")),
+        createPage("<IsTruncated>false</IsTruncated>" + formatEntry("a")));
+    assertThatThrownBy(() -> store.listObjects("").toList()).hasMessageContaining("a after b");
+  }
+
+  @Test
+  void acceptsOrderOfUtf8BytesWhereUtf16Differs() {
+    server.enqueueResponses(
+        createPage(
+            "<IsTruncated>false</IsTruncated>"
+                + formatEntry("&#xFF21;")
+                + formatEntry("&#x1F600;")));
+    assertThat(store.listObjects("")).hasSize(2);
+  }
+
+  @Test
+  void repeatsOnlyTheKeysThatWereNotDeleted() {
+    server.enqueueResponses(createDeleteResult("SlowDown"), ofSuccess("<DeleteResult/>"));
+    store.deleteObjects(List.of("a", "b"));
+    assertThat(server.getRequests().getLast().body()).contains("prod/b").doesNotContain("prod/a");
+  }
+
   @Test
   void retriesDeleteThatFailsInsideSuccessfulResponse() {
     server.enqueueResponses(

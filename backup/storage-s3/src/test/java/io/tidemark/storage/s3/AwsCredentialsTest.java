@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.Headers;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectStores;
 import java.io.IOException;
@@ -110,6 +111,48 @@ class AwsCredentialsTest {
 
     Files.delete(outputFile);
     await().atMost(TIMEOUT).until(() -> uploadObject().equals("Unknown"));
+  }
+
+  @Test
+  void uploadCarriesMd5IfTheDefaultChecksumIsOff() throws IOException {
+    writeCredentials();
+    startUploader(Map.of("AWS_REQUEST_CHECKSUM_CALCULATION", "when_required"));
+    assertThat(uploadObject()).isEqualTo("Accepted");
+    Headers headers = server.getRequests().getLast().headers();
+    assertThat(headers.getFirst("Content-MD5")).isEqualTo("k7iFrf4NoInN9jSQT9WfcQ==");
+    assertThat(headers.getFirst("x-amz-checksum-crc32")).isNull();
+  }
+
+  @Test
+  void uploadCarriesTheSignedHeadersOfTheProfile() throws IOException {
+    writeCredentials();
+    Files.writeString(
+        directory.resolve("config"),
+        """
+        [default]
+        tidemark_expected_bucket_owner = 123456789012
+        tidemark_storage_class = INTELLIGENT_TIERING
+        tidemark_server_side_encryption = aws:kms
+        tidemark_sse_kms_key_id = alias/backup
+        """);
+    startUploader(Map.of());
+    assertThat(uploadObject()).isEqualTo("Accepted");
+    Map.of(
+            "x-amz-expected-bucket-owner", "123456789012",
+            "x-amz-storage-class", "INTELLIGENT_TIERING",
+            "x-amz-server-side-encryption", "aws:kms",
+            "x-amz-server-side-encryption-aws-kms-key-id", "alias/backup")
+        .forEach(
+            (name, value) -> {
+              assertThat(server.getRequests().getLast().headers().get(name)).containsExactly(value);
+              assertThat(getLastAuthorization()).contains(name);
+            });
+  }
+
+  private void writeCredentials() throws IOException {
+    Files.writeString(
+        directory.resolve("credentials"),
+        "[default]\naws_secret_access_key = secret\naws_access_key_id = tester");
   }
 
   private void startUploader(Map<String, String> variables) throws IOException {

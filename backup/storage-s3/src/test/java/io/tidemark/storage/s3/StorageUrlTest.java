@@ -41,6 +41,7 @@ class StorageUrlTest {
         "gs://backups",
         "s3://",
         "s3://backups--use1-az4--x-s3/prod",
+        "s3://access-point--use1-az4--xa-s3/prod",
         "s3://backups/../a",
         "s3://id:hunter2@backups",
         "s3://backups?key=hunter2"
