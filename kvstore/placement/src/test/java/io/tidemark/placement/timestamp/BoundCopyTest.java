@@ -10,15 +10,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.List;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class BoundCopyTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
   @TempDir private Path directory;
   private Path file;
 
@@ -26,7 +26,7 @@ class BoundCopyTest {
   void saveBound() {
     file = directory.resolve("timestamp-bound");
     try (var _ = new BoundCopy(directory, () -> 500)) {
-      await().atMost(Duration.ofSeconds(30)).until(() -> Files.exists(file));
+      await().atMost(TIMEOUT).until(() -> Files.exists(file));
     }
   }
 
@@ -47,60 +47,45 @@ class BoundCopyTest {
   }
 
   @Test
-  void firstBoundAndBoundAfterAClockStepAreSavedBeforeTheyAreUsed() {
-    var stepSeconds = new AtomicLong();
-    var savedCopy = new LocalCopy<>(file, Long.class);
+  void everyBoundIsSavedBeforeItIsUsed() {
     try (var copy =
-        new BoundCopy(
-            directory,
-            () -> 100,
-            () -> Instant.now().plusSeconds(stepSeconds.get()),
-            Duration.ofSeconds(30))) {
-      copy.secureBound(600);
-      assertThat(savedCopy.readValue()).contains(600L);
+        new BoundCopy(directory, BoundCopyTest::failRead, TIMEOUT, Thread::startVirtualThread)) {
+      for (long boundTs : List.of(600L, 601L, 602L, 60_000L, 60_001L)) {
+        copy.secureBound(boundTs);
 
-      stepSeconds.set(60);
-      copy.secureBound(700);
-      assertThat(savedCopy.readValue()).contains(700L);
+        assertThat(new LocalCopy<>(file, Long.class).readValue()).contains(boundTs);
+      }
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 3})
-  void boundAfterAClockStepDuringTheReplicationOfThePreviousOneIsSaved(int earlierRenewalCount) {
-    var stepSeconds = new AtomicLong();
+  @Test
+  void hungSaveDelaysOnlyOneBoundAndTheNextSaveHasTheHighest() {
+    var writes = new LinkedBlockingQueue<Runnable>();
     try (var copy =
-        new BoundCopy(
-            directory,
-            () -> {
-              throw new UnavailableException("the periodic copy is disabled");
-            },
-            () -> Instant.now().plusSeconds(stepSeconds.get()),
-            Duration.ofSeconds(30))) {
-      for (int i = 0; i < earlierRenewalCount; i++) {
-        copy.secureBound(600);
-      }
-      stepSeconds.set(60);
-      copy.secureBound(601); // Computed before the step.
+        new BoundCopy(directory, BoundCopyTest::failRead, Duration.ofMillis(1), writes::add)) {
+      copy.secureBound(600);
+      copy.secureBound(700);
+      copy.secureBound(800);
 
-      copy.secureBound(60_000);
-
-      assertThat(new LocalCopy<>(file, Long.class).readValue()).contains(60_000L);
+      assertThat(writes).hasSize(1);
+      writes.remove().run();
+      assertThat(new LocalCopy<>(file, Long.class).readValue()).contains(800L);
+      copy.secureBound(900);
+      assertThat(writes).hasSize(1);
     }
   }
 
   @Test
   void boundIsUsedAlthoughItCannotBeSaved() throws IOException {
     Files.delete(file);
-    try (var copy =
-        new BoundCopy(
-            directory,
-            () -> {
-              throw new UnavailableException("the periodic copy is disabled");
-            })) {
+    try (var copy = new BoundCopy(directory, BoundCopyTest::failRead)) {
       Files.createDirectories(file.resolve("blockingDirectory"));
 
       assertThatCode(() -> copy.secureBound(600)).doesNotThrowAnyException();
     }
+  }
+
+  private static long failRead() {
+    throw new UnavailableException("the periodic copy is disabled");
   }
 }
