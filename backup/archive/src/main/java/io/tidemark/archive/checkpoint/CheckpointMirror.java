@@ -3,13 +3,14 @@ package io.tidemark.archive.checkpoint;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.StateObject;
+import io.tidemark.archive.StateObject.Version;
+import io.tidemark.archive.WriteSender;
 import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.StoredObject;
 import io.tidemark.storage.WriteResult;
 import java.util.Optional;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,16 +26,23 @@ import org.slf4j.LoggerFactory;
 public final class CheckpointMirror {
   private static final Logger logger = LoggerFactory.getLogger(CheckpointMirror.class);
 
-  /** {@code checkpoint} is empty if the object is damaged. */
-  private record Version(Optional<Checkpoint> checkpoint, String etag) {}
-
   private final ObjectStore store;
   private final BackupLayout layout;
-  private @Nullable Version lastVersion;
+
+  /** The value is empty if the object is damaged. */
+  private final StateObject<Optional<Checkpoint>> object;
+
+  private @Nullable Version<Optional<Checkpoint>> lastVersion;
 
   public CheckpointMirror(ObjectStore store, BackupLayout layout) {
     this.store = store;
     this.layout = layout;
+    this.object =
+        new StateObject<>(
+            store,
+            layout.getMirrorCheckpointName(),
+            this::decodeMirror,
+            checkpoint -> CheckpointCodec.encodeCheckpoint(checkpoint.orElseThrow()));
   }
 
   /**
@@ -84,65 +92,44 @@ public final class CheckpointMirror {
 
   /** Reads the mirror. Returns empty if it is absent or damaged. */
   Optional<Checkpoint> findCheckpoint() {
-    return findVersion().flatMap(Version::checkpoint);
+    return findVersion().flatMap(Version::value);
   }
 
   /**
-   * Stores {@code next}, which the checkpoint object has accepted. Returns the failure, also if the
-   * mirror holds a later version: that one need not derive from {@code next}.
+   * Stores {@code next}, which the checkpoint object has accepted. Throws {@link
+   * UnavailableException} after a failure, also if the mirror holds a later version: that one need
+   * not derive from {@code next}.
    *
    * @param mayCreate whether to create an absent mirror. Every later writer must maintain it.
    */
-  Optional<Exception> storeCheckpoint(
-      Checkpoint next,
-      boolean mayCreate,
-      Function<Supplier<WriteResult>, WriteResult> writeSender) {
+  void storeCheckpoint(Checkpoint next, boolean mayCreate, WriteSender writeSender) {
     if (!store.mayReplaceMissingObjects() || next.getState() == CheckpointState.REMOVED) {
-      return Optional.empty();
+      return;
     }
-    Optional<Version> current = Optional.ofNullable(lastVersion).or(this::findVersion);
-    Optional<Checkpoint> mirrored = current.flatMap(Version::checkpoint);
+    var current = Optional.ofNullable(lastVersion).or(this::findVersion);
+    Optional<Checkpoint> mirrored = current.flatMap(Version::value);
     if (mirrored.equals(Optional.of(next)) || (current.isEmpty() && !mayCreate)) {
-      return Optional.empty();
+      return;
     }
     lastVersion = null;
-    String name = layout.getMirrorCheckpointName();
-    byte[] content = CheckpointCodec.encodeCheckpoint(next);
-    WriteResult result =
-        mirrored.filter(known -> known.revision() >= next.revision()).isPresent()
-            ? new WriteResult.Rejected()
-            : writeSender.apply(
-                () ->
-                    current.isPresent()
-                        ? store.replaceObject(name, content, current.get().etag())
-                        : store.createObject(name, content));
-    return switch (result) {
-      case WriteResult.Accepted(String etag) -> {
-        lastVersion = new Version(Optional.of(next), etag);
-        yield Optional.empty();
-      }
-      case WriteResult.Rejected _ ->
-          Optional.of(new UnavailableException(name + " was modified concurrently"));
-      case WriteResult.Unknown(Exception cause) -> Optional.of(cause);
-    };
+    if (mirrored.filter(known -> known.revision() >= next.revision()).isPresent()) {
+      throw new UnavailableException(object.name() + " was changed concurrently");
+    }
+    lastVersion = object.writeVersion(Optional.of(next), current.map(Version::etag), writeSender);
   }
 
-  private Optional<Version> findVersion() {
-    Optional<Version> version =
-        store.mayReplaceMissingObjects()
-            ? store
-                .getObject(layout.getMirrorCheckpointName())
-                .map(object -> new Version(decodeMirror(object), object.etag()))
-            : Optional.empty();
+  private Optional<Version<Optional<Checkpoint>>> findVersion() {
+    Optional<Version<Optional<Checkpoint>>> version =
+        store.mayReplaceMissingObjects() ? object.readVersion() : Optional.empty();
     lastVersion = version.orElse(null);
     return version;
   }
 
   /** Damage to the mirror alone must not make an intact backup unreadable. */
-  private Optional<Checkpoint> decodeMirror(StoredObject object) {
+  private Optional<Checkpoint> decodeMirror(StoredObject stored) {
     try {
       return Optional.of(
-              CheckpointCodec.decodeCheckpoint(layout.getMirrorCheckpointName(), object.content()))
+              CheckpointCodec.decodeCheckpoint(layout.getMirrorCheckpointName(), stored.content()))
           .filter(checkpoint -> checkpoint.getIncarnation().equals(layout.incarnation()));
     } catch (DamagedBackupException e) {
       logger.warn("Ignoring the checkpoint's mirror until its next write: {}", e.getMessage());

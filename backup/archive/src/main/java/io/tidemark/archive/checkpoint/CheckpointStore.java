@@ -4,15 +4,16 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
-import io.tidemark.archive.format.ChecksumRetries;
+import io.tidemark.archive.StateObject;
+import io.tidemark.archive.StateObject.Version;
+import io.tidemark.archive.WriteSender;
+import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.storage.ObjectStore;
-import io.tidemark.storage.WriteResult;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,43 +26,52 @@ public final class CheckpointStore {
   private static final int MAX_WRITE_ATTEMPTS = 3;
 
   /** An update competes with an owner that publishes several times a second. */
-  private static final int MAX_UPDATE_ATTEMPTS = 20;
+  private static final RetryPolicy UPDATE_RETRIES =
+      RetryPolicy.ofFixedDelay(Duration.ZERO).withMaxAttempts(20);
 
-  private record Version(Checkpoint checkpoint, String etag) {}
-
-  private final ObjectStore store;
-  private final String objectName;
+  private final StateObject<Checkpoint> object;
   private final CheckpointMirror mirror;
   private final BooleanSupplier mayCreateMirror;
-  private final Function<Supplier<WriteResult>, WriteResult> writeSender;
-  private @Nullable Version lastVersion;
+  private final WriteSender writeSender;
+  private @Nullable Version<Checkpoint> lastVersion;
 
   public CheckpointStore(ObjectStore store, BackupLayout layout) {
-    this(store, layout, Supplier::get, () -> false);
+    this(store, layout, WriteSender.DIRECT, () -> false);
   }
 
   /**
-   * {@code writeSender} may send a write several times, and return the result of any copy. All
-   * copies expect one ETag, which never repeats, so at most one lands. If the result is that of
-   * another copy, reading the object back shows that the transition is applied.
+   * Opens the checkpoint for its owner.
    *
    * @param mayCreateMirror whether every writer of the cluster maintains a {@link CheckpointMirror}
    */
   public CheckpointStore(
       ObjectStore store,
       BackupLayout layout,
-      Function<Supplier<WriteResult>, WriteResult> writeSender,
+      WriteSender writeSender,
       BooleanSupplier mayCreateMirror) {
     this.mayCreateMirror = mayCreateMirror;
     this.writeSender = writeSender;
-    this.store = store;
-    this.objectName = layout.getCheckpointName();
     this.mirror = new CheckpointMirror(store, layout);
+    String name = layout.getCheckpointName();
+    this.object =
+        new StateObject<>(
+            store,
+            name,
+            stored ->
+                mirror.resolveCheckpoint(CheckpointCodec.decodeCheckpoint(name, stored.content())),
+            CheckpointCodec::encodeCheckpoint);
   }
 
   /** Reads the checkpoint from storage, or throws {@link DamagedBackupException}. */
   public Checkpoint readCheckpoint() {
-    return readVersion().checkpoint();
+    return readVersion().value();
+  }
+
+  /** Reads the checkpoint for {@link #replaceVersion}. Returns empty if it does not exist. */
+  public Optional<Version<Checkpoint>> findVersion() {
+    Optional<Version<Checkpoint>> version = object.readVersion();
+    lastVersion = version.orElse(null);
+    return version;
   }
 
   /**
@@ -71,14 +81,11 @@ public final class CheckpointStore {
    */
   @CanIgnoreReturnValue
   public Checkpoint createCheckpoint(TaskDescriptor task) {
-    Checkpoint initial = Checkpoint.createInitial(task);
-    return switch (store.createObject(objectName, CheckpointCodec.encodeCheckpoint(initial))) {
-      case WriteResult.Accepted _ -> initial;
-      case WriteResult.Rejected _ -> readCheckpoint();
-      case WriteResult.Unknown(Exception cause) ->
-          throw new UnavailableException(
-              "cannot create %s: %s".formatted(objectName, cause.getMessage()), cause);
-    };
+    return object
+        .updateValue(
+            StateObject.BRIEF_RETRIES,
+            stored -> stored.or(() -> Optional.of(Checkpoint.createInitial(task))))
+        .orElseThrow();
   }
 
   /**
@@ -106,22 +113,29 @@ public final class CheckpointStore {
    */
   @CanIgnoreReturnValue
   public Checkpoint updateCheckpoint(UnaryOperator<Checkpoint> update) {
-    for (int attempt = 1; ; attempt++) {
-      Version current = readVersion();
-      Checkpoint next = update.apply(current.checkpoint());
-      Optional<Exception> failure =
-          next.equals(current.checkpoint())
-              ? storeMirror(next)
-              : writeVersion(next, current.etag());
-      if (failure.isEmpty()) {
-        return next;
-      }
-      if (attempt == MAX_UPDATE_ATTEMPTS) {
-        throw new UnavailableException(
-            "cannot update %s: %s".formatted(objectName, failure.get().getMessage()),
-            failure.get());
-      }
-    }
+    return UPDATE_RETRIES.callWithRetries(
+        () -> {
+          Version<Checkpoint> current = readVersion();
+          Checkpoint next = update.apply(current.value());
+          replaceVersion(current, next);
+          return next;
+        });
+  }
+
+  /**
+   * Makes one attempt to store {@code next}, which the caller has decided from {@code current}. It
+   * writes the checkpoint object only if they differ.
+   *
+   * @throws UnavailableException unless storage acknowledges the write; read and decide again
+   */
+  public void replaceVersion(Version<Checkpoint> current, Checkpoint next) {
+    lastVersion = null;
+    Version<Checkpoint> stored =
+        next.equals(current.value())
+            ? current
+            : object.writeVersion(next, Optional.of(current.etag()), writeSender);
+    mirror.storeCheckpoint(next, mayCreateMirror.getAsBoolean(), writeSender);
+    lastVersion = stored;
   }
 
   /** Creates a missing checkpoint object again, if it has a copy. */
@@ -130,70 +144,33 @@ public final class CheckpointStore {
   }
 
   private TransitionResult decideAndWrite(Transition transition, long minRevision) {
-    List<Exception> failures = new ArrayList<>();
+    List<UnavailableException> failures = new ArrayList<>();
     while (true) {
-      Version current = lastVersion != null ? lastVersion : readOrRestoreVersion();
-      if (current.checkpoint().revision() < minRevision) {
-        return new TransitionResult.Rejected(RejectionReason.REVERTED, current.checkpoint());
+      Version<Checkpoint> current = lastVersion != null ? lastVersion : readOrRestoreVersion();
+      if (current.value().revision() < minRevision) {
+        return new TransitionResult.Rejected(RejectionReason.REVERTED, current.value());
       }
-      switch (CheckpointTransitions.decideTransition(current.checkpoint(), transition)) {
-        case TransitionPlan.AlreadyApplied _ -> {
-          Optional<Exception> failure = storeMirror(current.checkpoint());
-          if (failure.isEmpty()) {
-            return new TransitionResult.Applied(current.checkpoint());
-          }
-          if (failures.size() == MAX_WRITE_ATTEMPTS) {
-            return new TransitionResult.Unknown(failure.get());
-          }
-          failures.add(failure.get());
-        }
-        case TransitionPlan.Reject(RejectionReason reason) -> {
-          return new TransitionResult.Rejected(reason, current.checkpoint());
-        }
-        case TransitionPlan.Write _ when failures.size() == MAX_WRITE_ATTEMPTS -> {
-          return new TransitionResult.Unknown(failures.getLast());
-        }
-        case TransitionPlan.Write(Checkpoint next) -> {
-          Optional<Exception> failure = writeVersion(next, current.etag());
-          if (failure.isEmpty()) {
-            return new TransitionResult.Applied(next);
-          }
-          failures.add(failure.get());
-        }
+      TransitionPlan plan = CheckpointTransitions.decideTransition(current.value(), transition);
+      if (plan instanceof TransitionPlan.Reject(RejectionReason reason)) {
+        return new TransitionResult.Rejected(reason, current.value());
+      }
+      // The last read-back can find the transition applied, but starts no further write of it.
+      if (failures.size() >= MAX_WRITE_ATTEMPTS + (plan instanceof TransitionPlan.Write ? 0 : 1)) {
+        return new TransitionResult.Unknown(failures.getLast());
+      }
+      Checkpoint next =
+          plan instanceof TransitionPlan.Write(Checkpoint written) ? written : current.value();
+      try {
+        replaceVersion(current, next);
+        return new TransitionResult.Applied(next);
+      } catch (UnavailableException e) {
+        failures.add(e);
       }
     }
   }
 
-  /** Returns the failure, unless storage acknowledged the write. */
-  private Optional<Exception> writeVersion(Checkpoint next, String expectedEtag) {
-    lastVersion = null;
-    byte[] content = CheckpointCodec.encodeCheckpoint(next);
-    return switch (writeSender.apply(
-        () -> store.replaceObject(objectName, content, expectedEtag))) {
-      case WriteResult.Accepted(String etag) -> {
-        lastVersion = new Version(next, etag);
-        yield storeMirror(next);
-      }
-      case WriteResult.Rejected _ ->
-          Optional.of(new UnavailableException(objectName + " was modified concurrently"));
-      case WriteResult.Unknown(Exception cause) -> Optional.of(cause);
-    };
-  }
-
-  /** After a failure, the next decision needs a new read of both objects. */
-  private Optional<Exception> storeMirror(Checkpoint stored) {
-    Version version = lastVersion;
-    lastVersion = null;
-    Optional<Exception> failure =
-        mirror.storeCheckpoint(stored, mayCreateMirror.getAsBoolean(), writeSender);
-    if (failure.isEmpty()) {
-      lastVersion = version;
-    }
-    return failure;
-  }
-
-  private Version readOrRestoreVersion() {
-    return ChecksumRetries.readIntact(this::findVersion)
+  private Version<Checkpoint> readOrRestoreVersion() {
+    return findVersion()
         .orElseGet(
             () -> {
               restoreLostObject();
@@ -201,22 +178,9 @@ public final class CheckpointStore {
             });
   }
 
-  private Version readVersion() {
-    return ChecksumRetries.readIntact(this::findVersion)
-        .orElseThrow(() -> new DamagedBackupException("checkpoint " + objectName + " is missing"));
-  }
-
-  private Optional<Version> findVersion() {
-    Optional<Version> version =
-        store
-            .getObject(objectName)
-            .map(
-                object ->
-                    new Version(
-                        mirror.resolveCheckpoint(
-                            CheckpointCodec.decodeCheckpoint(objectName, object.content())),
-                        object.etag()));
-    lastVersion = version.orElse(null);
-    return version;
+  private Version<Checkpoint> readVersion() {
+    return findVersion()
+        .orElseThrow(
+            () -> new DamagedBackupException("checkpoint " + object.name() + " is missing"));
   }
 }

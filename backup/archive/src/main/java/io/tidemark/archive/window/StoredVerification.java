@@ -1,11 +1,13 @@
 package io.tidemark.archive.window;
 
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.StateObject;
 import io.tidemark.runtime.text.Json;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.StoredObject;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -29,10 +31,20 @@ public record StoredVerification(ObjectStore store, BackupLayout layout) {
 
   /** An unreadable object counts as absent, so that the verification starts again. */
   public Optional<State> readState() {
+    return openObject().readValue().flatMap(Function.identity());
+  }
+
+  private StateObject<Optional<State>> openObject() {
+    return new StateObject<>(
+        store,
+        layout.getVerificationName(),
+        StoredVerification::decodeState,
+        state -> Json.MAPPER.writeValueAsBytes(state.orElseThrow()));
+  }
+
+  private static Optional<State> decodeState(StoredObject object) {
     try {
-      return store
-          .getObject(layout.getVerificationName())
-          .map(object -> Json.MAPPER.readValue(object.content(), State.class))
+      return Optional.ofNullable(Json.MAPPER.readValue(object.content(), State.class))
           .filter(StoredVerification::isWellFormed);
     } catch (JacksonException _) {
       return Optional.empty();
@@ -50,14 +62,8 @@ public record StoredVerification(ObjectStore store, BackupLayout layout) {
     return readState().map(state -> state.position().verifiedTs()).filter(ts -> ts > 0);
   }
 
-  /** Makes one attempt. A lost or outdated write only causes objects to be read again. */
+  /** Replaces any stored state. An outdated one only causes objects to be read again. */
   public void writeState(State state) {
-    String name = layout.getVerificationName();
-    byte[] content = Json.MAPPER.writeValueAsBytes(state);
-    Optional<StoredObject> stored = store.getObject(name);
-    var _ =
-        stored.isPresent()
-            ? store.replaceObject(name, content, stored.get().etag())
-            : store.createObject(name, content);
+    openObject().updateValue(StateObject.BRIEF_RETRIES, _ -> Optional.of(Optional.of(state)));
   }
 }

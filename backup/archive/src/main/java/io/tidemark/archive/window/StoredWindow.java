@@ -4,11 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tidemark.api.IncarnationId;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.StateObject;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.BlockFileWriter;
-import io.tidemark.archive.format.ChecksumRetries;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.FileFooter;
@@ -30,25 +30,29 @@ public record StoredWindow(Window window, String etag) {
 
   /** Reads the window object, which does not exist until maintenance first runs. */
   public static Optional<StoredWindow> readWindow(ObjectStore store, BackupLayout layout) {
-    return ChecksumRetries.readIntact(() -> fetchWindow(store, layout));
+    return openObject(store, layout)
+        .readVersion()
+        .map(version -> new StoredWindow(version.value(), version.etag()));
   }
 
-  private static Optional<StoredWindow> fetchWindow(ObjectStore store, BackupLayout layout) {
+  public static StateObject<Window> openObject(ObjectStore store, BackupLayout layout) {
+    return new StateObject<>(
+        store,
+        layout.getWindowName(),
+        object -> decodeWindow(store, layout, object),
+        window -> encodeWindow(layout.incarnation(), window));
+  }
+
+  private static Window decodeWindow(ObjectStore store, BackupLayout layout, StoredObject object) {
     String name = layout.getWindowName();
-    return store
-        .getObject(name)
-        .map(
-            object -> {
-              FileFooter footer = decodeFooter(store, name, object);
-              if (!footer.getIncarnation().equals(layout.incarnation().value())
-                  || !isWellFormed(footer.getWindow())) {
-                throw new DamagedObjectException(
-                    name,
-                    "is not a window of incarnation %s; %s"
-                        .formatted(layout.incarnation(), REPAIR_HINT));
-              }
-              return new StoredWindow(relocateNames(layout, footer.getWindow()), object.etag());
-            });
+    FileFooter footer = decodeFooter(store, name, object);
+    if (!footer.getIncarnation().equals(layout.incarnation().value())
+        || !isWellFormed(footer.getWindow())) {
+      throw new DamagedObjectException(
+          name,
+          "is not a window of incarnation %s; %s".formatted(layout.incarnation(), REPAIR_HINT));
+    }
+    return relocateNames(layout, footer.getWindow());
   }
 
   private static Window relocateNames(BackupLayout layout, Window stored) {

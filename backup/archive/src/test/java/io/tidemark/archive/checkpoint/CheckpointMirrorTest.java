@@ -8,6 +8,7 @@ import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.TaskName;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.WriteSender;
 import io.tidemark.archive.audit.AuditLog;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectStores;
@@ -20,7 +21,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -273,7 +273,7 @@ class CheckpointMirrorTest {
   }
 
   private CheckpointStore openOwnerStore() {
-    return new CheckpointStore(store, LAYOUT, Supplier::get, () -> true);
+    return new CheckpointStore(store, LAYOUT, WriteSender.DIRECT, () -> true);
   }
 
   private Checkpoint readCheckpoint() {
