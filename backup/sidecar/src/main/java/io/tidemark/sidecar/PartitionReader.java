@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.tidemark.api.Change;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Lease;
 import io.tidemark.api.feed.ChangeBatch;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.source.ChangeSource;
@@ -131,7 +132,9 @@ final class PartitionReader implements AutoCloseable {
                   "version %s of partition %s has a key that is empty or outside the partition",
                   commit.version(),
                   partition);
-              changes.add(new Change(key, timestamp, value.orElse(null)));
+              Lease lease = Lease.ofId(commit.leaseIds().getOrDefault(key, 0L));
+              changes.add(
+                  new Change(key, timestamp, value.orElse(null), value.isPresent() ? lease : null));
             });
     if (range.encloses(VersionRecords.RANGE)) {
       changes.add(VersionRecords.createRecord(commit.version(), timestamp));

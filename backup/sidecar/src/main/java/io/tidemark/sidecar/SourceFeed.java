@@ -39,6 +39,7 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
   private final StateCheck stateCheck;
   private final SourceStreams streams;
   private final PartitionAssignment assignment;
+  private final LeaseRecorder leases;
   private final StoredStreamReader storedStreams = new StoredStreamReader();
   private final ReaderPool readers = new ReaderPool();
 
@@ -61,6 +62,9 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
     timeline = new Timeline(metadata, source);
     stateCheck = new StateCheck(metadata, source, timeline, maxKeyCount);
     streams = new SourceStreams(metadata, source, timeline, storedStreams);
+    leases =
+        new LeaseRecorder(
+            source::readLeaseTtlSeconds, metadata.getClusterVersion()::getActiveVersion);
     assignment = new PartitionAssignment(metadata, processName, source.listPartitions().size());
   }
 
@@ -136,7 +140,7 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
     long commitCount = batch.changes().stream().mapToLong(Change::commitTs).distinct().count();
     long byteCount = batch.changes().stream().mapToLong(Change::getLogicalBytes).sum();
     bytesPerVersion = Math.max(1, byteCount / Math.max(1, commitCount));
-    return batch;
+    return batch.withChanges(leases.completeLeases(batch.changes()));
   }
 
   private ChangeBatch readBatch(int partition, OffsetRange offsets, int maxBytes) {
@@ -204,7 +208,10 @@ public final class SourceFeed implements ChangeFeed, SnapshotSource, AutoCloseab
     Key endKey = rows.isEmpty() ? range.endKey() : rows.getLast().key().getSuccessor();
     return new SnapshotPage(
         KeyRanges.of(new KeyRange(range.startKey(), endKey)),
-        rows.stream().map(row -> new Change(row.key(), snapshotTs, row.value())).toList());
+        leases.completeLeases(
+            rows.stream()
+                .map(row -> new Change(row.key(), snapshotTs, row.value(), row.lease()))
+                .toList()));
   }
 
   private KeyRange getRange(GroupId group) {

@@ -5,14 +5,27 @@ import io.tidemark.api.proto.ChangeMessage;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
-/** One committed version of a key. A null {@code value} is a delete; an empty one is not. */
-public record Change(Key key, long commitTs, @Nullable ByteString value) {
+/**
+ * One committed version of a key. A null {@code value} is a delete; an empty one is not.
+ *
+ * @param lease null unless the backup has recorded whether the key had one. Two copies of a version
+ *     may differ in it, because a lease can end between their reads.
+ */
+public record Change(Key key, long commitTs, @Nullable ByteString value, @Nullable Lease lease) {
   /** The order of stored files: ascending by key, then newest version first. */
   public static final Comparator<Change> STORAGE_ORDER =
       (first, second) -> {
         int order = first.key.compareTo(second.key);
         return order != 0 ? order : Long.compare(second.commitTs, first.commitTs);
       };
+
+  public Change(Key key, long commitTs, @Nullable ByteString value) {
+    this(key, commitTs, value, null);
+  }
+
+  public Change withLease(@Nullable Lease newLease) {
+    return new Change(key, commitTs, value, newLease);
+  }
 
   public static Change fromMessage(ChangeMessage message) {
     return new Change(

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Checks the records of one run against each other and against the watermarks that the run has
@@ -120,7 +121,7 @@ public final class FeedChecker {
   private static void checkNoConflict(Change first, Change second) {
     if (first.commitTs() == second.commitTs()
         && first.key().equals(second.key())
-        && !first.equals(second)) {
+        && !Objects.equals(first.value(), second.value())) {
       throw new FeedViolationException(
           "two records of one key, both committed at %s, have different values"
               .formatted(Timestamps.format(first.commitTs())));

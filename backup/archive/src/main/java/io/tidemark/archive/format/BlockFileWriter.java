@@ -3,6 +3,7 @@ package io.tidemark.archive.format;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Shorts;
 import com.google.protobuf.MessageLite;
 import io.tidemark.api.Change;
 import io.tidemark.api.IncarnationId;
@@ -36,6 +37,11 @@ public final class BlockFileWriter {
   /** The format version of a block file whose footer release 0.4.0 would misread. */
   public static final short EXTENDED_VERSION = 3;
 
+  /**
+   * The format version of a block file with a record of a lease, which needs protocol version 4.
+   */
+  static final short LEASE_VERSION = 4;
+
   private static final SecureRandom FILE_IDS = new SecureRandom();
 
   private final IncarnationId incarnation;
@@ -47,8 +53,8 @@ public final class BlockFileWriter {
   private int lastRecordOffset;
   private long storedBytes;
 
-  /** Whether release 0.4.0 would take one of the records for damage. */
-  private boolean hasExtendedRecord;
+  /** The lowest format version whose readers take none of the records for damage. */
+  private short recordVersion;
 
   public BlockFileWriter(IncarnationId incarnation, Encryption encryption) {
     this.incarnation = incarnation;
@@ -79,9 +85,12 @@ public final class BlockFileWriter {
               .formatted(Records.getCommitTs(block.getData(), offset)));
     }
     lastRecordOffset = offset;
-    hasExtendedRecord |=
-        Records.getKeyLength(block.getData(), offset) == 0
-            || Records.getValueLength(block.getData(), offset) > Limits.MAX_VALUE_BYTES;
+    if (Records.isLeaseRecorded(block.getData(), offset)) {
+      recordVersion = LEASE_VERSION;
+    } else if (Records.getKeyLength(block.getData(), offset) == 0
+        || Records.getValueLength(block.getData(), offset) > Limits.MAX_VALUE_BYTES) {
+      recordVersion = Shorts.max(recordVersion, EXTENDED_VERSION);
+    }
     if (block.getSize() >= TARGET_BLOCK_BYTES) {
       finishBlock();
     }
@@ -201,7 +210,7 @@ public final class BlockFileWriter {
                 codec.fileId(),
                 footerBytes,
                 codec.encryption().isEnabled(),
-                hasExtendedRecord ? EXTENDED_VERSION : formatVersion)
+                Shorts.max(recordVersion, formatVersion))
             .encodeTrailer());
     byte[] content = Bytes.concat(frames.toArray(byte[][]::new));
     return new SealedFile(content, new FileMetadata(codec.fileId(), content.length, footer));

@@ -13,7 +13,7 @@ public final class RecordBuffer {
   }
 
   public void addChange(Change change) {
-    int offset = allocateBytes(Records.HEADER_BYTES + change.getLogicalBytes());
+    int offset = allocateBytes(Records.getSize(change));
     Records.encodeChange(change, data, offset);
   }
 

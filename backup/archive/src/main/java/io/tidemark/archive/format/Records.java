@@ -3,6 +3,7 @@ package io.tidemark.archive.format;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Change;
 import io.tidemark.api.Key;
+import io.tidemark.api.Lease;
 import io.tidemark.api.Limits;
 import io.tidemark.api.StateChecksum;
 import java.lang.invoke.MethodHandles;
@@ -11,10 +12,12 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The encoding of one record: key length (2 bytes), value length plus one or zero for a delete (4),
- * commit timestamp (8), key, value. Integers are little-endian.
+ * commit timestamp (8), key, value. Integers are little-endian. Two high bits of the second field
+ * say whether the key is known to have no lease, or has one. Its ID (8) and TTL (8) then follow.
  *
  * <p>A record is self-contained, so readers compare, route and copy it in place, addressed by an
  * array and an offset, without decoding it into objects.
@@ -24,6 +27,12 @@ public final class Records {
 
   private static final int VALUE_TAG_OFFSET = 2;
   private static final int COMMIT_TS_OFFSET = 6;
+  private static final int LEASE_STATE_SHIFT = 29;
+  private static final int VALUE_TAG_MASK = (1 << LEASE_STATE_SHIFT) - 1;
+  private static final int LEASE_UNRECORDED = 0;
+  private static final int LEASE_ABSENT = 1;
+  private static final int LEASE_PRESENT = 2;
+  private static final int LEASE_BYTES = 2 * Long.BYTES;
   private static final VarHandle UINT16 = createView(char[].class);
   private static final VarHandle INT32 = createView(int[].class);
   private static final VarHandle INT64 = createView(long[].class);
@@ -56,7 +65,44 @@ public final class Records {
   }
 
   private static int getValueTag(byte[] data, int offset) {
-    return (int) INT32.get(data, offset + VALUE_TAG_OFFSET);
+    return (int) INT32.get(data, offset + VALUE_TAG_OFFSET) & VALUE_TAG_MASK;
+  }
+
+  private static int getLeaseState(byte[] data, int offset) {
+    return (int) INT32.get(data, offset + VALUE_TAG_OFFSET) >>> LEASE_STATE_SHIFT;
+  }
+
+  private static int getLeaseState(@Nullable Lease lease) {
+    if (lease == null) {
+      return LEASE_UNRECORDED;
+    }
+    return lease.isNone() ? LEASE_ABSENT : LEASE_PRESENT;
+  }
+
+  static boolean isLeaseRecorded(byte[] data, int offset) {
+    return getLeaseState(data, offset) != LEASE_UNRECORDED;
+  }
+
+  private static int getValueEnd(byte[] data, int offset) {
+    return getValueOffset(data, offset) + getValueLength(data, offset);
+  }
+
+  private static @Nullable Lease decodeLease(byte[] data, int offset) {
+    return switch (getLeaseState(data, offset)) {
+      case LEASE_UNRECORDED -> null;
+      case LEASE_ABSENT -> Lease.NONE;
+      default -> {
+        int leaseOffset = getValueEnd(data, offset);
+        yield new Lease(
+            (long) INT64.get(data, leaseOffset), (long) INT64.get(data, leaseOffset + Long.BYTES));
+      }
+    };
+  }
+
+  /** Of two copies of a version, the one with the higher rank says more about its lease. */
+  public static long getLeaseRank(byte[] data, int offset) {
+    Lease lease = decodeLease(data, offset);
+    return getLeaseState(lease) + (lease == null ? 0 : lease.ttlSeconds());
   }
 
   public static long getCommitTs(byte[] data, int offset) {
@@ -65,7 +111,13 @@ public final class Records {
 
   /** Returns the encoded size of the record, header included. */
   public static int getSize(byte[] data, int offset) {
-    return HEADER_BYTES + getKeyLength(data, offset) + getValueLength(data, offset);
+    int leaseBytes = getLeaseState(data, offset) == LEASE_PRESENT ? LEASE_BYTES : 0;
+    return getValueEnd(data, offset) - offset + leaseBytes;
+  }
+
+  static int getSize(Change change) {
+    int leaseBytes = getLeaseState(change.lease()) == LEASE_PRESENT ? LEASE_BYTES : 0;
+    return HEADER_BYTES + change.getLogicalBytes() + leaseBytes;
   }
 
   public static byte[] copyKey(byte[] data, int offset) {
@@ -119,14 +171,17 @@ public final class Records {
         : Long.compare(getCommitTs(second, secondOffset), getCommitTs(first, firstOffset));
   }
 
-  public static boolean areEqual(byte[] first, int firstOffset, byte[] second, int secondOffset) {
-    return Arrays.equals(
-        first,
-        firstOffset,
-        firstOffset + getSize(first, firstOffset),
-        second,
-        secondOffset,
-        secondOffset + getSize(second, secondOffset));
+  /** Returns whether both records are deletes or have the same value. Leases may differ. */
+  public static boolean haveEqualValues(
+      byte[] first, int firstOffset, byte[] second, int secondOffset) {
+    return getValueTag(first, firstOffset) == getValueTag(second, secondOffset)
+        && Arrays.equals(
+            first,
+            getValueOffset(first, firstOffset),
+            getValueEnd(first, firstOffset),
+            second,
+            getValueOffset(second, secondOffset),
+            getValueEnd(second, secondOffset));
   }
 
   /** Returns what the record's key and value add to a {@link StateChecksum}. */
@@ -158,8 +213,8 @@ public final class Records {
         getCommitTs(data, offset),
         isDelete(data, offset)
             ? null
-            : ByteString.copyFrom(
-                data, getValueOffset(data, offset), getValueLength(data, offset)));
+            : ByteString.copyFrom(data, getValueOffset(data, offset), getValueLength(data, offset)),
+        decodeLease(data, offset));
   }
 
   /** Returns copies of all records of {@code block}. */
@@ -174,14 +229,20 @@ public final class Records {
   static void encodeChange(Change change, byte[] data, int offset) {
     byte[] key = change.key().getBytes();
     ByteString value = change.value();
+    Lease lease = change.lease();
+    int valueTag = value == null ? 0 : value.size() + 1;
 
     UINT16.set(data, offset, (char) key.length);
-    INT32.set(data, offset + VALUE_TAG_OFFSET, value == null ? 0 : value.size() + 1);
+    INT32.set(
+        data, offset + VALUE_TAG_OFFSET, (getLeaseState(lease) << LEASE_STATE_SHIFT) | valueTag);
     INT64.set(data, offset + COMMIT_TS_OFFSET, change.commitTs());
     System.arraycopy(key, 0, data, getKeyOffset(offset), key.length);
     if (value != null) {
-
       value.copyTo(data, getKeyOffset(offset) + key.length);
+    }
+    if (lease != null && !lease.isNone()) {
+      INT64.set(data, getValueEnd(data, offset), lease.id());
+      INT64.set(data, getValueEnd(data, offset) + Long.BYTES, lease.ttlSeconds());
     }
   }
 
@@ -192,7 +253,7 @@ public final class Records {
       int keyLength = getKeyLength(data, offset);
       int valueTag = getValueTag(data, offset);
       if (keyLength > Limits.MAX_KEY_BYTES
-          || valueTag < 0
+          || getLeaseState(data, offset) > LEASE_PRESENT
           || valueTag > Limits.MAX_BACKUP_VALUE_BYTES + 1) {
         return false;
       }

@@ -10,6 +10,7 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.Lease;
 import io.tidemark.api.Limits;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.KeysetException;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -61,6 +63,49 @@ class BlockFileTest {
     assertThat(summary.getLogicalBytes())
         .isEqualTo(changes.stream().mapToLong(Change::getLogicalBytes).sum());
     assertThat(summary.getMaxCommitTs()).isEqualTo(19_999);
+  }
+
+  /** Release 0.6.0 refuses format version 4 by name, and would take such a record for damage. */
+  @Test
+  void preservesLeasesInFormatVersion4() throws IOException {
+    List<Change> changes =
+        List.of(
+            new Change(Key.ofUtf8("a"), 7, ByteString.EMPTY, new Lease(-5, Long.MAX_VALUE)),
+            new Change(Key.ofUtf8("b"), 7, PUT.value(), Lease.ofId(9)),
+            new Change(Key.ofUtf8("c"), 7, PUT.value(), Lease.NONE),
+            new Change(Key.ofUtf8("d"), 7, null),
+            PUT);
+
+    byte[] content = sealFile(changes, Encryption.NONE);
+
+    assertThat(openFile(content, Encryption.NONE).readChanges()).isEqualTo(changes);
+    assertThat(Trailer.decodeTrailer(NAME, content).formatVersion()).isEqualTo((short) 4);
+    assertThat(Trailer.decodeTrailer(NAME, sealFile(List.of(PUT), Encryption.NONE)).formatVersion())
+        .isEqualTo((short) 1);
+  }
+
+  @Test
+  void decodesTheStoredBytesOfLeases() {
+    byte[] block =
+        HexFormat.of()
+            .parseHex(
+                "0100"
+                    + "02000040"
+                    + "0700000000000000"
+                    + "61"
+                    + "78"
+                    + "0900000000000000"
+                    + "0f00000000000000"
+                    + "0100"
+                    + "02000020"
+                    + "0700000000000000"
+                    + "62"
+                    + "79");
+
+    assertThat(Records.decodeChanges(block))
+        .containsExactly(
+            new Change(Key.ofUtf8("a"), 7, ByteString.copyFromUtf8("x"), new Lease(9, 15)),
+            new Change(Key.ofUtf8("b"), 7, ByteString.copyFromUtf8("y"), Lease.NONE));
   }
 
   @ParameterizedTest

@@ -21,6 +21,7 @@ import tools.jackson.core.JacksonException;
  * @param targetKind null unless a keyword chose {@code timestamp}
  * @param storageUrl the storage in which the keyword chose it; null in the same case
  * @param uncheckedId a unique ID until the target has been found empty under this record
+ * @param minVersion the version that the target has yet to reach. No row is written before.
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record BatchProgress(
@@ -30,7 +31,8 @@ record BatchProgress(
     String nextKeyHex,
     @Nullable TargetKind targetKind,
     @Nullable String storageUrl,
-    @Nullable String uncheckedId) {
+    @Nullable String uncheckedId,
+    @Nullable Long minVersion) {
   static BatchProgress createUnchecked(
       RecoveryPoint point, RecoveryTarget requested, String storageUrl) {
     boolean isKeyword = requested.findTimestamp().isEmpty();
@@ -41,7 +43,8 @@ record BatchProgress(
         "",
         isKeyword ? TargetKind.fromTarget(requested) : null,
         isKeyword ? storageUrl : null,
-        UUID.randomUUID().toString());
+        UUID.randomUUID().toString(),
+        null);
   }
 
   static BatchProgress parse(String text) {
@@ -61,14 +64,22 @@ record BatchProgress(
     return uncheckedId == null;
   }
 
-  BatchProgress markChecked() {
+  /** Returns a checked record with {@code newMinVersion}. */
+  BatchProgress markChecked(@Nullable Long newMinVersion) {
     return new BatchProgress(
-        incarnation, timestamp, ranges, nextKeyHex, targetKind, storageUrl, null);
+        incarnation, timestamp, ranges, nextKeyHex, targetKind, storageUrl, null, newMinVersion);
   }
 
   BatchProgress withNextKey(Key key) {
     return new BatchProgress(
-        incarnation, timestamp, ranges, key.toHex(), targetKind, storageUrl, uncheckedId);
+        incarnation,
+        timestamp,
+        ranges,
+        key.toHex(),
+        targetKind,
+        storageUrl,
+        uncheckedId,
+        minVersion);
   }
 
   boolean hasTarget(RecoveryTarget target, String requestedStorageUrl) {

@@ -81,6 +81,10 @@ final class MergeInput {
     if (isExhausted || other.isExhausted) {
       return !isExhausted;
     }
-    return Records.compareRecords(block, offset, other.block, other.offset) < 0;
+    int order = Records.compareRecords(block, offset, other.block, other.offset);
+    // A merge keeps the first copy of a version.
+    return order != 0
+        ? order < 0
+        : Records.getLeaseRank(block, offset) > Records.getLeaseRank(other.block, other.offset);
   }
 }

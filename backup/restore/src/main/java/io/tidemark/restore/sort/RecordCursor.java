@@ -115,7 +115,7 @@ public final class RecordCursor {
     if (commitTs != Records.getCommitTs(input.block, input.offset)) {
       return policy == VersionPolicy.NEWEST;
     }
-    if (!Records.areEqual(block, offset, input.block, input.offset)) {
+    if (!Records.haveEqualValues(block, offset, input.block, input.offset)) {
       throw new DamagedBackupException(
           "the backup has two different values for key '%s', both committed at %s"
               .formatted(Key.wrap(Records.copyKey(block, offset)), Timestamps.format(commitTs)));

@@ -17,8 +17,20 @@ class BatchProgressTest {
         """;
     KeyRanges ranges = KeyRanges.of(KeyRange.ofUtf8("a", "b\n"), KeyRange.ofUtf8("x", ""));
     var expected =
-        new BatchProgress("a1", 300, ranges.toString(), "", null, null, null)
+        new BatchProgress("a1", 300, ranges.toString(), "", null, null, null, null)
             .withNextKey(Key.parseHex("6100"));
+
+    assertThat(expected.toJson()).isEqualTo(json);
+    assertThat(BatchProgress.parse(json)).isEqualTo(expected);
+  }
+
+  @Test
+  void readsAndWritesTheMinimumVersion() {
+    String json =
+        """
+        {"incarnation":"a1","timestamp":300,"ranges":"[..]","next_key_hex":"","min_version":20007}\
+        """;
+    var expected = new BatchProgress("a1", 300, "[..]", "", null, null, null, 20_007L);
 
     assertThat(expected.toJson()).isEqualTo(json);
     assertThat(BatchProgress.parse(json)).isEqualTo(expected);

@@ -151,7 +151,13 @@ class BatchRestoreTest {
       String storageUrl,
       BiFunction<BatchRestore, RecoveryPoint, BatchRestore.Result> action) {
     var restore =
-        new BatchRestore(target, requested, storageUrl, SortResources.forProcess(), _ -> {});
+        new BatchRestore(
+            target,
+            requested,
+            storageUrl,
+            SortResources.forProcess(),
+            /* bumpsVersion= */ true,
+            _ -> {});
     return RecoveryPoint.readTarget(
         backup.getStore(),
         new BackupLocation(storageUrl, TestBackup.LAYOUT, null),

@@ -21,6 +21,10 @@ public record ChangeBatch(
     this(firstOffset, changes, /* decisions= */ null);
   }
 
+  public ChangeBatch withChanges(List<Change> newChanges) {
+    return new ChangeBatch(firstOffset, nextOffset, newChanges, decisions);
+  }
+
   public long getNextOffset() {
     return nextOffset;
   }

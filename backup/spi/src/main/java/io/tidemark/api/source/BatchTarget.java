@@ -29,6 +29,15 @@ public interface BatchTarget extends AutoCloseable {
    */
   void writeRows(List<Row> rows);
 
+  /**
+   * Returns whether {@link #writeRows} gives each row that has a lease a new one with that TTL.
+   * Rows with equal leases share one. They are written last and not read back, because they can
+   * expire.
+   */
+  default boolean supportsLeases() {
+    return false;
+  }
+
   /** Returns the keys that hold the progress record. A restore omits a backup's rows in them. */
   default KeyRanges getReservedRanges() {
     return KeyRanges.of();

@@ -4,6 +4,7 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.HistoryUnavailableException;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * A store that a sidecar agent backs up.
@@ -84,6 +85,14 @@ public interface ChangeSource extends AutoCloseable {
    * @throws HistoryUnavailableException if the store can no longer read that version
    */
   List<Row> scanSnapshot(long version, KeyRange range, int maxBytes);
+
+  /**
+   * Returns the time to live that was granted to a lease which a {@link SourceCommit} or a {@link
+   * Row} names, or empty if that lease has ended.
+   */
+  default OptionalLong readLeaseTtlSeconds(long leaseId) {
+    return OptionalLong.empty();
+  }
 
   /**
    * Tells a store that can hold its history, as a replication slot does, that no task needs the

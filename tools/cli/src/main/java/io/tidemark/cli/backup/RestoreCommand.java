@@ -28,6 +28,7 @@ import io.tidemark.runtime.text.JsonTimestamp;
 import io.tidemark.storage.ObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -68,6 +69,9 @@ public final class RestoreCommand extends BaseCommand {
       String checksum,
       long keyCount,
       long writtenBytes,
+      long leasedKeyCount,
+      @Nullable Long targetVersion,
+      List<String> warnings,
       double elapsedSeconds,
       boolean dryRun) {}
 
@@ -89,6 +93,12 @@ public final class RestoreCommand extends BaseCommand {
       description =
           "Instead of --cluster, a store that an adapter connects, such as etcd://HOST:PORT. This process reads the backup.")
   private @Nullable String targetUrl;
+
+  @Option(
+      names = "--no-bump-revision",
+      description =
+          "With --target, do not raise the revision of an empty etcd above the source's, and do not compact it. Every client that watches or caches must then be restarted.")
+  private boolean keepsRevision;
 
   @Option(
       names = "--to",
@@ -152,6 +162,9 @@ public final class RestoreCommand extends BaseCommand {
       restoreThroughAdapter(targetUrl, requireNonNull(target), ranges);
       return;
     }
+    if (keepsRevision) {
+      throw createUsageError("--no-bump-revision needs --target");
+    }
     if (targetConfig == null) {
       throw createUsageError("Missing required option: '--cluster=FILE' or '--target=URL'");
     }
@@ -189,7 +202,8 @@ public final class RestoreCommand extends BaseCommand {
               requested,
               backupOptions.getStorageUrl(),
               temporaryDirectory.getResources(),
-              keyCount -> printProgress("Restored %,d keys so far.".formatted(keyCount)));
+              !keepsRevision,
+              this::printProgress);
       RecoveryTarget time = restore.selectTime();
       AdapterResult result =
           RecoveryPoint.readTarget(
@@ -216,12 +230,16 @@ public final class RestoreCommand extends BaseCommand {
                     restored.checksum().toString(),
                     restored.checksum().keyCount(),
                     restored.writtenBytes(),
+                    restored.leasedKeyCount(),
+                    restored.targetVersion().stream().boxed().findFirst().orElse(null),
+                    restored.warnings(),
                     stopwatch.elapsed().toMillis() / 1e3,
                     dryRun);
               });
+      result.warnings().forEach(warning -> printProgress("warning: " + warning + "."));
       printResult(
           result,
-          "%s %,d keys at %s in %.1f s.%nIncarnation: %s%nChecksum: %s%s"
+          "%s %,d keys at %s in %.1f s.%nIncarnation: %s%nChecksum: %s%s%s%s"
               .formatted(
                   dryRun ? "Would restore" : "Restored",
                   result.keyCount(),
@@ -231,7 +249,13 @@ public final class RestoreCommand extends BaseCommand {
                   result.checksum(),
                   result.sourceVersion() == null
                       ? ""
-                      : "\nSource version: " + result.sourceVersion()));
+                      : "\nSource version: " + result.sourceVersion(),
+                  result.targetVersion() == null
+                      ? ""
+                      : "\nTarget version: " + result.targetVersion(),
+                  result.leasedKeyCount() == 0
+                      ? ""
+                      : "\nLeased keys: %,d".formatted(result.leasedKeyCount())));
     }
   }
 
