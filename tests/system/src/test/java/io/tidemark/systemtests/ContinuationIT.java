@@ -125,7 +125,7 @@ class ContinuationIT {
         runOnBackup("backup delete --yes", parent)
             .assertFailure(ExitCode.FAILURE, "continues this backup");
       }
-      runOnCluster(cluster, "task update payments --retention=2s");
+      runOnCluster(cluster, "task update payments --retention=2s --yes");
       assertThat(
               Backup.open(store, generations.getLast().layout(), Encryption.load(getKeysetFile()))
                   .readMinRetention())

@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.TaskName;
+import io.tidemark.api.Timestamps;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.cli.command.ExitCode;
 import io.tidemark.launcher.plan.ClusterOptions;
+import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.TaskFaultFixture;
 import io.tidemark.testkit.storage.StorageFault;
 import io.tidemark.testkit.storage.StorageRequest;
@@ -61,6 +64,28 @@ class TaskUpdateIT {
       fixture.waitForAdvance(layout);
 
       assertThat(fixture.readCheckpoint(layout).task().retention()).contains(RETENTION);
+    }
+  }
+
+  @Test
+  void retentionThatExpiresRestorableTimesNeedsConfirmation(@TempDir Path directory) {
+    try (var fixture = new TaskFaultFixture(directory, new ClusterOptions().setNodeCount(1))) {
+      BackupLayout layout =
+          fixture.startTask(
+              fixture.createOptions(TASK, Duration.ofSeconds(1)).withRetention(RETENTION));
+      fixture.waitForAdvance(layout);
+      Cli cli = Cli.forCluster(fixture.cluster);
+      long startTs = fixture.readCheckpoint(layout).task().startTs();
+
+      cli.run("task", "update", "payments", "--retention=1ms")
+          .assertFailure(ExitCode.FAILURE, "from %s to".formatted(Timestamps.toInstant(startTs)));
+      assertThat(fixture.readCheckpoint(layout).task().retention()).contains(RETENTION);
+
+      cli.run("task", "update", "payments", "--retention=1d").assertSuccess();
+      cli.run("task", "update", "payments", "--retention=1ms", "--yes").assertSuccess();
+      assertThat(fixture.readCheckpoint(layout).task().retention()).contains(Duration.ofMillis(1));
+      // A longer retention expires nothing that the current one keeps.
+      cli.run("task", "update", "payments", "--retention=2ms").assertSuccess();
     }
   }
 

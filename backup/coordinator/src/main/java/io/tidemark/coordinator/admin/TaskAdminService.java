@@ -82,6 +82,16 @@ public final class TaskAdminService extends TaskAdminGrpc.TaskAdminImplBase {
     RpcErrors.sendResponse(observer, () -> new TaskUpdater(context).updateTask(request));
   }
 
+  @Override
+  public void checkRetention(UpdateTaskRequest request, StreamObserver<Empty> observer) {
+    RpcErrors.sendResponse(
+        observer,
+        () -> {
+          new TaskUpdater(context).checkRetention(request);
+          return Empty.getDefaultInstance();
+        });
+  }
+
   private ChangeTaskResponse applyChange(ChangeTaskRequest request) {
     String command = "task " + request.getAction().name().toLowerCase(Locale.ROOT);
     var audit =

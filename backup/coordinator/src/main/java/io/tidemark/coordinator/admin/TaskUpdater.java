@@ -1,16 +1,23 @@
 package io.tidemark.coordinator.admin;
 
+import com.google.common.collect.Comparators;
 import io.tidemark.api.IncarnationId;
+import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.ProtocolVersion;
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.proto.UpdateTaskRequest;
 import io.tidemark.api.proto.UpdateTaskResponse;
+import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointTransitions;
 import io.tidemark.coordinator.context.CoordinatorContext;
 import io.tidemark.coordinator.context.TaskStorage;
 import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.runtime.text.Durations;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Changes the retention or the flush interval of a running incarnation. */
 record TaskUpdater(CoordinatorContext context) {
@@ -53,6 +60,43 @@ record TaskUpdater(CoordinatorContext context) {
             .setFlushIntervalMillis(spec.flushInterval().toMillis());
     retention.map(Duration::toMillis).ifPresent(response::setRetentionMillis);
     return response.build();
+  }
+
+  /** Throws {@link InvalidInputException} if the requested retention would expire a time. */
+  void checkRetention(UpdateTaskRequest request) {
+    TaskSpec spec =
+        context
+            .getRegistry()
+            .readState()
+            .findTask(new IncarnationId(request.getTask().getIncarnation()))
+            .orElseThrow(
+                () ->
+                    new InvalidInputException(
+                        "task '%s' has been removed".formatted(request.getTask().getName())))
+            .spec();
+    TaskStorage storage = context.storages().getStorage(spec);
+    Checkpoint checkpoint = storage.readCheckpoint();
+    Duration retention = Duration.ofMillis(request.getRetentionMillis());
+    // After an interrupted update the two differ, and the longer one may apply.
+    boolean isShorter =
+        Stream.of(checkpoint.task().retention(), Optional.ofNullable(spec.retention()))
+            .anyMatch(current -> current.isEmpty() || retention.compareTo(current.get()) < 0);
+    if (!isShorter || checkpoint.publication().isEmpty()) {
+      return;
+    }
+    Instant earliestTime = Timestamps.toInstant(storage.readEarliestTs());
+    Instant checkpointTime = Timestamps.toInstant(checkpoint.findCheckpointTs().orElseThrow());
+    // The checkpoint of a paused task jumps to the current time when the task resumes.
+    Instant limitTime = Comparators.max(checkpointTime, Instant.now()).minus(retention);
+    if (earliestTime.isBefore(limitTime)) {
+      throw new InvalidInputException(
+          "a retention of %s would permanently expire the restorable times of task '%s' from %s to %s; nothing is changed. Add --yes to expire them"
+              .formatted(
+                  Durations.formatDuration(retention),
+                  spec.name(),
+                  earliestTime,
+                  Comparators.min(limitTime, checkpointTime).truncatedTo(ChronoUnit.MILLIS)));
+    }
   }
 
   private TaskSpec updateRegistry(IncarnationId incarnation, UpdateTaskRequest request) {

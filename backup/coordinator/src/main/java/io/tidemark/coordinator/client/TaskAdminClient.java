@@ -7,6 +7,7 @@ import com.google.common.base.Ascii;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
 import io.grpc.Deadline;
+import io.grpc.Status;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TaskName;
@@ -116,6 +117,31 @@ public final class TaskAdminClient implements AutoCloseable {
         retryUntil(
             deadline,
             () -> createAdminStub(deadline, START_ATTEMPT_TIMEOUT).checkAdmission(request));
+  }
+
+  /**
+   * Throws {@link InvalidInputException}, which names the times, if {@code retention} would expire
+   * restorable times of the task that its current retention keeps. It changes nothing.
+   */
+  public void checkRetention(TaskName name, Duration retention, Duration timeout) {
+    Deadline deadline = createDeadline(timeout);
+    UpdateTaskRequest request =
+        UpdateTaskRequest.newBuilder()
+            .setTask(resolveTask(name, deadline))
+            .setRetentionMillis(retention.toMillis())
+            .build();
+    try {
+      var _ =
+          retryUntil(
+              deadline, () -> createAdminStub(deadline, ATTEMPT_TIMEOUT).checkRetention(request));
+    } catch (TidemarkException e) {
+      if (Status.fromThrowable(e).getCode() != Status.Code.UNIMPLEMENTED) {
+        throw e;
+      }
+      throw new InvalidInputException(
+          "a coordinator of release 0.6.0 cannot tell which times this retention would expire; finish the upgrade, or see 'tidemark backup describe' and add --yes",
+          e);
+    }
   }
 
   /** Changes the settings that are present, in the same incarnation and without a new snapshot. */

@@ -4,6 +4,7 @@ import io.tidemark.api.TaskName;
 import io.tidemark.api.proto.UpdateTaskResponse;
 import io.tidemark.coordinator.client.TaskAdminClient;
 import io.tidemark.runtime.text.Durations;
+import io.tidemark.runtime.text.InputChecks;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ final class TaskUpdateCommand extends NamedTaskCommand {
       names = "--retention",
       paramLabel = "DURATION",
       description =
-          "The length of the restorable window. A shorter one permanently discards the older times.")
+          "The length of the restorable window. One that would expire restorable times names them, and needs --yes.")
   private Optional<Duration> retention = Optional.empty();
 
   @Option(
@@ -37,12 +38,21 @@ final class TaskUpdateCommand extends NamedTaskCommand {
       description = "How often each node uploads a segment.")
   private Optional<Duration> flushInterval = Optional.empty();
 
+  @Option(
+      names = "--yes",
+      description = "Permit a retention that expires restorable times. This cannot be undone.")
+  private boolean isConfirmed;
+
   @Mixin private RetryTimeoutOption timeoutOption;
 
   @Override
   void executeOnTask(TaskAdminClient client, TaskName name) {
     if (retention.isEmpty() && flushInterval.isEmpty()) {
       throw createUsageError("Specify --retention, --flush-interval or both");
+    }
+    if (retention.isPresent() && !isConfirmed) {
+      InputChecks.checkPositive("--retention", retention.get());
+      client.checkRetention(name, retention.get(), timeoutOption.getTimeout());
     }
     UpdateTaskResponse response =
         client.updateTask(name, retention, flushInterval, timeoutOption.getTimeout());
