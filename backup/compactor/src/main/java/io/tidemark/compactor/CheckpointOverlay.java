@@ -20,6 +20,11 @@ record CheckpointOverlay(
     ObjectStore store, BackupLayout layout, Checkpoint checkpoint, Optional<String> logEndPosition)
     implements ReadOnlyObjectStore {
   @Override
+  public String getUrl() {
+    return store.getUrl();
+  }
+
+  @Override
   public Optional<StoredObject> getObject(String name) {
     return name.equals(layout.getCheckpointName())
         ? Optional.of(

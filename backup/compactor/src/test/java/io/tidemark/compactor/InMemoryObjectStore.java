@@ -22,8 +22,15 @@ final class InMemoryObjectStore implements ObjectStore {
   private final NavigableMap<String, StoredObject> objects = new ConcurrentSkipListMap<>();
   private final Map<String, Instant> writeTimes = new ConcurrentHashMap<>();
 
+  volatile String url = "memory://" + UUID.randomUUID() + "/";
+
   /** The source of modification times. */
   volatile InstantSource clock = InstantSource.system();
+
+  @Override
+  public String getUrl() {
+    return url;
+  }
 
   @Override
   public Optional<StoredObject> getObject(String name) {

@@ -33,6 +33,11 @@ final class ObservedObjectStore implements ObjectStore {
   }
 
   @Override
+  public String getUrl() {
+    return store.getUrl();
+  }
+
+  @Override
   public Optional<StoredObject> getObject(String name) {
     startRead(name);
     Optional<StoredObject> object = store.getObject(name);

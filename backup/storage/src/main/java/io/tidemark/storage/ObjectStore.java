@@ -21,6 +21,12 @@ import java.util.stream.Stream;
  * calls fail and it {@linkplain #isStale is stale}.
  */
 public interface ObjectStore extends AutoCloseable {
+  /**
+   * Returns the storage URL in the one form that all its spellings share: with a final slash and
+   * without a query. Stored tags depend on it, so that form never changes.
+   */
+  String getUrl();
+
   /** Returns a whole object and its ETag, or empty if it does not exist. */
   Optional<StoredObject> getObject(String name);
 

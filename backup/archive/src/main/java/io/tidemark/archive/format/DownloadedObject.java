@@ -38,6 +38,11 @@ public final class DownloadedObject implements ReadOnlyObjectStore {
   }
 
   @Override
+  public String getUrl() {
+    return "memory:///";
+  }
+
+  @Override
   public Optional<StoredObject> getObject(String name) {
     return name.equals(objectName) ? Optional.of(new StoredObject(content, "")) : Optional.empty();
   }

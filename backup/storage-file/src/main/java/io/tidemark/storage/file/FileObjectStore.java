@@ -98,6 +98,11 @@ final class FileObjectStore implements ObjectStore {
   }
 
   @Override
+  public String getUrl() {
+    return "file://" + rootPath + (rootPath.getNameCount() == 0 ? "" : "/");
+  }
+
+  @Override
   public Optional<StoredObject> getObject(String name) {
     Optional<StoredObject> object =
         getRange(name, 0, Integer.MAX_VALUE)

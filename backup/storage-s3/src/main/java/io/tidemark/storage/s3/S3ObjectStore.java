@@ -87,6 +87,11 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
+  public String getUrl() {
+    return "s3://" + bucket + "/" + prefix;
+  }
+
+  @Override
   public Optional<StoredObject> getObject(String name) {
     return getObject(name, null);
   }

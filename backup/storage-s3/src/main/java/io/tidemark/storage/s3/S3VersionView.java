@@ -44,6 +44,11 @@ final class S3VersionView implements ReadOnlyObjectStore {
   }
 
   @Override
+  public String getUrl() {
+    return bucket.getUrl();
+  }
+
+  @Override
   public Optional<StoredObject> getObject(String name) {
     Optional<String> foundId = findVersionId(name);
     if (foundId.isEmpty() && name.endsWith(ObjectStores.CHECKPOINT_NAME) && isUnversioned(name)) {

@@ -21,6 +21,11 @@ import java.util.stream.Stream;
 record UnreliableObjectStore(Environment environment, StorageLocation location, Owner owner)
     implements ObjectStore {
   @Override
+  public String getUrl() {
+    return "memory:///";
+  }
+
+  @Override
   public Optional<StoredObject> getObject(String name) {
     if (environment.drawFault(Fault.STORAGE_READ_FAILURE)) {
       throw new UnavailableException("the read of " + name + " timed out");

@@ -108,6 +108,11 @@ final class VirtualObjectStore implements ObjectStore {
   }
 
   @Override
+  public String getUrl() {
+    return "memory:///";
+  }
+
+  @Override
   public Optional<StoredObject> getObject(String name) {
     readRequests.increment();
     return findObject(name);
