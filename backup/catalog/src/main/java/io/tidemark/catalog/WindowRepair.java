@@ -63,7 +63,7 @@ public record WindowRepair(Backup backup, List<String> problems) {
    */
   public static WindowRepair rebuildWindow(
       ObjectStore store, BackupLayout layout, Encryption encryption) {
-    Backup initial = Backup.openWithInitialWindow(store, layout, encryption);
+    Backup initial = BackupLoader.openWithInitialWindow(store, layout, encryption);
     List<StoredDirectory> directories = StoredDirectory.listDirectories(initial);
     List<Candidate<SnapshotEntry>> snapshots =
         inspectDirectories(directories, Kind.SNAPSHOT, stored -> inspectSnapshot(initial, stored));
@@ -84,7 +84,7 @@ public record WindowRepair(Backup backup, List<String> problems) {
             .build();
     return new WindowRepair(
         // The checkpoint is read again, because a window never extends past it.
-        Backup.openWithInitialWindow(store, layout, encryption).withWindow(window),
+        BackupLoader.openWithInitialWindow(store, layout, encryption).withWindow(window),
         Stream.concat(
                 Stream.concat(snapshots.stream(), logs.stream())
                     .flatMap(candidate -> candidate.problem().stream()),

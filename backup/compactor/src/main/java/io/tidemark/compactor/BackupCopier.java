@@ -24,6 +24,7 @@ import io.tidemark.archive.proto.Window;
 import io.tidemark.archive.window.StoredWindow;
 import io.tidemark.archive.window.VerificationPosition;
 import io.tidemark.catalog.Backup;
+import io.tidemark.catalog.Retentions;
 import io.tidemark.catalog.Usage;
 import io.tidemark.catalog.window.BackupWrites;
 import io.tidemark.catalog.window.Pins;
@@ -166,7 +167,8 @@ public record BackupCopier(
     Backup copy = Backup.open(destination, layout, encryption);
     // Between a round's two writes, retention could pass the checkpoint.
     if (copy.getCompactedTs() <= copy.getCheckpointTs()) {
-      MaintenanceSchedule limited = schedule.withMinRetention(retention.or(copy::readMinRetention));
+      MaintenanceSchedule limited =
+          schedule.withMinRetention(retention.or(() -> Retentions.readMinRetention(copy)));
       var _ = limited.runDeletionStep(limited.runSnapshotPruningStep(limited.applyRetention(copy)));
     }
   }

@@ -17,6 +17,7 @@ import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.proto.Retirement;
 import io.tidemark.archive.proto.Window;
 import io.tidemark.catalog.Backup;
+import io.tidemark.catalog.BackupLoader;
 import io.tidemark.catalog.window.BackupWrites;
 import io.tidemark.storage.ObjectStore;
 import java.nio.file.Path;
@@ -297,7 +298,7 @@ class DeletionGuardsTest extends MaintenanceFixture {
   private void storeWindow(Window.Builder window) {
     overwriteObject(source.layout.getWindowName(), null);
     BackupWrites.writeWindow(
-        Backup.openWithInitialWindow(store, source.layout, Encryption.NONE),
+        BackupLoader.openWithInitialWindow(store, source.layout, Encryption.NONE),
         window.build(),
         Optional.empty());
   }

@@ -15,6 +15,7 @@ import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.Keysets;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.BackupCatalog;
+import io.tidemark.catalog.Retentions;
 import io.tidemark.cli.command.ExitCode;
 import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ClusterOptions;
@@ -127,8 +128,9 @@ class ContinuationIT {
       }
       runOnCluster(cluster, "task update payments --retention=2s --yes");
       assertThat(
-              Backup.open(store, generations.getLast().layout(), Encryption.load(getKeysetFile()))
-                  .readMinRetention())
+              Retentions.readMinRetention(
+                  Backup.open(
+                      store, generations.getLast().layout(), Encryption.load(getKeysetFile()))))
           .contains(Duration.ofSeconds(2));
       cluster.startProcess("compactor-1");
       BackupLayout parentLayout = generations.get(1).layout();

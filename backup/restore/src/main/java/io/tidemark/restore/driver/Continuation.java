@@ -18,6 +18,7 @@ import io.tidemark.archive.keys.SealedRetention;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.BackupCatalog;
 import io.tidemark.catalog.BackupLocation;
+import io.tidemark.catalog.Retentions;
 import io.tidemark.catalog.window.IncarnationTerminator;
 import io.tidemark.catalog.window.Pins;
 import io.tidemark.registry.task.RestoreReservation;
@@ -69,7 +70,8 @@ record Continuation(
 
   private static Optional<Duration> chooseRetention(Backup parent) {
     Optional<Duration> stated = parent.checkpoint().task().retention();
-    Optional<Duration> retention = SealedRetention.selectLonger(stated, parent.readMinRetention());
+    Optional<Duration> retention =
+        SealedRetention.selectLonger(stated, Retentions.readMinRetention(parent));
     if (!retention.equals(stated)) {
       logger.warn(
           "The checkpoint of incarnation {} states a retention of {}, which the keyset does not authenticate. The new task's retention is {}; change it with 'tidemark task update'",
