@@ -1,12 +1,12 @@
 groups:
   - name: tidemark
     rules:
-      # The threshold is 30 s at a flush interval of 2 s.
+      # Fires before the lag is 30 s: a scrape, an evaluation and a coordinator's sample each add up to 5 s.
+      # A task with a flush interval above 10 s gets that interval and 5 s instead.
       - alert: TidemarkCheckpointLagging
         expr: >-
-          max by (task) (tidemark_task_lag_seconds > 28 + tidemark_task_flush_interval_seconds)
-          and on (task) tidemark_task_state{state="running"}
-        for: 15s
+          max by (task) (tidemark_task_lag_seconds > clamp_min(tidemark_task_flush_interval_seconds + 5, 15))
+          unless on (task) tidemark_task_state{state=~"snapshotting|removing|failed"}
         labels: {severity: critical}
         annotations:
           summary: "Task {{ $labels.task }} is {{ $value | humanizeDuration }} behind."
@@ -44,7 +44,7 @@ groups:
           runbook: "docs/runbook.md#checkpoint-in-the-future"
 
       - alert: TidemarkTaskNotRunning
-        expr: max by (task, state) (tidemark_task_state{state=~"snapshotting|paused|removing"})
+        expr: max by (task, state) (tidemark_task_state{state=~"snapshotting|removing"})
         for: 2h
         labels: {severity: warning}
         annotations:
@@ -61,7 +61,7 @@ groups:
 
       - alert: TidemarkNoOwner
         expr: absent(tidemark_coordinator_owner == 1)
-        for: 30s
+        for: 15s
         labels: {severity: critical}
         annotations:
           summary: "No coordinator is elected, so no checkpoint advances."

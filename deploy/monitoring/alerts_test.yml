@@ -1,11 +1,34 @@
 # Run with: promtool test rules alerts_test.yml
-# Each alert must be silent at minute 9, and firing at minute 200.
+# Unless a test says otherwise, its alert must be silent at minute 9, and firing at minute 200.
 rule_files:
   - alerts.yml
 
-evaluation_interval: 1m
+evaluation_interval: 5s
 
 tests:
+  # A stalled or paused task alerts before it lags by 30 s. Its checkpoint stops at 0 s, and each sample is 5 s old.
+  - interval: 5s
+    input_series:
+      - {series: 'tidemark_task_lag_seconds{task="stalled"}', values: 0 0+5x10}
+      - {series: 'tidemark_task_flush_interval_seconds{task="stalled"}', values: 0.25x11}
+      - {series: 'tidemark_task_state{task="stalled",state="running"}', values: 1x11}
+      - {series: 'tidemark_task_lag_seconds{task="paused"}', values: 0 0+5x10}
+      - {series: 'tidemark_task_flush_interval_seconds{task="paused"}', values: 2x11}
+      - {series: 'tidemark_task_state{task="paused",state="paused"}', values: 1x11}
+      - {series: 'tidemark_task_lag_seconds{task="hourly"}', values: 3000+5x11}
+      - {series: 'tidemark_task_flush_interval_seconds{task="hourly"}', values: 3600x11}
+      - {series: 'tidemark_task_state{task="hourly",state="running"}', values: 1x11}
+    alert_rule_test:
+      - {alertname: TidemarkCheckpointLagging, eval_time: 15s}
+    promql_expr_test:
+      - expr: ALERTS{alertname="TidemarkCheckpointLagging"}
+        eval_time: 25s
+        exp_samples:
+          - labels: 'ALERTS{alertname="TidemarkCheckpointLagging",alertstate="firing",severity="critical",task="stalled"}'
+            value: 1
+          - labels: 'ALERTS{alertname="TidemarkCheckpointLagging",alertstate="firing",severity="critical",task="paused"}'
+            value: 1
+
   - interval: 1m
     input_series:
       - {series: 'tidemark_task_lag_seconds{task="a"}', values: 2x9 90x200}
@@ -50,14 +73,14 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'tidemark_task_state{task="a",state="paused"}', values: 1x210}
+      - {series: 'tidemark_task_state{task="a",state="snapshotting"}', values: 1x210}
     alert_rule_test:
       - {alertname: TidemarkTaskNotRunning, eval_time: 9m}
     promql_expr_test:
       - expr: ALERTS{alertname="TidemarkTaskNotRunning"}
         eval_time: 200m
         exp_samples:
-          - labels: 'ALERTS{alertname="TidemarkTaskNotRunning",alertstate="firing",severity="warning",task="a",state="paused"}'
+          - labels: 'ALERTS{alertname="TidemarkTaskNotRunning",alertstate="firing",severity="warning",task="a",state="snapshotting"}'
             value: 1
 
   - interval: 1m
