@@ -52,6 +52,7 @@ public final class BackupMaintainer {
   private final InstantSource clock;
   private final LogCompactor compactor;
   private final FileOperations operations;
+  private final InventoryCheck inventoryCheck;
 
   /**
    * Creates a maintainer whose operations each buffer output files in up to a quarter of the heap.
@@ -73,6 +74,7 @@ public final class BackupMaintainer {
     this.config = config;
     this.clock = clock;
     this.operations = operations;
+    inventoryCheck = new InventoryCheck(config.compactionInterval());
     compactor = new LogCompactor(operations, config.compactionInterval());
   }
 
@@ -381,5 +383,9 @@ public final class BackupMaintainer {
             Durations.formatDuration(retention),
             timeSource,
             limitTime);
+  }
+
+  InventoryCheck getInventoryCheck() {
+    return inventoryCheck;
   }
 }

@@ -63,6 +63,7 @@ public final class CompactorServer implements ElectionListener {
   private final DocumentDirectory<TaskSpec> maintainedTasks;
   private final MaintenanceSchedule schedule;
   private final Duration pollInterval;
+  private final Duration inventoryInterval;
 
   /** Used only by the election thread. */
   private final List<PeriodicTask> termTasks = new ArrayList<>();
@@ -79,6 +80,7 @@ public final class CompactorServer implements ElectionListener {
         Comparators.min(
             config.compactionInterval().dividedBy(POLLS_PER_COMPACTION_INTERVAL),
             MAX_POLL_INTERVAL);
+    inventoryInterval = config.compactionInterval().dividedBy(2);
   }
 
   /**
@@ -126,6 +128,11 @@ public final class CompactorServer implements ElectionListener {
     termTasks.add(
         PeriodicTask.start(
             "verify-backups", pollInterval, () -> maintainBackups(MaintenanceStep.VERIFICATION)));
+    termTasks.add(
+        PeriodicTask.start(
+            "check-inventories",
+            inventoryInterval,
+            () -> maintainBackups(MaintenanceStep.INVENTORY)));
     termTasks.add(
         PeriodicTask.start(
             "extend-locks", MAX_POLL_INTERVAL, () -> maintainTasks(this::extendLocks)));

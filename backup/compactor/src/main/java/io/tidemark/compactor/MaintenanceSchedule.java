@@ -178,9 +178,10 @@ public record MaintenanceSchedule(
     return maintainer.thinSnapshots(backup, createPolicy(backup));
   }
 
-  /** Reads the objects that are new, and once in each snapshot interval lists all of them. */
+  /** Reads the objects that are new, and lists all of them at least once a day. */
   Backup runVerificationStep(Backup backup) {
-    new ContinuousVerification(backup, clock.instant()).verifyBackup(config.snapshotInterval());
+    new ContinuousVerification(backup, clock.instant())
+        .verifyBackup(Comparators.min(config.snapshotInterval(), Duration.ofDays(1)));
     return backup;
   }
 

@@ -18,7 +18,8 @@ enum MaintenanceStep {
   DELETION,
   DIRECTORY_DELETION,
   THINNING,
-  VERIFICATION;
+  VERIFICATION,
+  INVENTORY;
 
   private static final String ENCRYPTED_MESSAGE =
       "the compactor's log and 'tidemark backup verify' name the object";
@@ -31,7 +32,11 @@ enum MaintenanceStep {
       Supplier<Backup> opener,
       DamageReports reports,
       boolean isEncrypted) {
-    String stepName = name().toLowerCase(Locale.ROOT);
+    // The verified time must not advance while the latest time cannot be restored.
+    if (this == VERIFICATION && reports.hasReport(INVENTORY.getStepName())) {
+      return opener.get();
+    }
+    String stepName = getStepName();
     Backup result;
     try {
       Backup backup = opener.get();
@@ -42,6 +47,7 @@ enum MaintenanceStep {
             case DELETION -> schedule.runSegmentDeletionStep(backup);
             case DIRECTORY_DELETION -> schedule.runDirectoryDeletionStep(backup);
             case VERIFICATION -> schedule.runVerificationStep(backup);
+            case INVENTORY -> schedule.maintainer().getInventoryCheck().checkLatestTime(backup);
             case THINNING -> schedule.runSnapshotPruningStep(backup);
           };
     } catch (DamagedBackupException e) {
@@ -57,6 +63,10 @@ enum MaintenanceStep {
     }
     reports.updateReport(stepName, Optional.empty());
     return result;
+  }
+
+  private String getStepName() {
+    return name().toLowerCase(Locale.ROOT);
   }
 
   private static Backup runLogStep(MaintenanceSchedule schedule, Backup backup) {

@@ -37,6 +37,10 @@ public record DamageReports(ObjectStore store, BackupLayout layout) {
                         CharMatcher.javaIsoControl().replaceFrom(report.message(), ' ')));
   }
 
+  public boolean hasReport(String step) {
+    return decodeReports(store.getObject(layout.getDamageReportsName())).containsKey(step);
+  }
+
   /**
    * Makes one attempt to add the report of {@code step} if it has none, or to remove it if {@code
    * message} is empty. Each run of the step calls this again, which repeats a lost write.
