@@ -2,6 +2,7 @@ package io.tidemark.archive.window;
 
 import com.google.common.base.CharMatcher;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.StateObject;
 import io.tidemark.runtime.text.Json;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.StoredObject;
@@ -27,7 +28,7 @@ public record DamageReports(ObjectStore store, BackupLayout layout) {
 
   /** Describes the oldest report, or returns empty if there is none. */
   public Optional<String> describeDamage() {
-    return decodeReports(store.getObject(layout.getDamageReportsName())).values().stream()
+    return openObject().readValue().orElse(Map.of()).values().stream()
         .min(Comparator.comparing(Report::since))
         .map(
             report ->
@@ -38,34 +39,41 @@ public record DamageReports(ObjectStore store, BackupLayout layout) {
   }
 
   public boolean hasReport(String step) {
-    return decodeReports(store.getObject(layout.getDamageReportsName())).containsKey(step);
+    return openObject().readValue().orElse(Map.of()).containsKey(step);
   }
 
   /**
-   * Makes one attempt to add the report of {@code step} if it has none, or to remove it if {@code
-   * message} is empty. Each run of the step calls this again, which repeats a lost write.
+   * Adds the report of {@code step} if it has none, or removes it if {@code message} is empty. Each
+   * run of the step calls this again, which repeats a failed update.
    */
   public void updateReport(String step, Optional<String> message) {
-    String name = layout.getDamageReportsName();
-    Optional<StoredObject> stored = store.getObject(name);
-    Map<String, Report> reports = new TreeMap<>(decodeReports(stored));
-    if (reports.containsKey(step) == message.isPresent()) {
-      return;
-    }
-    message.ifPresentOrElse(
-        text -> reports.put(step, new Report(Instant.now(), text)), () -> reports.remove(step));
-    byte[] content = Json.MAPPER.writeValueAsBytes(new Document(FORMAT_VERSION, reports));
-    var _ =
-        stored.isPresent()
-            ? store.replaceObject(name, content, stored.get().etag())
-            : store.createObject(name, content);
+    openObject()
+        .updateValue(
+            StateObject.BRIEF_RETRIES,
+            stored -> {
+              Map<String, Report> reports = new TreeMap<>(stored.orElse(Map.of()));
+              if (reports.containsKey(step) == message.isPresent()) {
+                return stored;
+              }
+              message.ifPresentOrElse(
+                  text -> reports.put(step, new Report(Instant.now(), text)),
+                  () -> reports.remove(step));
+              return Optional.of(reports);
+            });
+  }
+
+  private StateObject<Map<String, Report>> openObject() {
+    return new StateObject<>(
+        store,
+        layout.getDamageReportsName(),
+        DamageReports::decodeReports,
+        reports -> Json.MAPPER.writeValueAsBytes(new Document(FORMAT_VERSION, reports)));
   }
 
   /** An unreadable object counts as empty, so that a step that still fails replaces it. */
-  private static Map<String, Report> decodeReports(Optional<StoredObject> stored) {
+  private static Map<String, Report> decodeReports(StoredObject object) {
     try {
-      return stored
-          .map(object -> Json.MAPPER.readValue(object.content(), Document.class))
+      return Optional.ofNullable(Json.MAPPER.readValue(object.content(), Document.class))
           .map(Document::damage)
           .orElse(Map.of());
     } catch (JacksonException _) {
