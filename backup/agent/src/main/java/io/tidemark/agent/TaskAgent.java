@@ -72,19 +72,13 @@ final class TaskAgent implements AutoCloseable {
     flushLoop =
         new FlushLoop(
             environment.feed(),
-            environment.activeVersion(),
             config,
             task::get,
             settings,
             bufferShare::getObjectBytes,
             uploader,
             new SegmentRouter(
-                environment.node(),
-                config,
-                environment.activeVersion(),
-                environment.relayPeers(),
-                uploader,
-                combiner),
+                environment.node(), config, environment.relayPeers(), uploader, combiner),
             violationLatch,
             publisher::publishUploads);
   }

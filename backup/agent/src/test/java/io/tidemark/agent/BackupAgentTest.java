@@ -100,7 +100,6 @@ class BackupAgentTest {
   private volatile BiConsumer<String, Runnable> uploadInterceptor = (_, upload) -> upload.run();
 
   private volatile SnapshotSource snapshotSource;
-  private volatile ProtocolVersion activeVersion = ProtocolVersion.V2;
   private String storageUrl;
   private ObjectStore store;
   private BackupAgent agent;
@@ -122,7 +121,7 @@ class BackupAgentTest {
             _ -> createInterceptedStore(),
             MAX_OBJECT_BYTES,
             TOTAL_OBJECT_BYTES,
-            () -> activeVersion,
+            () -> ProtocolVersion.LATEST,
             (_, reason) -> failureReasons.add(reason),
             new RelayPeers(List::of, _ -> channel));
     agent = new BackupAgent(environment, registry::get);
@@ -212,16 +211,6 @@ class BackupAgentTest {
     await()
         .atMost(TIMEOUT)
         .until(() -> feed.getCursor(GROUP, spec.incarnation()) == committed.size());
-  }
-
-  @Test
-  void cursorFollowsUploadsWhileTheOwnerMayBeOfRelease040() {
-    activeVersion = ProtocolVersion.V1;
-    feed.commitWrite(GROUP, "key");
-
-    TaskSpec spec = startTask("ledger", SHORT_INTERVAL);
-
-    await().atMost(TIMEOUT).until(() -> feed.getCursor(GROUP, spec.incarnation()) == 1);
   }
 
   @Test

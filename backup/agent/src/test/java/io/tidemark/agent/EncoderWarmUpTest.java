@@ -62,7 +62,7 @@ class EncoderWarmUpTest {
             ObjectStores::open,
             1000,
             1000,
-            () -> ProtocolVersion.V2,
+            () -> ProtocolVersion.LATEST,
             (_, _) -> {},
             new RelayPeers(
                 List::of,

@@ -53,7 +53,7 @@ class OwnerFeedbackTest {
               _ -> createStore(),
               /* maxObjectBytes= */ 1,
               /* totalObjectBytes= */ 1,
-              () -> ProtocolVersion.V2,
+              () -> ProtocolVersion.LATEST,
               (_, _) -> {},
               new RelayPeers(
                   List::of,

@@ -116,8 +116,7 @@ final class LogCompactor {
   /** A large state gets its own object, which only a read past the last log needs. */
   private static void addReplayState(
       Backup backup, CompactedManifest.Builder manifest, ReplayState state, String objectName) {
-    if (state.getSerializedSize() <= MAX_INLINE_STATE_BYTES
-        || !BackupWrites.permitsExtendedVersion(state)) {
+    if (state.getSerializedSize() <= MAX_INLINE_STATE_BYTES) {
       manifest.setReplayState(state.toByteString());
     } else {
       manifest.setReplayStateFile(

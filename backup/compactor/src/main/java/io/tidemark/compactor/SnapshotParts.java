@@ -6,7 +6,6 @@ import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.manifest.FileRanges;
 import io.tidemark.archive.manifest.ManifestWriter;
 import io.tidemark.archive.manifest.StoredManifest;
-import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.FileReference;
 import io.tidemark.archive.proto.SnapshotEntry;
@@ -115,7 +114,7 @@ final class SnapshotParts {
             snapshotTs,
             () -> BackupWrites.createWriter(backup),
             (pageName, page) -> BackupWrites.uploadFile(backup, pageName, page),
-            choosePageBytes());
+            ManifestWriter.DEFAULT_PAGE_BYTES);
     files.stream().sorted(FileRanges.FILE_ORDER).forEach(writer::addFile);
     FileReference manifest = BackupWrites.uploadFile(backup, name, writer.sealManifest(taskRanges));
     return SnapshotEntry.newBuilder()
@@ -123,16 +122,6 @@ final class SnapshotParts {
         .setManifestName(name)
         .setManifestFileId(manifest.getFileId())
         .build();
-  }
-
-  private long choosePageBytes() {
-    List<CompactedLogEntry> logs = backup.window().getCompactedLogsList();
-    boolean needsPages =
-        files.stream().mapToLong(FileReference::getSerializedSize).sum()
-            > ManifestWriter.DEFAULT_PAGE_BYTES;
-    return needsPages && BackupWrites.permitsExtendedVersion(backup.readReplayState(logs.getLast()))
-        ? ManifestWriter.DEFAULT_PAGE_BYTES
-        : ManifestWriter.UNPAGED;
   }
 
   /** Returns empty for a damaged part, whose ranges are then built again. */

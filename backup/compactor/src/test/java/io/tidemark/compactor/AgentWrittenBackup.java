@@ -13,7 +13,6 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.RegionSet;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.Timestamps;
@@ -172,9 +171,7 @@ final class AgentWrittenBackup {
                   openLocks)));
       Segment segment = run.sealSegment((_, offsets, _) -> readChanges(offsets));
       return new Upload(
-          segment.getObjectName(layout),
-          segment.encodeObject(createWriter(), ProtocolVersion.V2),
-          segment.closedTs());
+          segment.getObjectName(layout), segment.encodeObject(createWriter()), segment.closedTs());
     }
   }
 

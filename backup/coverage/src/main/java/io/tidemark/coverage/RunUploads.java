@@ -10,29 +10,23 @@ import java.util.Optional;
  * of earlier ones.
  *
  * @param segments consecutive segments that end with the newest stored one. They include those
- *     whose footers encode {@code report}. Empty only from an agent of release 0.4.0.
+ *     whose footers encode {@code report}. Never empty.
  * @param report the newest report of the run; empty until its first flush is stored
- * @param hasUncheckedCursors whether the run began while cursors followed uploads, as they do until
- *     every process runs release 0.5.0
  */
 public record RunUploads(
-    String node,
-    long runId,
-    List<SegmentReference> segments,
-    Optional<FlushReport> report,
-    boolean hasUncheckedCursors) {
+    String node, long runId, List<SegmentReference> segments, Optional<FlushReport> report) {
   public RunUploads {
     segments = List.copyOf(segments);
   }
 
   /** Returns the sequence of the newest segment. */
   public long getLastSequence() {
-    return segments.isEmpty() ? report.orElseThrow().sequence() : segments.getLast().getSequence();
+    return segments.getLast().getSequence();
   }
 
   /** Returns the segments whose sequence is at least {@code firstSequence}. */
   public List<SegmentReference> listSegmentsFrom(long firstSequence) {
-    long skippedCount = segments.isEmpty() ? 0 : firstSequence - segments.getFirst().getSequence();
+    long skippedCount = firstSequence - segments.getFirst().getSequence();
     return segments.subList(Math.clamp(skippedCount, 0, segments.size()), segments.size());
   }
 }

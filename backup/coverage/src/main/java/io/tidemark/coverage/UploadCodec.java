@@ -37,8 +37,7 @@ public final class UploadCodec {
         .setNode(uploads.node())
         .setRunId(uploads.runId())
         .setFirstSequence(uploads.segments().getFirst().getSequence())
-        .addAllAddedSegments(added)
-        .setHasUncheckedCursors(uploads.hasUncheckedCursors());
+        .addAllAddedSegments(added);
     FlushReport parentReport = parent == null ? null : parent.report().orElse(null);
     uploads
         .report()
@@ -55,18 +54,16 @@ public final class UploadCodec {
    */
   public static Optional<RunUploads> decodeUploads(
       AgentUpdate update, @Nullable RunUploads previous) {
+    if (!update.hasSegments()) {
+      return Optional.empty();
+    }
     Optional<FlushReport> report =
         update.hasReport()
             ? Optional.of(
                 ReportCodec.decodeReport(
                     update.getReport(), previous == null ? null : previous.report().orElse(null)))
             : Optional.empty();
-    if (!update.hasSegments()) {
-      return report.map(
-          sole ->
-              new RunUploads(
-                  sole.node(), sole.runId(), List.of(), report, /* hasUncheckedCursors= */ true));
-    }
+
     SegmentListMessage list = update.getSegments();
     Optional<RunUploads> parent = findParent(previous, list.getRunId());
     List<SegmentReference> segments = new ArrayList<>();
@@ -78,8 +75,7 @@ public final class UploadCodec {
             list.getNode(),
             list.getRunId(),
             segments,
-            report.or(() -> parent.flatMap(RunUploads::report)),
-            list.getHasUncheckedCursors()));
+            report.or(() -> parent.flatMap(RunUploads::report))));
   }
 
   private static Optional<RunUploads> findParent(@Nullable RunUploads previous, long runId) {

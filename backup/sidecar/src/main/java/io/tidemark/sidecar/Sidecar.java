@@ -38,8 +38,9 @@ public final class Sidecar implements Closeable {
     startTask("check-history", CHECK_INTERVAL, feed::checkTasks);
     startTask("resume-comparisons", CHECK_INTERVAL, feed::resumeComparisons);
     startTask("release-history", RELEASE_INTERVAL, feed::releaseHistory);
-    // No sidecar predates protocol version 2, so every removed task has a record of its end.
     var taskCopy = new TaskRecordCopy(TaskRegistry.of(metadata), context.getDataDirectory());
+    // A deployment with sidecars has no placement leader, which otherwise completes an upgrade.
+    startTask("check-upgrade", CHECK_INTERVAL, metadata.getClusterVersion()::activateLatestVersion);
     startTask("task-copy", CHECK_INTERVAL, taskCopy::reconcileTasks);
   }
 

@@ -17,6 +17,9 @@ public enum ProtocolVersion {
   /** The newest version that this program supports. */
   public static final ProtocolVersion LATEST = V4;
 
+  /** The oldest version at which this program runs. Earlier ones occur only in stored data. */
+  public static final ProtocolVersion OLDEST_ACTIVE = V3;
+
   private final int number;
 
   ProtocolVersion(int number) {

@@ -1,5 +1,6 @@
 package io.tidemark.metadata;
 
+import com.google.common.collect.Comparators;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Names;
 import io.tidemark.api.ProtocolVersion;
@@ -7,7 +8,6 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.metadata.election.Candidate;
 import io.tidemark.metadata.election.Election;
 import io.tidemark.metadata.election.ElectionListener;
-import io.tidemark.metadata.election.LeaderProbe;
 import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
@@ -46,6 +46,10 @@ public final class MetadataClient implements AutoCloseable {
   private static final Duration CLIENT_CONNECT_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration CONNECT_RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration SERVER_CONNECT_TIMEOUT = Duration.ofMinutes(10);
+
+  /** After a restart of ZooKeeper, a killed process seems to run for another session timeout. */
+  private static final Duration SESSION_EXPIRY_TIMEOUT = DEFAULT_SESSION_TIMEOUT.multipliedBy(3);
+
   private static final String IDENTITY_PATH = "/cluster";
 
   private final ZooKeeperSession session;
@@ -60,7 +64,8 @@ public final class MetadataClient implements AutoCloseable {
     this.session = session;
     this.clusterId = clusterId;
     membership = new Membership(session);
-    clusterVersion = new ClusterVersion(identity, membership, getElection(MemberRole.COMPACTOR));
+    clusterVersion =
+        new ClusterVersion(session, identity, membership, getElection(MemberRole.COMPACTOR));
   }
 
   /** Connects a short-lived client, such as a command, which fails quickly if ZooKeeper is down. */
@@ -70,7 +75,7 @@ public final class MetadataClient implements AutoCloseable {
 
   /** Connects a command. It never claims new metadata servers, but waits until a server has. */
   public static MetadataClient connectCommand(ClusterConfig config, Duration connectTimeout) {
-    return connect(config, DEFAULT_SESSION_TIMEOUT, connectTimeout, MetadataClient::readIdentity);
+    return connect(config, DEFAULT_SESSION_TIMEOUT, connectTimeout, /* isServer= */ false);
   }
 
   /** Connects a server, which may start before ZooKeeper and therefore waits for it. */
@@ -82,27 +87,20 @@ public final class MetadataClient implements AutoCloseable {
    * Connects to the ZooKeeper servers of {@code config}, and claims them for its cluster if they
    * are new.
    *
-   * @throws InvalidInputException if they belong to another cluster, or to a newer release
+   * @throws InvalidInputException if they belong to another cluster or to a newer release, or if a
+   *     process of an unsupported release runs
    * @throws UnavailableException if they do not answer within about {@code connectTimeout}
    */
   public static MetadataClient connect(
       ClusterConfig config, Duration sessionTimeout, Duration connectTimeout) {
-    MetadataClient client =
-        connect(
-            config,
-            sessionTimeout,
-            connectTimeout,
-            identity -> recordIdentity(identity, config.clusterId()));
+    MetadataClient client = connect(config, sessionTimeout, connectTimeout, /* isServer= */ true);
     // Starts the watch. Otherwise the first use would return the version of the connection time.
     var _ = client.clusterVersion.getActiveVersion();
     return client;
   }
 
   private static MetadataClient connect(
-      ClusterConfig config,
-      Duration sessionTimeout,
-      Duration connectTimeout,
-      Function<Document<ClusterIdentity>, ClusterIdentity> identityLoader) {
+      ClusterConfig config, Duration sessionTimeout, Duration connectTimeout, boolean isServer) {
     String clusterId = config.clusterId();
     var session = new ZooKeeperSession(config.metadataAddresses(), config.tls(), sessionTimeout);
     var identity =
@@ -111,24 +109,29 @@ public final class MetadataClient implements AutoCloseable {
             IDENTITY_PATH,
             ClusterIdentity.class,
             new ClusterIdentity(ProtocolVersion.LATEST.getNumber(), null));
+    RetryPolicy retryPolicy =
+        RetryPolicy.ofFixedDelay(CONNECT_RETRY_DELAY)
+            .withTimeout(connectTimeout)
+            .withCondition(
+                (failure, _) ->
+                    failure instanceof UnavailableException
+                        && !Thread.currentThread().isInterrupted());
     try {
-      RetryPolicy.ofFixedDelay(CONNECT_RETRY_DELAY)
-          .withTimeout(connectTimeout)
-          .withCondition(
-              (failure, _) ->
-                  failure instanceof UnavailableException
-                      && !Thread.currentThread().isInterrupted())
-          .runWithRetries(
-              () -> {
-                checkIdentity(identityLoader.apply(identity), clusterId);
-                session.requireIdentity(
-                    IDENTITY_PATH,
-                    ClusterIdentity.class,
-                    actual -> checkIdentity(actual, clusterId));
-                // An unchecked session may have replaced the first one meanwhile.
-                checkIdentity(identity.readValue(), clusterId);
-              });
-      return new MetadataClient(session, clusterId, identity);
+      retryPolicy.runWithRetries(
+          () -> {
+            checkIdentity(
+                isServer ? recordIdentity(identity, clusterId) : readIdentity(identity), clusterId);
+            session.requireIdentity(
+                IDENTITY_PATH, ClusterIdentity.class, actual -> checkIdentity(actual, clusterId));
+            // An unchecked session may have replaced the first one meanwhile.
+            checkIdentity(identity.readValue(), clusterId);
+          });
+      var client = new MetadataClient(session, clusterId, identity);
+      Duration expiryTimeout =
+          isServer ? Comparators.min(connectTimeout, SESSION_EXPIRY_TIMEOUT) : Duration.ZERO;
+      retryPolicy.runWithRetries(
+          () -> client.clusterVersion.activateOldestVersion(isServer, expiryTimeout));
+      return client;
     } catch (RuntimeException e) {
       session.close();
       throw e;
@@ -155,10 +158,7 @@ public final class MetadataClient implements AutoCloseable {
   /** Registers a server before it serves or calls anything; see {@link ServerRegistration}. */
   public Membership.Registration registerServer(
       ServerContext context, MemberRole role, Map<String, String> labels, @Nullable String diskId) {
-    context
-        .getIdentity()
-        .requireServerIdentity(
-            () -> clusterVersion.getActiveVersion().isAtLeast(ProtocolVersion.V2));
+
     var member = new Member(context.getName(), role, context.getAdvertisedAddress(), labels);
     context
         .getRpcServer()
@@ -171,14 +171,12 @@ public final class MetadataClient implements AutoCloseable {
     return hasRegisteredServer;
   }
 
-  /** A server of an earlier release would grant a relayed call the role of the relay. */
   private boolean isRelayTarget(ClusterConfig config, String address) {
-    return clusterVersion.getActiveVersion().isAtLeast(ProtocolVersion.V2)
-        && (config.placementAddresses().contains(address)
-            || config.coordinatorAddresses().contains(address)
-            || Arrays.stream(MemberRole.values())
-                .flatMap(role -> membership.getCachedMembers(role).stream())
-                .anyMatch(member -> member.address().equals(address)));
+    return config.placementAddresses().contains(address)
+        || config.coordinatorAddresses().contains(address)
+        || Arrays.stream(MemberRole.values())
+            .flatMap(role -> membership.getCachedMembers(role).stream())
+            .anyMatch(member -> member.address().equals(address));
   }
 
   /** Returns the session, for the modules that define znodes of their own. */
@@ -213,21 +211,11 @@ public final class MetadataClient implements AutoCloseable {
         .joinElection(
             context.getName(),
             listener,
-            new LeaderProbe() {
-              @Override
-              public boolean isRunning(String name, Duration timeout) {
-                return membership
+            (name, timeout) ->
+                membership
                     .findChannel(name, context.getChannelPool())
                     .map(channel -> RunProbe.isAnswering(channel, timeout))
-                    .orElse(true);
-              }
-
-              // A leader of release 0.4.0 writes no heartbeat and answers no probe.
-              @Override
-              public boolean permitsDeposal() {
-                return clusterVersion.getActiveVersion().isAtLeast(ProtocolVersion.V2);
-              }
-            });
+                    .orElse(true));
   }
 
   /**

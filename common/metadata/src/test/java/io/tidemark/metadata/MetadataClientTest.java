@@ -14,8 +14,6 @@ import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.topology.MemberRole;
 import io.tidemark.metadata.topology.Membership;
 import io.tidemark.metadata.zookeeper.Document;
-import io.tidemark.metadata.zookeeper.DocumentCodec;
-import io.tidemark.metadata.zookeeper.DocumentDirectory;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
 import io.tidemark.runtime.config.ClusterConfig;
 import java.io.IOException;
@@ -26,18 +24,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.curator.framework.CuratorFramework;
-import org.apache.curator.framework.CuratorFrameworkFactory;
-import org.apache.curator.retry.RetryOneTime;
 import org.apache.curator.test.TestingServer;
-import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooDefs.OpCode;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class MetadataClientTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -122,43 +114,6 @@ class MetadataClientTest {
   }
 
   @Test
-  void activatesVersionOnlyWhenEveryProcessSupportsIt() {
-    var node = new Member("node-1", MemberRole.NODE, "host:1", Map.of());
-    var compactor = new Member("compactor-1", MemberRole.COMPACTOR, "host:2", Map.of());
-    try (ZooKeeperSession session = openSession()) {
-      writeProtocolNumber(session, 1);
-      new DocumentDirectory<>(session, "/members", Member.class).putValue(node.name(), node);
-    }
-    var listener = new RecordingListener();
-    try (MetadataClient upgraded = connectClient("test");
-        MetadataClient observer = connectClient("test");
-        var _ = first.getElection(MemberRole.COMPACTOR).joinElection(compactor.name(), listener)) {
-      listener.awaitTerm(0);
-      ClusterVersion version = upgraded.getClusterVersion();
-      assertThatThrownBy(() -> version.requireVersion(ProtocolVersion.V2, "a restore"))
-          .hasMessage(
-              "a restore needs protocol version 2, and the cluster uses version 1; first upgrade compactor-1, node-1");
-
-      upgraded.getMembership().registerMember(node).close();
-      assertThat(version.activateLatestVersion()).containsExactly("compactor-1");
-      assertThat(observer.getClusterVersion().getActiveVersion()).isEqualTo(ProtocolVersion.V1);
-
-      upgraded.getMembership().registerMember(compactor).close();
-      assertThat(version.activateLatestVersion())
-          .as("a candidate that has gone back to the first version, and left a later record")
-          .containsExactly("compactor-1");
-
-      try (var _ = upgraded.getMembership().registerMember(compactor)) {
-        await().atMost(TIMEOUT).until(() -> version.activateLatestVersion().isEmpty());
-      }
-      assertThat(version.getActiveVersion()).isEqualTo(ProtocolVersion.LATEST);
-      await()
-          .atMost(TIMEOUT)
-          .until(() -> observer.getClusterVersion().getActiveVersion() == ProtocolVersion.LATEST);
-    }
-  }
-
-  @Test
   void serverWatchesTheVersionBeforeItsFirstUse() throws IOException {
     try (var proxy = new SyncDroppingProxy(server.getPort());
         var _ =
@@ -168,94 +123,6 @@ class MetadataClientTest {
                 TIMEOUT)) {
       await().atMost(TIMEOUT).until(() -> proxy.getForwardedOpCodes().contains(OpCode.addWatch));
     }
-  }
-
-  /** Expected to fail: such a compactor leaves no trace once it has stopped. */
-  @Test
-  void knownIssueStoppedCompactorOfTheFirstVersionIsNotListed() {
-    try (ZooKeeperSession session = openSession()) {
-      writeProtocolNumber(session, 1);
-    }
-    var listener = new RecordingListener();
-    try (MetadataClient compactor = connectClient("test");
-        var _ = compactor.getElection(MemberRole.COMPACTOR).joinElection("compactor-1", listener)) {
-      listener.awaitTerm(0);
-    }
-    await()
-        .atMost(TIMEOUT)
-        .until(() -> first.getElection(MemberRole.COMPACTOR).readCandidateNames().isEmpty());
-
-    try (MetadataClient upgraded = connectClient("test")) {
-      List<String> outdatedProcesses = upgraded.getClusterVersion().activateLatestVersion();
-
-      assertThatThrownBy(() -> assertThat(outdatedProcesses).containsExactly("compactor-1"))
-          .isInstanceOf(AssertionError.class)
-          .hasMessageContaining("compactor-1");
-    }
-  }
-
-  /** A plain client stands for an earlier release, which has checked the version before. */
-  @ParameterizedTest
-  @ValueSource(strings = {"node-1", "new-node"})
-  void outdatedProcessCannotRegisterAfterTheActivation(String name) throws Exception {
-    try (ZooKeeperSession session = openSession()) {
-      writeProtocolNumber(session, 1);
-    }
-    try (CuratorFramework outdated = connectEarlierRelease();
-        MetadataClient upgraded = connectClient("test")) {
-      registerFirstVersion(outdated, "node-1");
-      var member = new Member("node-1", MemberRole.NODE, "127.0.0.1:1", Map.of());
-      upgraded.getMembership().registerMember(member).close();
-      assertThat(upgraded.getClusterVersion().activateLatestVersion()).isEmpty();
-
-      assertThatThrownBy(() -> registerFirstVersion(outdated, name))
-          .isInstanceOf(KeeperException.NoAuthException.class);
-
-      assertThat(upgraded.getMembership().readMembers())
-          .containsExactly(member.withLatestProtocol());
-      upgraded.getMembership().removeMember("node-1");
-      upgraded.getMembership().registerMember(member).close();
-    }
-  }
-
-  @Test
-  void interruptedActivationDoesNotKeepAnOutdatedMemberFromRestarting() throws Exception {
-    try (ZooKeeperSession session = openSession()) {
-      writeProtocolNumber(session, 1);
-    }
-    try (CuratorFramework outdated = connectEarlierRelease();
-        MetadataClient upgraded = connectClient("test")) {
-      registerFirstVersion(outdated, "node-1");
-      upgraded.getMembership().getRegistrationFence().enableFence();
-
-      assertThat(upgraded.getClusterVersion().activateLatestVersion()).containsExactly("node-1");
-
-      registerFirstVersion(outdated, "node-1");
-      registerFirstVersion(outdated, "node-2");
-      assertThat(upgraded.getMembership().readMembers()).hasSize(2);
-    }
-  }
-
-  private CuratorFramework connectEarlierRelease() {
-    CuratorFramework curator =
-        CuratorFrameworkFactory.builder()
-            .connectString(server.getConnectString())
-            .namespace("tidemark")
-            .retryPolicy(new RetryOneTime(100))
-            .build();
-    curator.start();
-    return curator;
-  }
-
-  /** A member record without a protocol label is that of the first version. */
-  private static void registerFirstVersion(CuratorFramework curator, String name) throws Exception {
-    String path = "/members/" + name;
-    var member = new Member(name, MemberRole.NODE, "127.0.0.1:1", Map.of());
-    curator
-        .create()
-        .orSetData()
-        .creatingParentsIfNeeded()
-        .forPath(path, DocumentCodec.encodeDocument(path, member));
   }
 
   @Test

@@ -10,8 +10,6 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.CheckTransactionRequest;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.LockInfo;
-import io.tidemark.api.proto.LogPosition;
-import io.tidemark.api.proto.RecordDependencyRequest;
 import io.tidemark.api.proto.ResolveLocksRequest;
 import io.tidemark.api.proto.RollbackRequest;
 import io.tidemark.api.proto.TransactionStatus;
@@ -75,17 +73,7 @@ public final class LockResolver {
   public boolean confirmResolution(
       LockInfo lock, ResolveLocksRequest resolution, Deadline deadline) {
     TransactionStatus stated = resolution.getStatus();
-    TransactionStatus actual;
-    try {
-      actual = fetchStatus(lock, stated, deadline);
-    } catch (UnavailableException e) {
-      // Clients before release 0.6.0 unlock their own keys so, also while the primary is down.
-      if (stated.getState() == TransactionStatus.State.ROLLED_BACK
-          && resolution.getKeysCount() > 0) {
-        return true;
-      }
-      throw e;
-    }
+    TransactionStatus actual = fetchStatus(lock, stated, deadline);
     if (stated.getState() == TransactionStatus.State.PENDING
         && actual.getState() == TransactionStatus.State.ABSENT) {
       return false; // A client's own rollback removes the primary lock without a record.
@@ -121,27 +109,6 @@ public final class LockResolver {
             .setStartTs(lock.getStartTs())
             .setPrimaryKey(lock.getPrimaryKey());
     return callPrimary(lock, () -> KvOperation.newBuilder().setRollback(rollback), deadline);
-  }
-
-  /** Makes the group of {@code primaryKey} depend on {@code position}. */
-  public void recordDependency(Key primaryKey, LogPosition position, Deadline deadline) {
-    var request =
-        RecordDependencyRequest.newBuilder()
-            .setPosition(position)
-            .setPrimaryKey(primaryKey.toByteString());
-    var _ =
-        dispatcher.executeAtKey(
-            primaryKey, () -> KvOperation.newBuilder().setRecordDependency(request), deadline);
-  }
-
-  /** Makes {@code group} depend on {@code position}. */
-  public void recordDependency(GroupId group, LogPosition position, Deadline deadline) {
-    var request = RecordDependencyRequest.newBuilder().setPosition(position);
-    dispatcher.executeAtGroup(
-        group,
-        /* key= */ null,
-        () -> KvOperation.newBuilder().setRecordDependency(request),
-        deadline);
   }
 
   /**

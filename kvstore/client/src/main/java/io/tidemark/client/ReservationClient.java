@@ -5,7 +5,6 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import io.grpc.Deadline;
-import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
@@ -97,8 +96,7 @@ final class ReservationClient {
         }
       }
       return false;
-    } catch (UnavailableException | InvalidInputException _) {
-      // A node of release 0.4.0 rejects the operation as invalid.
+    } catch (UnavailableException _) {
       return false;
     }
   }

@@ -122,34 +122,29 @@ final class TwoPhaseCommit {
   /** Commits the primary, and then the other keys in the background. */
   CommitResult commitKeys() {
     Deadline deadline = context.createOperationDeadline();
-    while (true) {
-      long commitTs;
-      try {
-        commitTs = fetchCommitTs(deadline);
-      } catch (TidemarkException e) {
-        return abortTransaction(e);
-      }
-      TransactionStatus status;
-      try {
-        status = commitPrimary(commitTs, deadline);
-      } catch (TidemarkException e) {
-        // A request may still land, so the locks must stay until the primary decides.
-        lease.stopRenewal();
-        return new CommitResult.Unknown(new TransactionId(startTs, primaryKey), commitTs, e);
-      }
-      if (status.getState() == TransactionStatus.State.COMMITTED) {
-        isCommitted = true;
-        lease.stopRenewal();
-        if (!includesAllKeys()) {
-          context.background().startTask(() -> commitSecondaries(status));
-        }
-        return new CommitResult.Committed(status.getCommitTs());
-      }
-      if (status.getState() == TransactionStatus.State.ROLLED_BACK) {
-        return abortTransaction(createExpiryException());
-      }
-      // PENDING, only at protocol version 1: min_commit_ts was pushed above commitTs.
+    long commitTs;
+    try {
+      commitTs = fetchCommitTs(deadline);
+    } catch (TidemarkException e) {
+      return abortTransaction(e);
     }
+    TransactionStatus status;
+    try {
+      status = commitPrimary(commitTs, deadline);
+    } catch (TidemarkException e) {
+      // A request may still land, so the locks must stay until the primary decides.
+      lease.stopRenewal();
+      return new CommitResult.Unknown(new TransactionId(startTs, primaryKey), commitTs, e);
+    }
+    if (status.getState() == TransactionStatus.State.COMMITTED) {
+      isCommitted = true;
+      lease.stopRenewal();
+      if (!includesAllKeys()) {
+        context.background().startTask(() -> commitSecondaries(status));
+      }
+      return new CommitResult.Committed(status.getCommitTs());
+    }
+    return abortTransaction(createExpiryException());
   }
 
   /** Removes the locks in the background. No commit request may be able to take effect. */
@@ -211,7 +206,7 @@ final class TwoPhaseCommit {
                 .addAllMutations(Lists.transform(keys, this::getMutation)));
   }
 
-  /** Returns a status that is COMMITTED, ROLLED_BACK or PENDING. */
+  /** Returns a status that is COMMITTED or ROLLED_BACK. */
   private TransactionStatus commitPrimary(long commitTs, Deadline deadline) {
     TransactionStatus status =
         context
@@ -219,8 +214,8 @@ final class TwoPhaseCommit {
             .executeAtKey(primaryKey, () -> buildCommit(commitTs, deadline), deadline)
             .getStatus();
     return switch (status.getState()) {
-      case COMMITTED, ROLLED_BACK, PENDING -> status;
-      case ABSENT, UNRECOGNIZED ->
+      case COMMITTED, ROLLED_BACK -> status;
+      case PENDING, ABSENT, UNRECOGNIZED ->
           throw new TidemarkException("commit was answered with state=" + status.getState());
     };
   }

@@ -127,8 +127,7 @@ public final class Node implements Closeable {
     closer = startCloser();
     var maintenance = new NodeMaintenance(context, metadata, groups, closer, client, probe);
     parts.register(maintenance::close);
-    var rollbackService =
-        new GroupRollbackService(groups, client, fileReplicator, metadata.getClusterVersion());
+    var rollbackService = new GroupRollbackService(groups, client, fileReplicator);
     parts.register(rollbackService::close);
     context.getRpcServer().addService(rollbackService, Role.ADMIN);
     startKvService();
@@ -199,7 +198,7 @@ public final class Node implements Closeable {
 
   private void startComparer(ReplicaSupervisor supervisor, PeerProbe probe) {
     var schedule = new ScrubSchedule(config.store().scrubPeriod());
-    var comparer = new ReplicaComparer(supervisor, metadata, probe, schedule);
+    var comparer = new ReplicaComparer(supervisor, probe, schedule);
     parts.register(comparer::close);
     context.getRpcServer().addService(comparer.getService(), Role.NODE);
   }
@@ -210,7 +209,6 @@ public final class Node implements Closeable {
     return new TimestampCloser(
         client,
         config.store(),
-        metadata.getClusterVersion()::getActiveVersion,
         service,
         new FloorClient(
             service,
@@ -297,11 +295,7 @@ public final class Node implements Closeable {
   private RegionMover startMover(PeerLeaderCaller caller) {
     var targetClient = new MoveTargetClient(caller, config.store().electionTimeout());
     var mover =
-        new RegionMover(
-            targetClient,
-            client::fetchTimestamp,
-            metadata.getClusterVersion()::getActiveVersion,
-            config.store().fileMoveBytes());
+        new RegionMover(targetClient, client::fetchTimestamp, config.store().fileMoveBytes());
     parts.register(mover::close);
     PeriodicTask resumeTask =
         PeriodicTask.start(

@@ -11,8 +11,6 @@ import io.tidemark.api.proto.CheckDiskResponse;
 import io.tidemark.api.proto.DescribeFleetRequest;
 import io.tidemark.api.proto.DrainNodeRequest;
 import io.tidemark.api.proto.FleetStatus;
-import io.tidemark.api.proto.GetRouteChangesRequest;
-import io.tidemark.api.proto.GetRouteChangesResponse;
 import io.tidemark.api.proto.GetTimestampsRequest;
 import io.tidemark.api.proto.GetTimestampsResponse;
 import io.tidemark.api.proto.GroupHeartbeat;
@@ -81,12 +79,6 @@ final class PlacementService extends PlacementGrpc.PlacementImplBase {
         request.getLimit() > 0 ? Math.min(request.getLimit(), MAX_PAGE_SIZE) : MAX_PAGE_SIZE;
     (limit <= MAX_LOOKUP_SIZE ? lookups : downloads)
         .submitCall(observer, () -> lookUpRoutes(request, limit));
-  }
-
-  @Override
-  public void getRouteChanges(
-      GetRouteChangesRequest request, StreamObserver<GetRouteChangesResponse> observer) {
-    lookups.submitCall(observer, () -> getLeaderTable().listChanges(request.getSince()));
   }
 
   @Override
@@ -184,20 +176,19 @@ final class PlacementService extends PlacementGrpc.PlacementImplBase {
 
   private ReportGroupsResponse applyHeartbeats(ReportGroupsRequest request)
       throws InvalidProtocolBufferException {
-    RoutingTable table = request.getIsSentToAllServers() ? routingTable : getLeaderTable();
     var response = ReportGroupsResponse.newBuilder();
     for (ByteString encoded : request.getGroupsList()) {
       GroupHeartbeat heartbeat = GroupHeartbeat.parseFrom(encoded);
       PlacementMetrics.REPORTED_REGIONS.inc(
           heartbeat.getAddedRegionsCount() + heartbeat.getRemovedRegionsCount());
-      if (!table.applyHeartbeat(request.getNode(), heartbeat)) {
+      if (!routingTable.applyHeartbeat(request.getNode(), heartbeat)) {
         response.addRejectedGroups(heartbeat.getGroup());
       }
     }
     return response.build();
   }
 
-  /** Throws on a standby, which nodes of releases before 0.5.0 do not report to. */
+  /** Throws on a standby. */
   private RoutingTable getLeaderTable() {
     var _ = termSupplier.get();
     return routingTable;

@@ -27,7 +27,7 @@ final class PlacementTerm implements AutoCloseable {
 
   /**
    * The time without timestamps after a leader has failed, and the longest outage of ZooKeeper that
-   * stops none. It ends before the election session can, on which a successor of 0.4.0 relies.
+   * stops none.
    */
   private static final Duration LEASE_DURATION = Duration.ofSeconds(2);
 

@@ -3,7 +3,6 @@ package io.tidemark.placement;
 import com.google.common.base.Strings;
 import io.grpc.Channel;
 import io.grpc.StatusRuntimeException;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.proto.CheckDiskRequest;
 import io.tidemark.api.proto.FleetStatus;
 import io.tidemark.api.proto.PlacementGrpc;
@@ -25,12 +24,11 @@ record ServerProbe(Membership membership, ChannelPool channels) {
   /** Half of the time for which a client waits for the leader. */
   private static final Duration TIMEOUT = Duration.ofMillis(1500);
 
-  /** Calls all servers at once. Those of protocol version 1 answer no probe, and are omitted. */
+  /** Calls all servers at once. */
   FleetStatus checkServers() {
     List<Member> servers =
         Stream.of(MemberRole.PLACEMENT, MemberRole.COORDINATOR)
             .flatMap(role -> membership.getCachedMembers(role).stream())
-            .filter(server -> server.getProtocolNumber() >= ProtocolVersion.V2.getNumber())
             .toList();
     Map<String, String> faults = new ConcurrentHashMap<>();
     ConcurrentCalls.runAll(
@@ -46,8 +44,7 @@ record ServerProbe(Membership membership, ChannelPool channels) {
         Optional.of(
             "does not answer at %s; it is stopped or cut off, or another process has that address"
                 .formatted(server.address()));
-    if (server.role() != MemberRole.PLACEMENT
-        || server.getProtocolNumber() < ProtocolVersion.V3.getNumber()) {
+    if (server.role() != MemberRole.PLACEMENT) {
       return ClockProbe.readClock(channel, TIMEOUT).isPresent() ? Optional.empty() : noResponse;
     }
     try {

@@ -1,7 +1,6 @@
 package io.tidemark.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.grpc.Deadline;
@@ -99,11 +98,6 @@ class PlacementServerTest {
         try (leaderServer;
             var _ = new HeartbeatSender(node, metadata.getMembership(), () -> List.of(GROUP))) {
           await().atMost(Duration.ofMinutes(1)).until(() -> hasAppliedGroup(standbyStub));
-
-          // A node of 0.4.0 finds the leader by this error.
-          assertThatThrownBy(
-                  () -> standbyStub.reportGroups(ReportGroupsRequest.getDefaultInstance()))
-              .hasMessageContaining("placement-2 is not the placement leader");
         }
 
         assertThat(fetchGroup(client)).isEqualTo(GROUP.group());
@@ -159,7 +153,7 @@ class PlacementServerTest {
 
   /** Sends an empty delta, which a server applies only if it has the first heartbeats. */
   private static boolean hasAppliedGroup(PlacementGrpc.PlacementBlockingStub server) {
-    var request = ReportGroupsRequest.newBuilder().setIsSentToAllServers(true);
+    var request = ReportGroupsRequest.newBuilder();
     for (long sequence = 1; sequence < 100; sequence++) {
       request.addGroups(
           GroupHeartbeat.newBuilder()

@@ -283,7 +283,8 @@ class LostDisksIT {
                   Mutation.newBuilder()
                       .setKey(region.range().startKey().toByteString())
                       .setValue(ByteString.copyFromUtf8(LOST_VALUE)));
-      fixture.executeOperation(region, KvOperation.newBuilder().setPrewrite(prewrite));
+      fixture.executeOperation(
+          region, KvOperation.newBuilder().setNamesPosition(true).setPrewrite(prewrite));
     }
     long commitTs = fixture.client.fetchTimestamp();
     var commit =

@@ -12,7 +12,6 @@ import io.tidemark.agent.metrics.FlushStage;
 import io.tidemark.agent.upload.SegmentRouter;
 import io.tidemark.agent.upload.Uploader;
 import io.tidemark.api.GroupId;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.feed.ChangeFeed;
 import io.tidemark.api.feed.WatermarkWithLocks;
@@ -70,7 +69,6 @@ public final class FlushLoop implements AutoCloseable {
   private final boolean allowsStaggering;
   private final FeedViolationFlag violationLatch;
   private final Consumer<RunUploads> uploadConsumer;
-  private final Supplier<ProtocolVersion> activeVersion;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
   /**
@@ -96,7 +94,6 @@ public final class FlushLoop implements AutoCloseable {
    */
   public FlushLoop(
       ChangeFeed feed,
-      Supplier<ProtocolVersion> activeVersion,
       BackupConfig config,
       Supplier<TaskRecord> currentTask,
       FlushRun.Settings settings,
@@ -106,7 +103,6 @@ public final class FlushLoop implements AutoCloseable {
       FeedViolationFlag violationLatch,
       Consumer<RunUploads> uploadConsumer) {
     this.feed = feed;
-    this.activeVersion = activeVersion;
     this.currentTask = currentTask;
     this.settings = settings;
     this.segmentBytes = segmentBytes;
@@ -115,7 +111,7 @@ public final class FlushLoop implements AutoCloseable {
     allowsStaggering = config.staggeredFlushes();
     this.violationLatch = violationLatch;
     this.uploadConsumer = uploadConsumer;
-    ledger = new UnconfirmedUploads(settings.node(), /* runId= */ 0, hasUncheckedCursors(), null);
+    ledger = new UnconfirmedUploads(settings.node(), /* runId= */ 0, null);
     TaskSpec spec = currentTask.get().spec();
     schedule = FlushSchedule.createWithRandomPhase(spec.flushInterval());
     idleSchedule = new IdleSchedule(feed, spec.getMaxFlushInterval());
@@ -172,7 +168,7 @@ public final class FlushLoop implements AutoCloseable {
     }
     long runId = new SecureRandom().nextLong();
     var run = new FlushRun(settings, runId);
-    ledger = new UnconfirmedUploads(settings.node(), runId, hasUncheckedCursors(), ledger);
+    ledger = new UnconfirmedUploads(settings.node(), runId, ledger);
     collector.invalidateCursors();
     // Opening storage takes up to a second in a new process; no watermark should age meanwhile.
     uploader.awaitDestination();
@@ -288,7 +284,7 @@ public final class FlushLoop implements AutoCloseable {
     }
     byte[] content;
     try (var _ = FlushStage.ENCODE.startTimer()) {
-      content = segment.encodeObject(uploader.createWriter(), activeVersion.get());
+      content = segment.encodeObject(uploader.createWriter());
     }
     AgentCounters.RECORDS.inc(segment.changes().size());
     AgentCounters.DECISIONS.inc(segment.decisions().size());
@@ -322,14 +318,6 @@ public final class FlushLoop implements AutoCloseable {
 
   private void recordProgress(FlushRun.Progress progress) {
     uploadConsumer.accept(ledger.recordUpload(progress));
-    if (hasUncheckedCursors()) {
-      cursorCommitter.raiseCursors(progress.cursors());
-    }
-  }
-
-  /** Returns whether cursors must follow uploads, because an owner of 0.4.0 sends no feedback. */
-  private boolean hasUncheckedCursors() {
-    return !activeVersion.get().isAtLeast(ProtocolVersion.V2);
   }
 
   private StreamStatusMessage describeStream(GroupId group) {

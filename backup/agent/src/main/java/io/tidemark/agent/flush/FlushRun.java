@@ -36,7 +36,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,8 +89,8 @@ public final class FlushRun {
     ChangeBatch readChanges(GroupId group, OffsetRange offsets, int maxBytes);
   }
 
-  /** What a stored segment permits: committing {@code cursors} and sending {@code report}. */
-  public record Progress(Map<GroupId, Long> cursors, Optional<FlushReport> report) {}
+  /** What a stored segment permits: sending {@code report}. */
+  public record Progress(Optional<FlushReport> report) {}
 
   private final Settings settings;
   private final long runId;
@@ -187,7 +186,6 @@ public final class FlushRun {
     List<Change> changes = new ArrayList<>();
     List<Decision> decisions = new ArrayList<>();
     var footer = SegmentFooter.newBuilder();
-    Map<GroupId, Long> cursors = new TreeMap<>();
     int remainingBytes = maxBytes;
     for (Watermark watermark : flushWatermarks) {
       long firstOffset = getSealedOffsets(watermark).last();
@@ -202,7 +200,6 @@ public final class FlushRun {
                 footer);
       }
       long lastOffset = getSealedOffsets(watermark).last();
-      cursors.put(watermark.group(), lastOffset);
       if (lastOffset > firstOffset) {
         footer
             .addIntervalsBuilder()
@@ -222,8 +219,7 @@ public final class FlushRun {
     }
     List<OpenLock> locks = new ArrayList<>();
     pendingProgress.add(
-        new Progress(
-            cursors, isLastSegment ? Optional.of(finishFlush(footer, locks)) : Optional.empty()));
+        new Progress(isLastSegment ? Optional.of(finishFlush(footer, locks)) : Optional.empty()));
     return new Segment(
         settings.node(),
         runId,

@@ -1,7 +1,6 @@
 package io.tidemark.agent.flush;
 
 import io.tidemark.api.Change;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.Decision;
 import io.tidemark.api.feed.OpenLock;
@@ -34,8 +33,8 @@ public record Segment(
     return layout.getSegmentName(Timestamps.toInstant(closedTs), node, runId, sequence);
   }
 
-  public byte[] encodeObject(BlockFileWriter writer, ProtocolVersion version) {
+  public byte[] encodeObject(BlockFileWriter writer) {
     changes.forEach(writer::addChange);
-    return writer.sealSegment(footer, locks, decisions, version).content();
+    return writer.sealSegment(footer, locks, decisions).content();
   }
 }

@@ -31,7 +31,6 @@ public final class UnconfirmedUploads {
 
   private final String node;
   private final long runId;
-  private final boolean hasUncheckedCursors;
   private final Map<Integer, Long> resumeOffsets;
   private final Map<Integer, Long> recordedOffsets = new HashMap<>();
   private final Deque<SealedSegment> sealedSegments = new ArrayDeque<>();
@@ -43,17 +42,11 @@ public final class UnconfirmedUploads {
   /**
    * Creates the ledger of a run.
    *
-   * @param hasUncheckedCursors see {@link RunUploads#hasUncheckedCursors}
    * @param predecessor the ledger of the previous run of this process, or null
    */
-  public UnconfirmedUploads(
-      String node,
-      long runId,
-      boolean hasUncheckedCursors,
-      @Nullable UnconfirmedUploads predecessor) {
+  public UnconfirmedUploads(String node, long runId, @Nullable UnconfirmedUploads predecessor) {
     this.node = node;
     this.runId = runId;
-    this.hasUncheckedCursors = hasUncheckedCursors;
     // The offsets of a rejected run no longer change.
     resumeOffsets =
         new HashMap<>(
@@ -64,8 +57,8 @@ public final class UnconfirmedUploads {
 
   /**
    * Returns the offsets after which the run must resume a stream. After a rejection, those can end
-   * below the committed cursor: release 0.4.0 and an owner in another storage location commit
-   * offsets that this owner has not found. The published checkpoint still holds those records.
+   * below the committed cursor: an owner in another storage location can commit offsets that this
+   * owner has not found. The published checkpoint still holds those records.
    */
   public synchronized OffsetRange limitStoredOffsets(GroupId group, OffsetRange committedOffsets) {
     Long resumeOffset = resumeOffsets.remove(group.value());
@@ -113,8 +106,7 @@ public final class UnconfirmedUploads {
         && isRecorded(storedSegments.element())) {
       storedSegments.remove();
     }
-    return new RunUploads(
-        node, runId, List.copyOf(storedSegments), newestReport, hasUncheckedCursors);
+    return new RunUploads(node, runId, List.copyOf(storedSegments), newestReport);
   }
 
   /** Applies {@code feedback}, and returns whether it newly rejects this run. */

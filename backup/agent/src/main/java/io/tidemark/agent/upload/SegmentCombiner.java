@@ -94,8 +94,7 @@ public final class SegmentCombiner implements AutoCloseable {
   public RelaySegmentResponse answerRelay(RelaySegmentRequest segment) {
     List<Integer> retiredKeyIds = uploader.listRetiredKeyIds();
     var response = RelaySegmentResponse.newBuilder().addAllRetiredKeyIds(retiredKeyIds);
-    return segment.getAcceptsRefusal()
-            && RetiredKeys.usesAnyKey(segment.getContent(), retiredKeyIds)
+    return RetiredKeys.usesAnyKey(segment.getContent(), retiredKeyIds)
         ? response.build()
         : response.setObjectName(storeSegment(segment)).build();
   }

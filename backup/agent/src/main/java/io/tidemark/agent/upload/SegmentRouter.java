@@ -3,7 +3,6 @@ package io.tidemark.agent.upload;
 import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import io.tidemark.agent.metrics.AgentCounters;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.proto.AgentGrpc;
 import io.tidemark.api.proto.RelaySegmentRequest;
 import io.tidemark.api.proto.RelaySegmentResponse;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,7 +63,6 @@ public final class SegmentRouter {
 
   private final String node;
   private final BackupConfig config;
-  private final Supplier<ProtocolVersion> activeVersion;
   private final RelayPeers peers;
   private final Uploader uploader;
   private final SegmentCombiner localCombiner;
@@ -77,13 +74,11 @@ public final class SegmentRouter {
   public SegmentRouter(
       String node,
       BackupConfig config,
-      Supplier<ProtocolVersion> activeVersion,
       RelayPeers peers,
       Uploader uploader,
       SegmentCombiner localCombiner) {
     this.node = node;
     this.config = config;
-    this.activeVersion = activeVersion;
     this.peers = peers;
     this.uploader = uploader;
     this.localCombiner = localCombiner;
@@ -219,7 +214,7 @@ public final class SegmentRouter {
 
   /** Returns this node's upload group, or an empty list if it uploads alone. */
   private synchronized List<Member> listUploadGroup() {
-    if (!config.combinedUploads() || !activeVersion.get().isAtLeast(ProtocolVersion.V2)) {
+    if (!config.combinedUploads()) {
       return List.of();
     }
     List<Member> nodes = peers.nodes().get();

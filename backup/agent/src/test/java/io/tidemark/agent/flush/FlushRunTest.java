@@ -21,7 +21,6 @@ import io.tidemark.api.proto.FlushReportMessage;
 import io.tidemark.archive.BackupLayout;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -104,12 +103,10 @@ class FlushRunTest {
         .map(segment -> segment.footer().hasReport())
         .containsExactly(false, false, true);
     assertThat(run.acknowledgeUpload(2)).isEmpty();
-    assertThat(run.acknowledgeUpload(0))
-        .containsExactly(new Progress(Map.of(GROUP, 2L, OTHER_GROUP, 0L), Optional.empty()));
+    assertThat(run.acknowledgeUpload(0)).containsExactly(new Progress(Optional.empty()));
     assertThat(run.acknowledgeUpload(0)).as("a duplicate acknowledgement").isEmpty();
 
     Progress last = run.acknowledgeUpload(1).getLast();
-    assertThat(last.cursors()).isEqualTo(Map.of(GROUP, 3L, OTHER_GROUP, 2L));
     assertThat(last.report().orElseThrow().streams())
         .map(StreamFlush::getOffsets)
         .containsExactly(new OffsetRange(0, 3), new OffsetRange(0, 2));

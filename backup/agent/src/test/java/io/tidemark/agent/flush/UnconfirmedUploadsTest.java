@@ -10,7 +10,6 @@ import io.tidemark.api.proto.SegmentReference;
 import io.tidemark.api.proto.UploadFeedback;
 import io.tidemark.archive.proto.SegmentFooter;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +17,7 @@ class UnconfirmedUploadsTest {
   private static final GroupId GROUP = new GroupId(1);
   private static final long RUN_ID = 7;
 
-  private final UnconfirmedUploads ledger = new UnconfirmedUploads("node-1", RUN_ID, false, null);
+  private final UnconfirmedUploads ledger = new UnconfirmedUploads("node-1", RUN_ID, null);
   private long nextSequence;
 
   @Test
@@ -46,7 +45,7 @@ class UnconfirmedUploadsTest {
         .isFalse();
     assertThat(ledger.applyFeedback(createFeedback(3).setRejectedRunId(RUN_ID).build())).isTrue();
 
-    var successor = new UnconfirmedUploads("node-1", RUN_ID + 1, false, ledger);
+    var successor = new UnconfirmedUploads("node-1", RUN_ID + 1, ledger);
 
     var committed = new OffsetRange(0, 9);
     assertThat(successor.limitStoredOffsets(GROUP, committed)).isEqualTo(new OffsetRange(0, 3));
@@ -83,7 +82,7 @@ class UnconfirmedUploadsTest {
             footer.build()),
         "log/" + sequence);
     return Lists.transform(
-        ledger.recordUpload(new FlushRun.Progress(Map.of(), Optional.empty())).segments(),
+        ledger.recordUpload(new FlushRun.Progress(Optional.empty())).segments(),
         SegmentReference::getSequence);
   }
 

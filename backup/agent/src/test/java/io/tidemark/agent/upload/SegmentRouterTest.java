@@ -17,7 +17,6 @@ import io.tidemark.api.Change;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRanges;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
@@ -90,7 +89,7 @@ class SegmentRouterTest {
       var peers =
           new RelayPeers(
               SegmentRouterTest.this::listMembers, member -> nodes.get(member.name()).channel);
-      router = new SegmentRouter(name, config, () -> activeVersion, peers, uploader, combiner);
+      router = new SegmentRouter(name, config, peers, uploader, combiner);
       server =
           NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
               .addService(this)
@@ -128,7 +127,6 @@ class SegmentRouterTest {
   }
 
   private final NavigableMap<String, Node> nodes = new TreeMap<>();
-  private volatile ProtocolVersion activeVersion = ProtocolVersion.V2;
   private TaskSpec spec;
   private BackupLayout layout;
   private ObjectStore store;
@@ -254,12 +252,6 @@ class SegmentRouterTest {
     assertThat(storeAndCheckSegment(nodes.get("node-4")))
         .contains("node-4")
         .doesNotContain("combined");
-  }
-
-  @Test
-  void uploadsDirectlyBeforeProtocolVersion2() {
-    activeVersion = ProtocolVersion.V1;
-    assertThat(flushNodes()).hasSize(NODE_COUNT).noneMatch(BackupLayout::isCombinedName);
   }
 
   @Test

@@ -9,7 +9,6 @@ import io.tidemark.api.Change;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Limits;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.feed.Decision;
 import io.tidemark.api.feed.OpenLock;
 import io.tidemark.archive.encryption.Encryption;
@@ -125,17 +124,9 @@ public final class BlockFileWriter {
     return sealFile(FileFooter.newBuilder().setSegment(segment));
   }
 
-  /**
-   * Seals a segment with a frame for its {@code locks} and one for its {@code decisions}.
-   *
-   * @param version the writer's view of the cluster. Another node may already store locks that
-   *     depend on these decisions, so at V1 they go into the footer, which 0.4.0 can still read.
-   */
+  /** Seals a segment with a frame for its {@code locks} and one for its {@code decisions}. */
   public SealedFile sealSegment(
-      SegmentFooter footer,
-      List<OpenLock> locks,
-      List<Decision> decisions,
-      ProtocolVersion version) {
+      SegmentFooter footer, List<OpenLock> locks, List<Decision> decisions) {
     if (!block.isEmpty()) {
       finishBlock();
     }
@@ -147,11 +138,7 @@ public final class BlockFileWriter {
     if (!decisions.isEmpty()) {
       DecisionSummary.Builder summary = segment.getDecisionsBuilder();
       DecisionBlock encoded = TransactionBlocks.encodeDecisions(decisions, summary);
-      if (version.isAtLeast(ProtocolVersion.V2)) {
-        summary.setStoredBytes(appendMessage(encoded));
-      } else {
-        summary.setInlineBlock(encoded);
-      }
+      summary.setStoredBytes(appendMessage(encoded));
     }
     return sealFile(
         FileFooter.newBuilder().setSegment(segment),

@@ -18,14 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the manifest of one snapshot, and holds one page of it in memory. A manifest whose files
- * fit in one page lists them itself, in the format of release 0.4.0. Not thread-safe.
+ * fit in one page lists them itself. Not thread-safe.
  */
 public final class ManifestWriter {
   /** About 1,000 files. */
   public static final long DEFAULT_PAGE_BYTES = 256 << 10;
-
-  /** The page size for a manifest that release 0.4.0 must be able to read. */
-  public static final long UNPAGED = Long.MAX_VALUE;
 
   private final BackupLayout layout;
   private final long snapshotTs;

@@ -12,10 +12,14 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.Lease;
 import io.tidemark.api.Limits;
+import io.tidemark.api.feed.Decision;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.encryption.Keysets;
+import io.tidemark.archive.proto.DecisionBlock;
+import io.tidemark.archive.proto.DecisionSummary;
 import io.tidemark.archive.proto.RecordSummary;
+import io.tidemark.archive.proto.SegmentFooter;
 import io.tidemark.storage.ObjectStores;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -106,6 +110,24 @@ class BlockFileTest {
         .containsExactly(
             new Change(Key.ofUtf8("a"), 7, ByteString.copyFromUtf8("x"), new Lease(9, 15)),
             new Change(Key.ofUtf8("b"), 7, ByteString.copyFromUtf8("y"), Lease.NONE));
+  }
+
+  /** Nodes wrote this form during an upgrade from release 0.4.0. */
+  @Test
+  void readsDecisionsThatAreInTheFooter() throws IOException {
+    var footer = SegmentFooter.newBuilder();
+    DecisionSummary.Builder summary = footer.getDecisionsBuilder();
+    DecisionBlock block =
+        TransactionBlocks.encodeDecisions(List.of(new Decision(PUT.key(), 5, 7)), summary);
+    summary.setInlineBlock(block);
+    var writer = new BlockFileWriter(INCARNATION, Encryption.NONE);
+    writer.addChange(PUT);
+
+    BlockFileReader reader =
+        openFile(writer.sealSegment(footer.build()).content(), Encryption.NONE);
+
+    assertThat(reader.readDecisions()).isEqualTo(block);
+    reader.checkTransactionFrames();
   }
 
   @ParameterizedTest

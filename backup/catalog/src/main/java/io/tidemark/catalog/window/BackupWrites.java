@@ -11,7 +11,6 @@ import io.tidemark.archive.format.SealedFile;
 import io.tidemark.archive.keys.WriteKeySelector;
 import io.tidemark.archive.proto.CompactedLogEntry;
 import io.tidemark.archive.proto.FileReference;
-import io.tidemark.archive.proto.ReplayState;
 import io.tidemark.archive.proto.SnapshotEntry;
 import io.tidemark.archive.proto.Window;
 import io.tidemark.archive.window.StoredWindow;
@@ -45,15 +44,6 @@ public final class BackupWrites {
           .withTimeout(Duration.ofMinutes(1));
 
   private BackupWrites() {}
-
-  /**
-   * Returns whether a backup whose log has reached {@code state} may have objects of {@link
-   * BlockFileWriter#EXTENDED_VERSION}. A combined object shows that its cluster is fully upgraded,
-   * even to a command that has only the storage.
-   */
-  public static boolean permitsExtendedVersion(ReplayState state) {
-    return BackupLayout.isCombinedName(state.getLastSegment());
-  }
 
   public static BlockFileWriter createWriter(Backup backup) {
     return new WriteKeySelector(backup::store, backup.layout(), backup.encryption()).createWriter();

@@ -29,7 +29,7 @@ record KeysetCheck(CoordinatorContext context) {
 
   /**
    * Throws {@link InvalidInputException} if most of the sampled nodes that answer have another
-   * primary key. A node that is down, lacks the file or has an earlier release does not answer.
+   * primary key. A node that is down or lacks the file does not answer.
    */
   void checkPrimaryKey(Keyset keyset, IncarnationId incarnation) {
     var request =

@@ -3,7 +3,6 @@ package io.tidemark.coordinator.admin;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.KeyRanges;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
@@ -117,13 +116,7 @@ record TaskStarter(CoordinatorContext context, HeapMonitor heapMonitor) {
   }
 
   private TaskSpec createSpec(StartTaskRequest request, long startTs) {
-    boolean choosesIntervals =
-        request.getHasDefaultInterval()
-            && context
-                .metadata()
-                .getClusterVersion()
-                .getActiveVersion()
-                .isAtLeast(ProtocolVersion.V2);
+    boolean choosesIntervals = request.getHasDefaultInterval();
     return new TaskSpec(
         new TaskName(request.getName()),
         new IncarnationId(request.getIncarnation()),

@@ -3,7 +3,6 @@ package io.tidemark.coordinator.admin;
 import com.google.common.collect.Comparators;
 import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.proto.UpdateTaskRequest;
 import io.tidemark.api.proto.UpdateTaskResponse;
@@ -23,8 +22,7 @@ import java.util.stream.Stream;
 record TaskUpdater(CoordinatorContext context) {
   /** Repeating a request has no further effect. */
   UpdateTaskResponse updateTask(UpdateTaskRequest request) {
-    // A node of release 0.4.0 would keep its interval.
-    context.metadata().getClusterVersion().requireVersion(ProtocolVersion.V2, "'task update'");
+
     var incarnation = new IncarnationId(request.getTask().getIncarnation());
     var audit = new CommandAudit("task update", request.getTask().getName(), incarnation.value());
     TaskSpec spec = audit.runRequest(() -> updateRegistry(incarnation, request));

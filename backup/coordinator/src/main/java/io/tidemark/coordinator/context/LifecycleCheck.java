@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.context;
 
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.AgentGrpc;
@@ -37,9 +36,7 @@ public record LifecycleCheck(CoordinatorContext context) {
    * checkpoint object find {@code expected} in it, or a later command.
    */
   public void confirmLifecycle(String storageUrl, BackupLayout layout, Lifecycle expected) {
-    if (!context.getRegistry().getActiveVersion().isAtLeast(ProtocolVersion.V2)) {
-      return;
-    }
+
     var request =
         ReadCheckpointRequest.newBuilder()
             .setStorageUrl(storageUrl)

@@ -10,7 +10,6 @@ import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.proto.SnapshotRangesRequest;
 import io.tidemark.api.proto.SnapshotRangesResponse;
 import io.tidemark.archive.checkpoint.ParentLink;
@@ -129,13 +128,7 @@ public final class BaseSnapshotDriver implements AutoCloseable {
     }
     files.loadFiles();
     if (files.isComplete()) {
-      String manifestName =
-          files.writeManifest(
-              context
-                  .metadata()
-                  .getClusterVersion()
-                  .getActiveVersion()
-                  .isAtLeast(ProtocolVersion.V2));
+      String manifestName = files.writeManifest();
       logger.info(
           "Base snapshot of task {} is complete: {} bytes", spec.name(), files.getStoredBytes());
       finishSnapshot(manifestName);

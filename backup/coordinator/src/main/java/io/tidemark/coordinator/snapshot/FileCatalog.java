@@ -143,14 +143,14 @@ final class FileCatalog {
   }
 
   /** Returns a manifest of all entries, after storing its pages. */
-  SealedFile sealManifest(boolean isPaged) {
+  SealedFile sealManifest() {
     var writer =
         new ManifestWriter(
             layout,
             spec.startTs(),
             keySelector::createWriter,
             this::uploadFile,
-            isPaged ? limits.pageBytes() : ManifestWriter.UNPAGED);
+            limits.pageBytes());
     List<FileReference> files = selectFirstFiles(_ -> true);
     while (!files.isEmpty()) {
       files.forEach(writer::addFile);

@@ -199,13 +199,12 @@ final class SnapshotFileSet {
   /**
    * Stores a manifest of the files that this owner has found, and returns its name.
    *
-   * @param isPaged false if release 0.4.0 must be able to read it
    * @throws DamagedBackupException if a part has been damaged; a new instance does without it
    */
   @CanIgnoreReturnValue
-  String writeManifest(boolean isPaged) {
+  String writeManifest() {
     checkState(isComplete(), "the snapshot of incarnation %s is incomplete", spec.incarnation());
-    return storeManifest(store, layout, spec.startTs(), catalog.sealManifest(isPaged));
+    return storeManifest(store, layout, spec.startTs(), catalog.sealManifest());
   }
 
   /**

@@ -3,7 +3,6 @@ package io.tidemark.coordinator.statemachine;
 import com.google.common.collect.ImmutableSortedMap;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.feed.Lineage;
-import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.Lifecycle;
@@ -92,9 +91,7 @@ public final class TaskStateMachine {
     this.clusterId = clusterId;
     this.isSuspended = isSuspended;
     spec = task.spec();
-    verifier =
-        new UploadVerifier(
-            objectChecks, logScans, new BackupLayout(spec.name(), spec.incarnation()));
+    verifier = new UploadVerifier(objectChecks, logScans);
     coverage = new TaskCoverage(spec);
     pacer = new PublishPacer(spec.flushInterval());
     lastWriteNanos = nowNanos;

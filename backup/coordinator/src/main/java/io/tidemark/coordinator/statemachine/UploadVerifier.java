@@ -1,14 +1,12 @@
 package io.tidemark.coordinator.statemachine;
 
 import io.tidemark.api.GroupId;
-import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.FlushReport;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.feed.StreamFlush;
 import io.tidemark.api.proto.SegmentReference;
 import io.tidemark.api.proto.StreamOffsetsMessage;
 import io.tidemark.api.proto.UploadFeedback;
-import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.Publication.SequenceRange;
 import io.tidemark.archive.proto.SegmentFooter;
@@ -46,8 +44,6 @@ final class UploadVerifier {
   private static final class Run {
     final String name;
     final long runId;
-    final boolean hasUncheckedCursors;
-    final boolean namesObjects;
     final Set<GroupId> groups = new HashSet<>();
     final NavigableSet<Long> uncheckedSequences = new TreeSet<>();
     final Deque<FlushReport> pendingReports = new ArrayDeque<>();
@@ -63,8 +59,6 @@ final class UploadVerifier {
     Run(RunUploads uploads) {
       runId = uploads.runId();
       name = uploads.node() + "-" + HexFormat.of().toHexDigits(runId);
-      hasUncheckedCursors = uploads.hasUncheckedCursors();
-      namesObjects = !uploads.segments().isEmpty();
     }
 
     boolean hasCheckedReport() {
@@ -75,17 +69,15 @@ final class UploadVerifier {
 
   private final ObjectChecks checks;
   private final LogScans scans;
-  private final BackupLayout layout;
   private final FoundOffsets foundOffsets = new FoundOffsets();
   private final Map<String, Run> runsByNode = new HashMap<>();
   private final Set<Run> changedRuns = new LinkedHashSet<>();
   private Map<String, SequenceRange> inheritedSegments = Map.of();
   private int rejectionCount;
 
-  UploadVerifier(ObjectChecks checks, LogScans scans, BackupLayout layout) {
+  UploadVerifier(ObjectChecks checks, LogScans scans) {
     this.checks = checks;
     this.scans = scans;
-    this.layout = layout;
   }
 
   void addUploads(RunUploads uploads) {
@@ -117,9 +109,6 @@ final class UploadVerifier {
                 .setFirstOffset(interval.getFirstOffset())
                 .setLastOffset(interval.getLastOffset())
                 .build());
-      }
-      if (footer.hasReport()) {
-        scans.addStoredReport(footer.getReport());
       }
     }
     changedRuns.addAll(runsByNode.values());
@@ -161,9 +150,6 @@ final class UploadVerifier {
       while (!run.isRejected && run.hasCheckedReport() && !awaitsScan(run, baselineTs)) {
         FlushReport report = run.pendingReports.remove();
         run.scanNumbers.remove(report.sequence());
-        if (!confirmFooters(run, report, baselineTs)) {
-          continue;
-        }
         if (report.streams().stream().allMatch(foundOffsets::containsStream)) {
           reports.add(report);
         } else {
@@ -260,55 +246,25 @@ final class UploadVerifier {
   }
 
   /**
-   * Requests a scan if the oldest pending report relies on uploads that no run names: those of
-   * release 0.4.0, or those that an owner in another location has recorded. The store may have
-   * truncated their records, so only the log can fill such a hole.
+   * Requests a scan if the oldest pending report relies on uploads that no run names, such as those
+   * that an owner in another location has recorded. The store may have truncated their records, so
+   * only the log can fill such a hole.
    */
   private boolean awaitsScan(Run run, long baselineTs) {
     FlushReport report = run.pendingReports.element();
     Long scanNumber = run.scanNumbers.get(report.sequence());
     // Retention above the baseline defers the report even without a hole.
     if (scanNumber == null
-        || (!run.hasUncheckedCursors
-            && report.streams().stream()
-                .anyMatch(stream -> stream.watermark().retentionTs() > baselineTs))) {
+        || report.streams().stream()
+            .anyMatch(stream -> stream.watermark().retentionTs() > baselineTs)) {
       return false;
     }
-    boolean isFound =
-        (run.namesObjects || scans.containsReport(report))
-            && report.streams().stream().allMatch(foundOffsets::containsStream);
+    boolean isFound = report.streams().stream().allMatch(foundOffsets::containsStream);
     return !isFound && !scans.requestScan(scanNumber);
   }
 
-  /** Returns whether storage has the footers that encode {@code report}. */
-  private boolean confirmFooters(Run run, FlushReport report, long baselineTs) {
-    if (run.namesObjects || scans.containsReport(report)) {
-      run.missingObject = Optional.empty();
-      scans.discardEarlierReports(report);
-      return true;
-    }
-    long closedTs =
-        report.streams().stream()
-            .mapToLong(stream -> stream.watermark().closedTs())
-            .max()
-            .orElse(0);
-    // A scan starts at the baseline.
-    if (closedTs > baselineTs) {
-      run.missingObject =
-          Optional.of(
-              layout.toRelativeName(
-                  layout.getSegmentName(
-                      Timestamps.toInstant(closedTs),
-                      report.node(),
-                      run.runId,
-                      report.sequence())));
-    }
-    return false;
-  }
-
-  /** An agent of release 0.4.0 would never start another run. */
   private void rejectRun(Run run) {
-    if (!run.isRejected && run.namesObjects) {
+    if (!run.isRejected) {
       run.isRejected = true;
       run.pendingReports.clear();
       rejectionCount++;

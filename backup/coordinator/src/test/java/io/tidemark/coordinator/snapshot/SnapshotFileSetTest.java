@@ -79,15 +79,15 @@ class SnapshotFileSetTest {
     SnapshotFileSet files = loadFiles();
 
     assertThat(files.listUncoveredRanges()).containsExactly(KeyRange.ofUtf8("m", ""));
-    assertThatThrownBy(() -> files.writeManifest(true)).hasMessageContaining("incomplete");
+    assertThatThrownBy(() -> files.writeManifest()).hasMessageContaining("incomplete");
   }
 
   @Test
   void keepsTheManifestOfAnEarlierOwner() {
     storeFile(sealFile(START_TS, "", ""));
-    loadFiles().writeManifest(true);
+    loadFiles().writeManifest();
     storeFile(sealFile(START_TS, "a", "b"));
-    loadFiles().writeManifest(true);
+    loadFiles().writeManifest();
 
     assertThat(readManifest().streamFiles()).hasSize(1);
   }
@@ -95,11 +95,11 @@ class SnapshotFileSetTest {
   @Test
   void manifestListsNoFileThatOnlyAnEarlierOwnerFound() {
     String missingName = storeFile(sealFile(START_TS, "", ""));
-    loadFiles().writeManifest(true);
+    loadFiles().writeManifest();
     storage.store().deleteObjects(List.of(missingName));
     String rescannedName = storeFile(sealFile(START_TS, "", ""));
 
-    String manifestName = loadFiles().writeManifest(true);
+    String manifestName = loadFiles().writeManifest();
 
     assertThat(readManifest(manifestName).streamFiles().map(file -> file.getName()))
         .containsExactly(rescannedName);
@@ -111,7 +111,7 @@ class SnapshotFileSetTest {
     footerReadCount.set(0);
 
     SnapshotFileSet resumed = loadFiles();
-    resumed.writeManifest(true);
+    resumed.writeManifest();
 
     assertThat(footerReadCount).hasValueLessThan(20);
     StoredManifest manifest = readManifest();
@@ -124,16 +124,6 @@ class SnapshotFileSetTest {
   }
 
   @Test
-  void manifestHasNoPagesWhileAnOldReleaseMayReadIt() {
-    SnapshotFileSet files = loadFiles();
-    addShuffledFiles(files);
-    files.writeManifest(false);
-
-    assertThat(readManifest().listPages()).isEmpty();
-    assertThat(readManifest().streamFiles()).hasSize(FILE_COUNT);
-  }
-
-  @Test
   void loadContinuesAfterAFailedRead() {
     IntStream.range(0, FILE_COUNT).forEach(index -> storeFile(sealIndexedFile(index)));
     footerReadsPerFailure = 200;
@@ -142,7 +132,7 @@ class SnapshotFileSetTest {
     RetryPolicy.ofFixedDelay(Duration.ZERO).withMaxAttempts(20).runWithRetries(files::loadFiles);
 
     assertThat(files.isComplete()).isTrue();
-    files.writeManifest(true);
+    files.writeManifest();
     assertThat(readManifest().streamFiles()).hasSize(FILE_COUNT);
   }
 
@@ -162,8 +152,8 @@ class SnapshotFileSetTest {
     String partName = storage.store().listObjects(directory).findFirst().orElseThrow().name();
     storage.store().deleteObjects(List.of(partName));
 
-    assertThatThrownBy(() -> files.writeManifest(true)).isInstanceOf(DamagedBackupException.class);
-    loadFiles().writeManifest(true);
+    assertThatThrownBy(() -> files.writeManifest()).isInstanceOf(DamagedBackupException.class);
+    loadFiles().writeManifest();
     assertThat(readManifest().streamFiles()).hasSize(FILE_COUNT);
   }
 

@@ -183,8 +183,11 @@ class PublishAfterRejoinTest {
     var report =
         new FlushReport(
             INCARNATION, "node-2", RUN_ID, sequence, List.of(new StreamFlush(0, watermark)));
+    // Both nodes' segments are in one combined object.
+    var segment =
+        SegmentReference.newBuilder().setSequence(sequence).setObjectName("log/0").build();
     return new UploadsReported(
-        new RunUploads("node-2", RUN_ID, List.of(), Optional.of(report), false));
+        new RunUploads("node-2", RUN_ID, List.of(segment), Optional.of(report)));
   }
 
   private void startRunning(RejoinBarrier barrier) {
@@ -230,7 +233,7 @@ class PublishAfterRejoinTest {
     var report =
         new FlushReport(
             INCARNATION, NODE, RUN_ID, sequence, List.of(new StreamFlush(0, watermark)));
-    return new UploadsReported(new RunUploads(NODE, RUN_ID, segments, Optional.of(report), false));
+    return new UploadsReported(new RunUploads(NODE, RUN_ID, segments, Optional.of(report)));
   }
 
   private static SegmentReference createSegment(long sequence, long firstOffset, long lastOffset) {

@@ -241,7 +241,7 @@ class TaskStateMachineTest {
     var _ = reportSegments(createSegment(0, 4, 9));
     assertThat(findObject("log/0")).containsExactly(new TaskEffect.ScanLog(START_TS));
 
-    var _ = completeWrite(completeScan(createFooter(0, 0, 4)));
+    var _ = completeWrite(completeScan(createFooter(0, 4)));
 
     assertThat(stored.findCheckpointTs()).hasValue(FLUSH_TS);
   }
@@ -318,33 +318,6 @@ class TaskStateMachineTest {
         .containsExactly(new SendFeedback(NODE, createFeedback(4).build()));
   }
 
-  @Test
-  void publishesTheReportOfRelease040OnceAScanFindsItsSegments() {
-    startRunning(NO_BARRIER);
-    assertThat(reportAsRelease040(1, 9)).containsExactly(new TaskEffect.ScanLog(START_TS));
-
-    var _ = completeWrite(completeScan(createFooter(0, 0, 4), createFooter(1, 4, 9)));
-
-    assertThat(stored.findCheckpointTs()).hasValue(FLUSH_TS);
-  }
-
-  @Test
-  void withholdsTheReportOfRelease040UntilItsUploadsAreInStorage() {
-    startRunning(NO_BARRIER);
-    var _ = reportAsRelease040(1, 9);
-    assertThat(completeScan(createFooter(0, 0, 4))).isEmpty();
-    assertThat(machine.listMissingObjects()).containsOnlyKeys(NODE);
-
-    // The offsets are complete, but the footer is a delta of the missing one.
-    var _ = reportAsRelease040(2, 9);
-    assertThat(completeScan(createFooter(2, 4, 9))).isEmpty();
-
-    var _ = reportAsRelease040(3, 9);
-    var _ = completeWrite(completeScan(createFooter(1, 4, 9), createFooter(3, 9, 9)));
-    assertThat(stored.findCheckpointTs()).hasValue(FLUSH_TS);
-    assertThat(machine.listMissingObjects()).isEmpty();
-  }
-
   /**
    * Expected to fail: an owner of release 0.4.0 recorded offsets without finding their segments,
    * and its successor looks only for later ones.
@@ -373,41 +346,20 @@ class TaskStateMachineTest {
   @Test
   void scanThatStartedBeforeAReportDoesNotDecideIt() {
     startRunning(NO_BARRIER);
-    var _ = reportAsRelease040(0, 4);
-    assertThat(reportAsRelease040(1, 9)).isEmpty();
+    var _ = reportSegments(createSegment(0, 4, 7));
+    assertThat(findObject("log/0")).containsExactly(new TaskEffect.ScanLog(START_TS));
+    var laterRun = createUploads(List.of(createSegment(0, 4, 9)), 9, Lineage.UNTRACKED).uploads();
+    var _ =
+        handleEvents(
+            new UploadsReported(
+                new RunUploads(NODE, RUN_ID + 1, laterRun.segments(), laterRun.report())));
 
     assertThat(completeScan()).containsExactly(new TaskEffect.ScanLog(START_TS));
     assertThat(handleEvents(new TaskEvent.LogScanFailed("timeout"))).isEmpty();
     assertThat(advanceTime(SerialOperation.RETRY_DELAY)).contains(new TaskEffect.ScanLog(START_TS));
-    var _ = completeWrite(completeScan(createFooter(0, 0, 4), createFooter(1, 4, 9)));
+    var _ = completeWrite(completeScan(createFooter(0, 4)));
 
     assertThat(stored.streams()).containsEntry(GROUP, new OffsetRange(0, 9));
-  }
-
-  @Test
-  void scanFindsTheUploadsBelowACursorOfRelease040() {
-    startRunning(NO_BARRIER);
-    var _ =
-        handleEvents(createUploads(List.of(createSegment(0, 4, 9)), 9, Lineage.UNTRACKED, true));
-    assertThat(findObject("log/0")).containsExactly(new TaskEffect.ScanLog(START_TS));
-
-    var _ = completeWrite(completeScan(createFooter(0, 0, 4)));
-
-    assertThat(stored.findCheckpointTs()).hasValue(FLUSH_TS);
-  }
-
-  @Test
-  void rejectsARunIfTheUploadsBelowACursorOfRelease040AreMissing() {
-    startRunning(NO_BARRIER);
-    var _ =
-        handleEvents(createUploads(List.of(createSegment(0, 4, 9)), 9, Lineage.UNTRACKED, true));
-    var _ = findObject("log/0");
-
-    var _ = completeWrite(completeScan());
-
-    assertThat(stored.publication()).isEmpty();
-    assertThat(advanceTime(Duration.ofSeconds(3)))
-        .contains(new SendFeedback(NODE, createFeedback(0).setRejectedRunId(RUN_ID).build()));
   }
 
   @Test
@@ -434,7 +386,7 @@ class TaskStateMachineTest {
     startRunning(NO_BARRIER, List.of(Map.of(GROUP, storedLineage)));
     var forked = new Lineage(30, FLUSH_TS, List.of(FIRST_EPOCH, new Lineage.LeaderEpoch(2, 15)));
 
-    assertThat(handleEvents(createUploads(List.of(createSegment(0, 0, 4)), 4, forked, false)))
+    assertThat(handleEvents(createUploads(List.of(createSegment(0, 0, 4)), 4, forked)))
         .hasExactlyElementsOfTypes(TaskEffect.FailTask.class, FindObject.class);
     assertThat(findObject("log/0")).isEmpty();
   }
@@ -520,30 +472,18 @@ class TaskStateMachineTest {
     return handleEvents(new ObjectChecked(name, true));
   }
 
-  private List<TaskEffect> reportAsRelease040(long sequence, long offset) {
-    FlushReport first =
-        createUploads(List.of(), offset, Lineage.UNTRACKED, true).uploads().report().orElseThrow();
-    var report = new FlushReport(INCARNATION, NODE, RUN_ID, sequence, first.streams());
-    return handleEvents(
-        new UploadsReported(new RunUploads(NODE, RUN_ID, List.of(), Optional.of(report), true)));
-  }
-
   private List<TaskEffect> completeScan(SegmentFooter... footers) {
     return handleEvents(new TaskEvent.LogScanned(List.of(footers)));
   }
 
-  /** Every report but the first is a delta of the previous one. */
-  private static SegmentFooter createFooter(long sequence, long firstOffset, long lastOffset) {
+  private static SegmentFooter createFooter(long firstOffset, long lastOffset) {
     var footer = SegmentFooter.newBuilder();
     footer
         .addIntervalsBuilder()
         .setGroup(GROUP.value())
         .setFirstOffset(firstOffset)
         .setLastOffset(lastOffset);
-    footer.getReportBuilder().setRunId(RUN_ID).setSequence(sequence);
-    if (sequence > 0) {
-      footer.getReportBuilder().setParentSequence(sequence - 1);
-    }
+
     return footer.build();
   }
 
@@ -562,7 +502,7 @@ class TaskStateMachineTest {
 
   private List<TaskEffect> reportSegments(SegmentReference... segments) {
     long offset = segments[segments.length - 1].getIntervals(0).getLastOffset();
-    return handleEvents(createUploads(List.of(segments), offset, Lineage.UNTRACKED, false));
+    return handleEvents(createUploads(List.of(segments), offset, Lineage.UNTRACKED));
   }
 
   private static List<Boolean> listIdleFlags(List<TaskEffect> effects) {
@@ -580,12 +520,11 @@ class TaskStateMachineTest {
   }
 
   private static UploadsReported createBacklog(String node, SegmentReference segment) {
-    return new UploadsReported(
-        new RunUploads(node, RUN_ID, List.of(segment), Optional.empty(), false));
+    return new UploadsReported(new RunUploads(node, RUN_ID, List.of(segment), Optional.empty()));
   }
 
   private UploadsReported createUploads(
-      List<SegmentReference> segments, long offset, Lineage lineage, boolean hasUncheckedCursors) {
+      List<SegmentReference> segments, long offset, Lineage lineage) {
     var watermark =
         new Watermark(
             GROUP,
@@ -601,8 +540,7 @@ class TaskStateMachineTest {
     var report =
         new FlushReport(
             INCARNATION, NODE, RUN_ID, sequence, List.of(new StreamFlush(0, watermark)));
-    return new UploadsReported(
-        new RunUploads(NODE, RUN_ID, segments, Optional.of(report), hasUncheckedCursors));
+    return new UploadsReported(new RunUploads(NODE, RUN_ID, segments, Optional.of(report)));
   }
 
   private static SegmentReference createSegment(long sequence, long firstOffset, long lastOffset) {

@@ -5,6 +5,7 @@ import io.tidemark.api.IncarnationId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TaskName;
+import io.tidemark.metadata.ClusterVersion;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.metadata.zookeeper.DocumentDirectory;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -23,7 +23,7 @@ import java.util.function.UnaryOperator;
 public final class TaskRegistry {
   private final ZooKeeperSession session;
   private final Document<RegistryState> document;
-  private final Supplier<ProtocolVersion> activeVersion;
+  private final ClusterVersion clusterVersion;
 
   /** One record for each incarnation that has left the registry. Its value is the reason. */
   private final DocumentDirectory<String> endedTasks;
@@ -39,7 +39,7 @@ public final class TaskRegistry {
 
   private TaskRegistry(MetadataClient metadata) {
     session = metadata.getSession();
-    activeVersion = metadata.getClusterVersion()::getActiveVersion;
+    clusterVersion = metadata.getClusterVersion();
     document = new Document<>(session, "/registry", RegistryState.class, RegistryState.EMPTY);
     endedTasks = new DocumentDirectory<>(session, "/ended-tasks", String.class);
     maintainedTasks = new DocumentDirectory<>(session, "/maintained-tasks", TaskSpec.class);
@@ -70,7 +70,7 @@ public final class TaskRegistry {
 
   /** Returns the protocol version with which the tasks must run. Does no I/O. */
   public ProtocolVersion getActiveVersion() {
-    return activeVersion.get();
+    return clusterVersion.getActiveVersion();
   }
 
   public RegistryState readState() {
@@ -163,15 +163,15 @@ public final class TaskRegistry {
   }
 
   /**
-   * Stores the registry's version if protocol version 1 is active, under which a removal leaves no
-   * record. A coordinator calls this before it registers, so it precedes the activation of version
-   * 2.
+   * Stores the registry's version once, in a cluster that was stopped at protocol version 1, under
+   * which a removal left no record. A coordinator calls this before it changes the registry.
    */
   public void saveUnrecordedEndsVersion() {
-    if (!getActiveVersion().isAtLeast(ProtocolVersion.V2)) {
-      long version = readState().version();
-      unrecordedEndsVersion.updateValue(saved -> Math.max(saved, version));
-    }
+    clusterVersion.runVersion1Migration(
+        () -> {
+          long version = readState().version();
+          unrecordedEndsVersion.updateValue(saved -> Math.max(saved, version));
+        });
   }
 
   /**

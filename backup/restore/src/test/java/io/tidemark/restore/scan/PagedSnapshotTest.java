@@ -138,7 +138,7 @@ class PagedSnapshotTest {
             START_TS,
             PagedSnapshotTest::createWriter,
             (name, page) -> store.putImmutable(name, page.content()),
-            isOldRelease ? ManifestWriter.UNPAGED : 200);
+            isOldRelease ? Long.MAX_VALUE : 200);
     IntStream.range(0, REGION_COUNT)
         .filter(region -> region / GROUP_COUNT % 2 == 0)
         .mapToObj(this::writeFile)

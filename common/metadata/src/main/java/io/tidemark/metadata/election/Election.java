@@ -50,8 +50,7 @@ public final class Election {
 
   /**
    * Ends the term with {@code epoch} without its leader's help, or returns false if it is not
-   * current. Requires protocol version 2, because a placement server of 0.4.0 does not wait for its
-   * predecessor's lease.
+   * current.
    */
   public boolean deposeLeader(long epoch) {
     return deposeLeader(epoch, ANY_VERSION);

@@ -78,7 +78,7 @@ final class LeaderMonitor implements AutoCloseable {
    */
   void checkLeader(String standbyName) {
     Heartbeat heartbeat = getLastHeartbeat();
-    if (!heartbeat.isOlderThan(TIMEOUT) || !probe.permitsDeposal()) {
+    if (!heartbeat.isOlderThan(TIMEOUT) || probe.equals(LeaderProbe.NONE)) {
       return;
     }
     heartbeat

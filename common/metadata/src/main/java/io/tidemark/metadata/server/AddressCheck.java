@@ -31,7 +31,6 @@ final class AddressCheck {
   private final VoteRule rule;
   private final Map<Integer, UUID> lastRunIdsByServer = new ConcurrentHashMap<>();
   private final Set<UUID> supersededRunIds = new HashSet<>();
-  private final Set<Integer> answeringPeerIds = ConcurrentHashMap.newKeySet();
   private final Set<Integer> confirmingPeerIds = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Boolean> confirmation = new CompletableFuture<>();
   private final CompletableFuture<String> duplicateAddress = new CompletableFuture<>();
@@ -95,13 +94,7 @@ final class AddressCheck {
   boolean mayJoinLeader(boolean hasRejoined) {
     confirmAddress();
     if (!isConfirmed()) {
-      // During an upgrade from 0.4.0, some peers cannot confirm an address.
-      return !duplicateAddress.isDone()
-          && (hasRejoined
-              || ensemble.listPeerIds().stream()
-                      .filter(peerId -> confirmingPeerIds.contains(peerId) || lacksVoteGate(peerId))
-                      .count()
-                  >= requiredPeerCount);
+      return hasRejoined && !duplicateAddress.isDone();
     }
     // Only if a peer had reached this run before the call is its last run not an earlier one.
     Set<Integer> peerIds = Set.copyOf(confirmingPeerIds);
@@ -157,13 +150,7 @@ final class AddressCheck {
     }
   }
 
-  /** A peer that has answered before has the gate, even if a later connection to it is reset. */
-  private boolean lacksVoteGate(int peerId) {
-    return !answeringPeerIds.contains(peerId) && peers.lacksVoteGate(peerId);
-  }
-
   private void applyAnswer(int peerId, FoundRun found) {
-    answeringPeerIds.add(peerId);
     if (runId.equals(found.runId())) {
       confirmingPeerIds.add(peerId);
       updateConfirmation();

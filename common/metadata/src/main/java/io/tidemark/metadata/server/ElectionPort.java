@@ -45,13 +45,6 @@ public final class ElectionPort {
   private static final int PEER_TIMEOUT_MILLIS = 1000;
   private static final int OPERATOR_TIMEOUT_MILLIS = 10_000;
 
-  /** The recipient accepted the connection, and closed it without a response. */
-  static final class ConnectionClosedException extends UnavailableException {
-    ConnectionClosedException(String message, Throwable cause) {
-      super(message, cause);
-    }
-  }
-
   private final ClusterConfig config;
 
   public ElectionPort(ClusterConfig config) {
@@ -85,12 +78,15 @@ public final class ElectionPort {
       return Json.MAPPER.readValue(
           new DataInputStream(socket.getInputStream()).readUTF(), responseType);
     } catch (IOException | JacksonException e) {
-      String message =
-          "no metadata server of cluster '%s' answers on the election port %s: %s"
-              .formatted(config.clusterId(), address, e);
-      throw connection.isConnected() && !(e instanceof SocketTimeoutException)
-          ? new ConnectionClosedException(message, e)
-          : new UnavailableException(message, e);
+      // Plain ZooKeeper accepts the connection, and closes it without a response.
+      String advice =
+          connection.isConnected() && !(e instanceof SocketTimeoutException)
+              ? "; if it runs a release before 0.5.0, stop every server and start them with this release"
+              : "";
+      throw new UnavailableException(
+          "no metadata server of cluster '%s' answers on the election port %s: %s%s"
+              .formatted(config.clusterId(), address, e, advice),
+          e);
     }
   }
 

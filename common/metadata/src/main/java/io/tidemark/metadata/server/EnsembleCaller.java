@@ -2,14 +2,12 @@ package io.tidemark.metadata.server;
 
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
-import io.tidemark.metadata.server.PeerMessages.GetRun;
 import io.tidemark.metadata.server.PeerMessages.Request;
 import io.tidemark.runtime.concurrent.Futures;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorCompletionService;
 import org.slf4j.Logger;
@@ -50,24 +48,11 @@ record EnsembleCaller(Ensemble ensemble, ElectionPort port) {
 
   <T> Optional<T> callPeer(int peerId, Request request, Class<T> responseType) {
     try {
-      return Optional.of(sendRequest(peerId, request, responseType));
+      return Optional.of(
+          port.sendRequest(ensemble.getElectionAddress(peerId), peerId, request, responseType));
     } catch (UnavailableException e) {
       logger.debug("Metadata server {} does not answer", peerId, e);
       return Optional.empty();
     }
-  }
-
-  /** Returns whether the peer closes the connection of a request, as release 0.4.0 does. */
-  boolean lacksVoteGate(int peerId) {
-    try {
-      var _ = sendRequest(peerId, new GetRun(), UUID.class);
-      return false;
-    } catch (UnavailableException e) {
-      return e instanceof ElectionPort.ConnectionClosedException;
-    }
-  }
-
-  private <T> T sendRequest(int peerId, Request request, Class<T> responseType) {
-    return port.sendRequest(ensemble.getElectionAddress(peerId), peerId, request, responseType);
   }
 }

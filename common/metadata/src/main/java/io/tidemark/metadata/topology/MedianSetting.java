@@ -25,8 +25,8 @@ public enum MedianSetting {
   }
 
   /**
-   * Returns the upper median. A node of release 0.4.0 has no label and enforces its own value, so
-   * it counts as having no limit.
+   * Returns the upper median. A node without the label, such as a sidecar, counts as having no
+   * limit.
    */
   public long computeMedian(Collection<Member> nodes) {
     return nodes.stream()

@@ -5,7 +5,6 @@ import com.google.common.collect.Sets;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import io.prometheus.metrics.core.metrics.Counter;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.proto.DutyProbeGrpc;
 import io.tidemark.api.proto.ProbeDutiesRequest;
 import io.tidemark.api.proto.ProbeDutiesResponse;
@@ -107,9 +106,7 @@ public final class TermWatchdog extends DutyProbeGrpc.DutyProbeImplBase {
         MAX_CONCURRENT_PROBES,
         standby -> callStandby(standby, request).ifPresent(failed -> answers.put(standby, failed)));
     // Every standby has a session, so if none answers, the leader is the one that is cut off.
-    boolean isPartitioned =
-        answers.isEmpty()
-            && metadata.getClusterVersion().getActiveVersion().isAtLeast(ProtocolVersion.V2);
+    boolean isPartitioned = answers.isEmpty();
     Set<String> answeringStandbys = Set.copyOf(answers.keySet());
     var duties =
         new ProgressRule.HealthChecks() {

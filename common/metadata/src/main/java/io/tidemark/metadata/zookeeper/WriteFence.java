@@ -2,8 +2,10 @@ package io.tidemark.metadata.zookeeper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.api.ProtocolVersion;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import org.apache.curator.framework.AuthInfo;
 import org.apache.curator.utils.ZKPaths;
@@ -14,12 +16,11 @@ import org.apache.zookeeper.data.Id;
 import org.apache.zookeeper.server.auth.DigestAuthenticationProvider;
 
 /**
- * Makes a znode and its children read-only for the releases before protocol version 3, by an access
- * control list. The credential is no secret: it only states a session's version. Thread-safe.
+ * Makes a znode and its children read-only for the releases before a protocol version, by an access
+ * control list. The credentials are no secret: they only state a session's versions. Thread-safe.
  */
 public final class WriteFence {
   private static final String SCHEME = "digest";
-  private static final String CREDENTIAL = "protocol:3";
 
   private final ZooKeeperSession session;
   private final String path;
@@ -29,18 +30,20 @@ public final class WriteFence {
     this.path = path;
   }
 
-  /** Returns what each session of this release presents. */
-  static AuthInfo createAuthInfo() {
-    return new AuthInfo(SCHEME, CREDENTIAL.getBytes(UTF_8));
+  /** Returns what each session presents. A stored list may name any version since 3. */
+  static List<AuthInfo> createAuthInfos() {
+    return EnumSet.range(ProtocolVersion.V3, ProtocolVersion.LATEST).stream()
+        .map(version -> new AuthInfo(SCHEME, createCredential(version).getBytes(UTF_8)))
+        .toList();
   }
 
-  /** After this call, an earlier release can create no child and change no existing one. */
-  public void enableFence() {
+  /** After this call, a release before {@code version} can create no child and change none. */
+  public void enableFence(ProtocolVersion version) {
     session.runOperation(
         "restrict " + path,
         curator -> {
           curator.checkExists().creatingParentsIfNeeded().forPath(ZKPaths.makePath(path, "child"));
-          List<ACL> acl = createFencedAcl();
+          List<ACL> acl = createFencedAcl(version);
           writeAcl(path, acl);
           writeChildAcls(acl);
           return true;
@@ -63,10 +66,15 @@ public final class WriteFence {
   }
 
   /** ZooKeeper's client calls {@code contains(null)}, which {@code List.of} refuses. */
-  private static List<ACL> createFencedAcl() throws NoSuchAlgorithmException {
-    var id = new Id(SCHEME, DigestAuthenticationProvider.generateDigest(CREDENTIAL));
+  private static List<ACL> createFencedAcl(ProtocolVersion version)
+      throws NoSuchAlgorithmException {
+    var id = new Id(SCHEME, DigestAuthenticationProvider.generateDigest(createCredential(version)));
     return Arrays.asList(
         new ACL(ZooDefs.Perms.ALL, id), new ACL(ZooDefs.Perms.READ, ZooDefs.Ids.ANYONE_ID_UNSAFE));
+  }
+
+  private static String createCredential(ProtocolVersion version) {
+    return "protocol:" + version.getNumber();
   }
 
   private void writeChildAcls(List<ACL> acl) throws Exception {

@@ -50,7 +50,7 @@ public final class ZooKeeperSession implements AutoCloseable {
         CuratorFrameworkFactory.builder()
             .connectString(connectString)
             .zookeeperFactory(clientFactory)
-            .authorization(List.of(WriteFence.createAuthInfo()))
+            .authorization(WriteFence.createAuthInfos())
             .namespace("tidemark")
             .sessionTimeoutMs(Math.toIntExact(sessionTimeout.toMillis()))
             .connectionTimeoutMs(CONNECTION_TIMEOUT_MILLIS)

@@ -97,18 +97,20 @@ class VoteGateTest {
   }
 
   @Test
-  void firstUpgradedServerJoinsAndVotesAmongServersWithoutAGate() throws Exception {
+  void serverWaitsAmongServersWithoutAGateUntilAllAreUpgraded() throws Exception {
     try (var ensemble = new TestEnsemble(directory, 3)) {
+      ensemble.writeValue(1, "kept");
       ensemble.crashServers(3, 2, 1);
-      try (var _ = ensemble.startUngatedServer(1)) {
-        try (var _ = ensemble.startUngatedServer(2)) {
-          ensemble.startServers(3);
-          ensemble.writeValue(3, "kept");
-        }
-
-        ensemble.awaitLastingState(SERVING, 3);
-        assertThat(ensemble.readValue(3)).isEqualTo("kept");
+      try (var _ = ensemble.startUngatedServer(1);
+          var _ = ensemble.startUngatedServer(2)) {
+        ensemble.startServers(3);
+        ensemble.awaitLastingState(WAITING, 3);
       }
+
+      ensemble.startServers(1, 2);
+
+      ensemble.awaitLastingState(SERVING, 3);
+      assertThat(ensemble.readValue(3)).isEqualTo("kept");
     }
   }
 

@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Ticker;
 import com.google.common.io.Closer;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.proto.ProbeDutiesRequest;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.TestZooKeeper;
@@ -89,16 +88,9 @@ class TermWatchdogTest {
             PROBE_TIMEOUT,
             Ticker.systemTicker());
     standby.getRpcServer().addService(service, Role.NODE);
-    metadata.getClusterVersion().activateLatestVersion();
     await()
         .atMost(TIMEOUT)
-        .until(
-            () ->
-                metadata.getMembership().findCachedMember("standby").isPresent()
-                    && metadata
-                        .getClusterVersion()
-                        .getActiveVersion()
-                        .isAtLeast(ProtocolVersion.V2));
+        .until(() -> metadata.getMembership().findCachedMember("standby").isPresent());
   }
 
   @AfterEach

@@ -9,7 +9,9 @@ import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.runtime.rpc.ProcessIdentity.Peer;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,11 @@ import org.jspecify.annotations.Nullable;
 record ClientIdentityInterceptor(
     ProcessIdentity identity, @Nullable String recipient, Runnable misdirectionListener)
     implements ClientInterceptor {
+  private static final Peer UNIDENTIFIED_SERVER =
+      () ->
+          Optional.of(
+              "the server states no identity, like those of release 0.4.0 or earlier; upgrade it");
+
   @Override
   public <Q, R> ClientCall<Q, R> interceptCall(
       MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
@@ -29,6 +36,7 @@ record ClientIdentityInterceptor(
       @Override
       public void start(Listener<R> listener, Metadata headers) {
         headers.put(IdentityHeaders.CLUSTER, identity.getClusterId());
+        headers.put(IdentityHeaders.PROTOCOL, Integer.toString(ProtocolVersion.LATEST.getNumber()));
         if (recipient != null) {
           headers.put(IdentityHeaders.RECIPIENT, recipient);
         }
@@ -53,9 +61,7 @@ record ClientIdentityInterceptor(
 
     @Override
     public void onHeaders(Metadata headers) {
-      responder =
-          IdentityHeaders.admitSender(headers, identity)
-              .orElseGet(identity::admitUnidentifiedServer);
+      responder = IdentityHeaders.admitSender(headers, identity).orElse(UNIDENTIFIED_SERVER);
       checkResponder();
       super.onHeaders(headers);
     }

@@ -10,6 +10,12 @@ final class IdentityHeaders {
   /** In a request: the cluster that it is meant for. */
   static final Metadata.Key<String> CLUSTER = createKey("tidemark-cluster");
 
+  /**
+   * In a request: the caller's newest protocol version, by which a later release can refuse it. A
+   * request without it is of version 3 or earlier.
+   */
+  static final Metadata.Key<String> PROTOCOL = createKey("tidemark-protocol");
+
   /** In a request: the server that it is meant for. Absent if any server of a role will do. */
   static final Metadata.Key<String> RECIPIENT = createKey("tidemark-recipient");
 

@@ -69,7 +69,7 @@ final class MethodRegistry extends HandlerRegistry implements ServerCallExecutor
   private <Q, R> ServerMethodDefinition<Q, R> addChecks(
       ServerMethodDefinition<Q, R> method, Role requiredRole) {
     var authorization = new AuthorizationInterceptor(requiredRole);
-    var identification = new ServerIdentityInterceptor(identity, requiredRole);
+    var identification = new ServerIdentityInterceptor(identity);
     ServerCallHandler<Q, R> handler =
         (call, headers) ->
             identification.interceptCall(call, headers, method.getServerCallHandler());

@@ -48,6 +48,11 @@ final class PathProbe {
     return response.state() == Future.State.SUCCESS;
   }
 
+  /** A probe tests only the path, so it is the one call that names no cluster. */
+  static boolean isProbe(MethodDescriptor<?, ?> method) {
+    return method.getFullMethodName().equals(METHOD.getFullMethodName());
+  }
+
   static ServerMethodDefinition<BytesValue, BytesValue> createMethod() {
     return ServerMethodDefinition.create(
         METHOD,

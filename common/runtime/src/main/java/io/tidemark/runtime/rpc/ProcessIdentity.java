@@ -4,7 +4,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +31,6 @@ public final class ProcessIdentity {
   private final @Nullable String name;
   private final Map<String, AtomicLong> latestRuns = new ConcurrentHashMap<>();
   private volatile long run = UNREGISTERED_RUN;
-  private volatile BooleanSupplier requiresIdentity = () -> false;
 
   private ProcessIdentity(String clusterId, @Nullable String name) {
     this.clusterId = clusterId;
@@ -54,14 +52,6 @@ public final class ProcessIdentity {
   /** Makes later calls and responses of this server carry {@code run}. */
   public void setRun(long run) {
     this.run = run;
-  }
-
-  /**
-   * Refuses servers that state no identity whenever {@code condition} holds. Those are servers of
-   * release 0.4.0 or earlier, which are members only until an upgrade is complete.
-   */
-  public void requireServerIdentity(BooleanSupplier condition) {
-    requiresIdentity = condition;
   }
 
   /** Refuses every run of {@code serverName} before {@code serverRun}, also on open streams. */
@@ -88,15 +78,5 @@ public final class ProcessIdentity {
             : Optional.of(
                 "run %d of '%s' is refused because run %d has started under that name"
                     .formatted(serverRun, serverName, latestRun.get()));
-  }
-
-  /** Returns the check for the messages of a server that has stated no identity. */
-  Peer admitUnidentifiedServer() {
-    return () ->
-        requiresIdentity.getAsBoolean()
-            ? Optional.of(
-                "a server of release 0.4.0 or earlier is refused because every member of cluster '%s' runs a later release"
-                    .formatted(clusterId))
-            : Optional.empty();
   }
 }

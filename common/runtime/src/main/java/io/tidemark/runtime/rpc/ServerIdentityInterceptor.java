@@ -12,16 +12,23 @@ import java.util.Optional;
 
 /**
  * Refuses a call that is meant for another cluster or process, and ends a call whose sender has
- * been superseded. Both fail with UNAVAILABLE, because the intended recipient may answer a retry.
- *
- * @param requiredRole the role that the method requires. Clients of release 0.4.0 state no
- *     identity, so only the methods between servers can demand one.
+ * been superseded. Both fail with UNAVAILABLE, because the intended recipient may answer a retry. A
+ * call that names no cluster fails with INVALID_ARGUMENT.
  */
-record ServerIdentityInterceptor(ProcessIdentity identity, Role requiredRole)
-    implements ServerInterceptor {
+record ServerIdentityInterceptor(ProcessIdentity identity) implements ServerInterceptor {
+  private static final Status UNIDENTIFIED_CALL =
+      Status.INVALID_ARGUMENT.withDescription(
+          "the call lacks the header tidemark-cluster, like those of release 0.4.0 or earlier;"
+              + " upgrade the program or its client library to 0.6.0 or later");
+
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    if (!headers.containsKey(IdentityHeaders.CLUSTER)
+        && !PathProbe.isProbe(call.getMethodDescriptor())) {
+      call.close(UNIDENTIFIED_CALL, new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
     Optional<String> mismatch = findMismatch(headers);
     if (mismatch.isPresent()) {
       var trailers = new Metadata();
@@ -51,13 +58,9 @@ record ServerIdentityInterceptor(ProcessIdentity identity, Role requiredRole)
   }
 
   private Peer admitCaller(Metadata headers) {
-    if (Caller.getCurrent().role() != Role.NODE) {
-      return Peer.UNRESTRICTED;
-    }
-    if (headers.containsKey(IdentityHeaders.CLUSTER)) {
-      return IdentityHeaders.admitSender(headers, identity).orElse(Peer.UNRESTRICTED);
-    }
-    return requiredRole == Role.NODE ? identity.admitUnidentifiedServer() : Peer.UNRESTRICTED;
+    return Caller.getCurrent().role() == Role.NODE
+        ? IdentityHeaders.admitSender(headers, identity).orElse(Peer.UNRESTRICTED)
+        : Peer.UNRESTRICTED;
   }
 
   /**

@@ -29,10 +29,11 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ProcessIdentityTest {
   private static final String CLUSTER_ID = "payments";
@@ -121,42 +122,20 @@ class ProcessIdentityTest {
   }
 
   @Test
-  void acceptsUnidentifiedServersOnlyDuringUpgrade() throws Exception {
-    var isUpgraded = new AtomicBoolean();
-    peer.requireServerIdentity(isUpgraded::get);
-    var incoming = openCall(openUnidentifiedChannel(startServer(peer, Role.NODE)));
-    var outgoing = openCall(openPool(peer).getChannel("node-2", startUnidentifiedServer()));
-    exchange(incoming, "before");
-    exchange(outgoing, "before");
+  void refusesTheResponseOfAnUnidentifiedServer() throws Exception {
+    var call = openCall(openPool(peer).getChannel("node-2", startUnidentifiedServer()));
 
-    isUpgraded.set(true);
-
-    assertRefused(() -> exchange(incoming, "after"), "release 0.4.0 or earlier");
-    assertRefused(() -> exchange(outgoing, "after"), "release 0.4.0 or earlier");
+    assertRefused(() -> exchange(call, "vote"), "release 0.4.0 or earlier; upgrade it");
   }
 
-  @Test
-  void acceptsUnidentifiedClientsAfterUpgrade() throws Exception {
-    peer.requireServerIdentity(() -> true);
+  @ParameterizedTest
+  @EnumSource(Role.class)
+  void refusesACallThatNamesNoCluster(Role requiredRole) {
+    var call = openCall(openUnidentifiedChannel(startServer(peer, requiredRole)));
 
-    exchange(openCall(openUnidentifiedChannel(startServer(peer, Role.CLIENT))), "put");
-
-    assertThat(handledRequests).containsExactly("put");
-  }
-
-  /** Expected to fail: a client of release 0.4.0 does not state which cluster it expects. */
-  @Test
-  void knownIssueUnidentifiedClientWritesToAnotherCluster() throws Exception {
-    ProcessIdentity otherCluster = ProcessIdentity.ofServer("drill", "node-1");
-    otherCluster.setRun(1);
-    otherCluster.requireServerIdentity(() -> true);
-    String reusedAddress = startServer(otherCluster, Role.CLIENT);
-
-    exchange(openCall(openUnidentifiedChannel(reusedAddress)), "payment");
-
-    assertThatThrownBy(() -> assertThat(handledRequests).isEmpty())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("payment");
+    assertThatThrownBy(() -> exchange(call, "payment"))
+        .hasMessageContainingAll("INVALID_ARGUMENT", "upgrade the program", "0.6.0");
+    assertThat(handledRequests).isEmpty();
   }
 
   private static ProcessIdentity createIdentity(String name, long run) {

@@ -23,16 +23,12 @@ final class RetentionPropagator {
    * Replicates {@code registry} in {@code group}, unless that would change nothing.
    *
    * @param hasEnded whether a record names the end of an incarnation that the registry lacks
-   * @param areEndsRecorded false if a coordinator may remove a task without such a record
    */
   static void advanceRetention(
-      HostedGroup group,
-      RegistryState registry,
-      Predicate<IncarnationId> hasEnded,
-      boolean areEndsRecorded) {
+      HostedGroup group, RegistryState registry, Predicate<IncarnationId> hasEnded) {
     GroupStatus status = group.getStore().getStatus();
     List<StreamState> streams = group.getStore().listStreams();
-    AdvanceRetention advance = planAdvance(streams, registry, hasEnded, areEndsRecorded);
+    AdvanceRetention advance = planAdvance(streams, registry, hasEnded);
     if (streams.stream()
             .anyMatch(
                 stream -> !advance.getLiveIncarnationsList().contains(stream.getIncarnation()))
@@ -47,10 +43,7 @@ final class RetentionPropagator {
    * A stream whose task is merely absent keeps all history, since the metadata may have lost it.
    */
   static AdvanceRetention planAdvance(
-      List<StreamState> streams,
-      RegistryState registry,
-      Predicate<IncarnationId> hasEnded,
-      boolean areEndsRecorded) {
+      List<StreamState> streams, RegistryState registry, Predicate<IncarnationId> hasEnded) {
     AdvanceRetention.Builder advance =
         AdvanceRetention.newBuilder()
             .setRegistryVersion(registry.version())
@@ -67,8 +60,7 @@ final class RetentionPropagator {
     }
     for (StreamState stream : streams) {
       var incarnation = new IncarnationId(stream.getIncarnation());
-      // Without records, the group drops only the streams that this registry version has seen.
-      if (!areEndsRecorded || registry.findTask(incarnation).isPresent()) {
+      if (registry.findTask(incarnation).isPresent()) {
         continue;
       }
       if (hasEnded.test(incarnation)) {

@@ -2,7 +2,6 @@ package io.tidemark.backupadapter.retention;
 
 import io.tidemark.agent.TaskRecordCopy;
 import io.tidemark.api.IncarnationId;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
@@ -23,7 +22,6 @@ public final class TaskRetention implements AutoCloseable {
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(30);
 
   private final HostedGroups groups;
-  private final MetadataClient metadata;
   private final TaskRegistry registry;
   private final BacklogLimiter limiter;
   private final TaskRecordCopy taskCopy;
@@ -36,7 +34,6 @@ public final class TaskRetention implements AutoCloseable {
       HostedGroups groups,
       LongSupplier timestampSource) {
     this.groups = groups;
-    this.metadata = metadata;
     registry = TaskRegistry.of(metadata);
     limiter =
         new BacklogLimiter(
@@ -69,16 +66,13 @@ public final class TaskRetention implements AutoCloseable {
 
   private void advanceRetention(HostedGroup group) {
     RegistryState state = registry.getCachedState();
-    boolean areEndsRecorded = areEndsRecorded();
     Predicate<IncarnationId> hasEnded = incarnation -> resolveAbsentTask(group, incarnation);
     // A lost task may have no stream in this group, for example if it has been paused since before
     // the group existed.
-    if (!areEndsRecorded
-        || taskCopy.listSavedIncarnations().stream()
-            .allMatch(
-                incarnation ->
-                    state.findTask(incarnation).isPresent() || hasEnded.test(incarnation))) {
-      RetentionPropagator.advanceRetention(group, state, hasEnded, areEndsRecorded);
+    if (taskCopy.listSavedIncarnations().stream()
+        .allMatch(
+            incarnation -> state.findTask(incarnation).isPresent() || hasEnded.test(incarnation))) {
+      RetentionPropagator.advanceRetention(group, state, hasEnded);
     }
   }
 
@@ -98,13 +92,8 @@ public final class TaskRetention implements AutoCloseable {
 
   /** A node without replicas may have a disk from another initialization of the cluster. */
   private void reconcileTasks() {
-    if (areEndsRecorded() && !groups.listGroups().isEmpty()) {
+    if (!groups.listGroups().isEmpty()) {
       taskCopy.reconcileTasks();
     }
-  }
-
-  /** A coordinator of the first version removes a task without a record. */
-  private boolean areEndsRecorded() {
-    return metadata.getClusterVersion().getActiveVersion().isAtLeast(ProtocolVersion.V2);
   }
 }

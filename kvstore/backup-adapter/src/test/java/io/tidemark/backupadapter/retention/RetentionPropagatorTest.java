@@ -33,9 +33,7 @@ class RetentionPropagatorTest {
 
   @Test
   void absentTaskKeepsItsStreamAndAllHistory() {
-    AdvanceRetention advance =
-        RetentionPropagator.planAdvance(
-            streams, withoutTask, _ -> false, /* areEndsRecorded= */ true);
+    AdvanceRetention advance = RetentionPropagator.planAdvance(streams, withoutTask, _ -> false);
 
     assertThat(advance.getLiveIncarnationsList()).containsExactly(spec.incarnation().value());
     assertThat(List.of(advance.getRetentionTs(), advance.getGcTs())).containsOnly(0L);
@@ -43,9 +41,7 @@ class RetentionPropagatorTest {
 
   @Test
   void recordedEndDropsTheStreamEvenIfTheRegistryVersionHasFallen() {
-    AdvanceRetention advance =
-        RetentionPropagator.planAdvance(
-            streams, withoutTask, _ -> true, /* areEndsRecorded= */ true);
+    AdvanceRetention advance = RetentionPropagator.planAdvance(streams, withoutTask, _ -> true);
 
     assertThat(advance.getLiveIncarnationsList()).isEmpty();
     assertThat(advance.getRegistryVersion()).isEqualTo(REGISTRY_VERSION);
@@ -53,21 +49,10 @@ class RetentionPropagatorTest {
   }
 
   @Test
-  void staleRegistryOfTheFirstVersionCannotEndALaterStream() {
-    AdvanceRetention advance =
-        RetentionPropagator.planAdvance(
-            streams, withoutTask, _ -> true, /* areEndsRecorded= */ false);
-
-    assertThat(advance.getRegistryVersion()).isLessThan(REGISTRY_VERSION);
-  }
-
-  @Test
   void recoveredTaskHoldsHistoryThatTheRegistryHadReleased() {
     RegistryState recovered = withoutTask.recoverTask(task);
 
-    AdvanceRetention advance =
-        RetentionPropagator.planAdvance(
-            streams, recovered, _ -> false, /* areEndsRecorded= */ true);
+    AdvanceRetention advance = RetentionPropagator.planAdvance(streams, recovered, _ -> false);
 
     assertThat(recovered.version()).isGreaterThan(REGISTRY_VERSION);
     assertThat(List.of(advance.getRetentionTs(), advance.getGcTs())).containsOnly(START_TS);
@@ -79,8 +64,7 @@ class RetentionPropagatorTest {
     RegistryState recovered = RegistryState.EMPTY.registerTask(successor).recoverTask(task);
 
     assertThat(
-            RetentionPropagator.planAdvance(
-                    streams, recovered, _ -> false, /* areEndsRecorded= */ true)
+            RetentionPropagator.planAdvance(streams, recovered, _ -> false)
                 .getLiveIncarnationsList())
         .containsExactly(successor.incarnation().value(), spec.incarnation().value());
   }

@@ -36,10 +36,7 @@ public final class FleetAdmin implements AutoCloseable {
     return callPlacement(stub -> stub.describeFleet(DescribeFleetRequest.getDefaultInstance()));
   }
 
-  /**
-   * Returns the fault of each placement server and coordinator that has one, by name. A placement
-   * leader of a release before 0.6.0 reports none.
-   */
+  /** Returns the fault of each placement server and coordinator that has one, by name. */
   public Map<String, String> findServerFaults() {
     var request = DescribeFleetRequest.newBuilder().setChecksServers(true).build();
     return callPlacement(stub -> stub.describeFleet(request)).getServerFaultsMap();
@@ -49,11 +46,7 @@ public final class FleetAdmin implements AutoCloseable {
   public Map<Integer, String> findStopBlockers(String node) {
     var request = DescribeFleetRequest.newBuilder().setNodeToStop(node).build();
     FleetStatus status = callPlacement(stub -> stub.describeFleet(request));
-    if (!status.hasStopCheck()) {
-      throw new InvalidInputException(
-          "the placement leader runs a release before 0.5.0 and cannot check node '%s'; use 'node wait'"
-              .formatted(node));
-    }
+
     return status.getStopCheck().getBlockingGroupsMap();
   }
 

@@ -202,11 +202,7 @@ final class RouteLoader implements AutoCloseable {
             .build();
     Deadline deadline = Deadlines.createDeadline(RPC_TIMEOUT);
     ListRoutesResponse response = placement.callLeader(deadline, stub -> stub.listRoutes(request));
-    if (response.hasCache()) {
-      applyUpdate(response.getCache());
-    } else if (!groups.isEmpty()) {
-      fetchGroups(deadline); // The server is of a release before 0.5.0.
-    }
+    applyUpdate(response.getCache());
     response.getGroupsList().forEach(leaders::mergeRoute);
     Iterables.concat(response.getRoutesList(), response.getKeyRoutesList()).forEach(this::putRoute);
   }

@@ -3,7 +3,6 @@ package io.tidemark.node.admin;
 import com.google.common.base.Stopwatch;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.GroupId;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.proto.GroupRollbackGrpc;
@@ -18,7 +17,6 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.engine.proto.Command;
 import io.tidemark.engine.proto.RollbackState;
 import io.tidemark.engine.region.RollbackFences;
-import io.tidemark.metadata.ClusterVersion;
 import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
@@ -52,16 +50,11 @@ public final class GroupRollbackService extends GroupRollbackGrpc.GroupRollbackI
   private final HostedGroups groups;
   private final TidemarkClient client;
   private final FileReplicator fileReplicator;
-  private final ClusterVersion clusterVersion;
   private final Set<DriverKey> activeDrivers = ConcurrentHashMap.newKeySet();
   private final PeriodicTask resumeTask;
 
   public GroupRollbackService(
-      HostedGroups groups,
-      TidemarkClient client,
-      FileReplicator fileReplicator,
-      ClusterVersion clusterVersion) {
-    this.clusterVersion = clusterVersion;
+      HostedGroups groups, TidemarkClient client, FileReplicator fileReplicator) {
     this.groups = groups;
     this.client = client;
     this.fileReplicator = fileReplicator;
@@ -76,8 +69,6 @@ public final class GroupRollbackService extends GroupRollbackGrpc.GroupRollbackI
     Redirects.respondOrRedirect(
         observer,
         () -> {
-          // A replica of an earlier release would stop at the unknown command.
-          clusterVersion.requireVersion(ProtocolVersion.V2, "a rollback");
           HostedGroup group = groups.getLedGroup(new GroupId(request.getGroup()));
           RollbackStep step = request.getStep();
           RollbackProgress progress =

@@ -9,7 +9,6 @@ import io.prometheus.metrics.core.datapoints.Timer;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.snapshots.Unit;
 import io.tidemark.api.KeyRanges;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.OpenLock;
@@ -39,8 +38,8 @@ public final class TimestampCloser {
 
   /**
    * A lock that is this far behind gets a floor request beyond the usual limit, or a push if it
-   * needs one. A push can reject the commit of a client of release 0.4.0 or earlier, which then has
-   * this long before the next one.
+   * needs one. A push can reject the commit of a transaction without allows_later_commit, which
+   * then has this long before the next one.
    */
   private static final Duration OVERDUE_AGE = Duration.ofSeconds(1);
 
@@ -84,7 +83,6 @@ public final class TimestampCloser {
 
   private final TidemarkClient client;
   private final StoreConfig config;
-  private final Supplier<ProtocolVersion> activeVersion;
   private final FloorService floorService;
   private final LockPusher pusher;
 
@@ -94,12 +92,10 @@ public final class TimestampCloser {
   public TimestampCloser(
       TidemarkClient client,
       StoreConfig config,
-      Supplier<ProtocolVersion> activeVersion,
       FloorService floorService,
       FloorClient floorClient) {
     this.client = client;
     this.config = config;
-    this.activeVersion = activeVersion;
     this.floorService = floorService;
     pusher = new LockPusher(client);
     states =
@@ -185,11 +181,7 @@ public final class TimestampCloser {
     }
     long overdueTs =
         Timestamps.minus(currentTs, Comparators.max(OVERDUE_AGE, config.lockPushAge()));
-    if (!activeVersion.get().isAtLeast(ProtocolVersion.V2)) {
-      pusher.startPush(
-          group.getId(), () -> group.getStore().listBlockingLocks(overdueTs), currentTs);
-      return;
-    }
+
     long targetTs = Timestamps.minus(currentTs, config.lockPushAge());
     FloorCollector collector = states.getUnchecked(group).collector;
     collector.startRound(listTransactionsNeedingFloors(group, targetTs), targetTs, overdueTs);

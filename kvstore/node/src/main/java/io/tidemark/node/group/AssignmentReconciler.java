@@ -158,10 +158,10 @@ public final class AssignmentReconciler implements AutoCloseable {
             evidence.stream().mapToLong(LossEvidence::recordedIndex).findFirst(),
             evidence.filter(LossEvidence::hasIntactDisks).isPresent()),
         lossRisk -> {
-          // A node of an earlier release would ignore the record, and could not apply the repair.
+          // The nodes of two releases need not agree on the record and the repair.
           metadata
               .getClusterVersion()
-              .requireVersion(ProtocolVersion.V3, "an override that may lose writes");
+              .requireVersion(ProtocolVersion.LATEST, "an override that may lose writes");
           failTasks(assignment, lossRisk);
           recordLossyOverride(assignment);
         });

@@ -1,7 +1,6 @@
 package io.tidemark.node.group;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.placement.metadata.LossyOverride;
@@ -42,11 +41,9 @@ public final class OverrideCopier {
     }
     origin.verifyDisk();
     copyRecord();
-    if (metadata.getClusterVersion().getActiveVersion().isAtLeast(ProtocolVersion.V3)) {
-      for (HostedGroup group : groups.listGroups()) {
-        if (group.getReplica().isCaughtUp() && files.findNumber(group.getId()).isEmpty()) {
-          files.writeNumber(group.getId(), 0);
-        }
+    for (HostedGroup group : groups.listGroups()) {
+      if (group.getReplica().isCaughtUp() && files.findNumber(group.getId()).isEmpty()) {
+        files.writeNumber(group.getId(), 0);
       }
     }
   }

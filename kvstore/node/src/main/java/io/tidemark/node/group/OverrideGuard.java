@@ -1,8 +1,6 @@
 package io.tidemark.node.group;
 
 import io.tidemark.api.GroupId;
-import io.tidemark.api.ProtocolVersion;
-import io.tidemark.metadata.ClusterVersion;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.placement.metadata.GroupAssignment;
@@ -24,7 +22,6 @@ final class OverrideGuard {
 
   private final String nodeName;
   private final Document<LossyOverrides> overrides;
-  private final ClusterVersion version;
   private final OverrideFiles files;
   private final ReplicaHost replicaHost;
   private final HostedGroups groups;
@@ -40,7 +37,6 @@ final class OverrideGuard {
       ProgressRecorder progress) {
     this.nodeName = nodeName;
     overrides = StoreMetadata.of(metadata).getLossyOverrides();
-    version = metadata.getClusterVersion();
     files = new OverrideFiles(dataDirectory);
     this.replicaHost = replicaHost;
     this.groups = groups;
@@ -74,7 +70,6 @@ final class OverrideGuard {
       files.writeNumber(group, override.get().number());
     } else if (assignment.change() != null
         && nodeName.equals(assignment.change().joiningNode())
-        && version.getActiveVersion().isAtLeast(ProtocolVersion.V3)
         && files.findNumber(group).isEmpty()) {
       // An override before protocol version 3 left no record. The number spares a restarted join.
       quarantineReplica(group);

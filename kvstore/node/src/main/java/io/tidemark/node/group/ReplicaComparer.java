@@ -5,10 +5,8 @@ import io.grpc.stub.StreamObserver;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.KeyRange;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.engine.proto.Command;
 import io.tidemark.engine.proto.ComputeDigest;
-import io.tidemark.metadata.MetadataClient;
 import io.tidemark.node.batch.ProposalPriority;
 import io.tidemark.node.proto.ListDigestsRequest;
 import io.tidemark.node.proto.ListDigestsResponse;
@@ -44,19 +42,13 @@ public final class ReplicaComparer implements AutoCloseable {
 
   private final ReplicaSupervisor supervisor;
   private final HostedGroups groups;
-  private final MetadataClient metadata;
   private final PeerProbe probe;
   private final ScrubSchedule schedule;
   private final PeriodicTask task;
 
-  public ReplicaComparer(
-      ReplicaSupervisor supervisor,
-      MetadataClient metadata,
-      PeerProbe probe,
-      ScrubSchedule schedule) {
+  public ReplicaComparer(ReplicaSupervisor supervisor, PeerProbe probe, ScrubSchedule schedule) {
     this.supervisor = supervisor;
     this.groups = supervisor.getGroups();
-    this.metadata = metadata;
     this.probe = probe;
     this.schedule = schedule;
     task = PeriodicTask.start("replica-comparer", schedule.getStepInterval(), this::runStep);
@@ -86,10 +78,8 @@ public final class ReplicaComparer implements AutoCloseable {
   }
 
   private void runStep() {
-    if (metadata.getClusterVersion().getActiveVersion().isAtLeast(ProtocolVersion.V2)) {
-      groups.listGroups().forEach(this::compareDigests);
-      groups.forEachLedGroup(this::requestDigest);
-    }
+    groups.listGroups().forEach(this::compareDigests);
+    groups.forEachLedGroup(this::requestDigest);
   }
 
   private void requestDigest(HostedGroup group) {

@@ -2,7 +2,6 @@ package io.tidemark.node.group;
 
 import com.google.common.base.Suppliers;
 import io.tidemark.api.GroupId;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.placement.metadata.ShutdownRecord;
@@ -62,9 +61,7 @@ final class ShutdownRecorder {
           .findShutdownState()
           .ifPresent(state -> records.put(group.getId().value(), toRecord(state)));
     }
-    // A node of an earlier release would start without consuming the records.
-    if (records.isEmpty()
-        || !metadata.getClusterVersion().getActiveVersion().isAtLeast(ProtocolVersion.V2)) {
+    if (records.isEmpty()) {
       return;
     }
     try {

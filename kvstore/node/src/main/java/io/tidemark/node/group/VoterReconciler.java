@@ -2,7 +2,6 @@ package io.tidemark.node.group;
 
 import com.google.common.base.Stopwatch;
 import io.tidemark.api.GroupId;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.placement.metadata.GroupAssignment;
@@ -87,9 +86,7 @@ final class VoterReconciler {
     List<String> learners = listLearners(replica, assignment);
     List<String> voters =
         assignment.listTargetMembers().stream().filter(node -> !learners.contains(node)).toList();
-    return allowsLearners() && voters.size() >= MIN_VOTER_COUNT
-        ? voters
-        : assignment.listTargetMembers();
+    return voters.size() >= MIN_VOTER_COUNT ? voters : assignment.listTargetMembers();
   }
 
   /**
@@ -97,8 +94,7 @@ final class VoterReconciler {
    * dies, the group can elect a leader as soon as it returns.
    */
   private Optional<String> findVoterToDemote(Replica<?> replica) {
-    List<String> unresponsiveVoters =
-        allowsLearners() ? replica.listUnresponsiveMembers() : List.of();
+    List<String> unresponsiveVoters = replica.listUnresponsiveMembers();
     Map<String, Stopwatch> times =
         unresponsiveTimes.computeIfAbsent(replica.getGroup(), _ -> new HashMap<>());
     times.keySet().retainAll(unresponsiveVoters);
@@ -156,10 +152,5 @@ final class VoterReconciler {
         .filter(
             node -> assignment.change() == null || !node.equals(assignment.change().joiningNode()))
         .toList();
-  }
-
-  /** A leader of an earlier release would never promote a learner. */
-  private boolean allowsLearners() {
-    return metadata.getClusterVersion().getActiveVersion().isAtLeast(ProtocolVersion.V2);
   }
 }

@@ -16,11 +16,7 @@ public final class KvService extends KvGrpc.KvImplBase implements AutoCloseable 
   private final AtomicLong totalUnsentBytes = new AtomicLong();
 
   public KvService(HostedGroups groups, TidemarkClient client) {
-    dispatcher =
-        new OperationDispatcher(
-            groups,
-            client.getTimestampClient()::estimateCurrentTs,
-            new PositionForwarder(client.getLockResolver()));
+    dispatcher = new OperationDispatcher(groups, client.getTimestampClient()::estimateCurrentTs);
     validator = new OperationValidator(groups, client, dispatcher);
   }
 

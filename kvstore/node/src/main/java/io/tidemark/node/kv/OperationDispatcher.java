@@ -35,7 +35,6 @@ final class OperationDispatcher implements AutoCloseable {
 
   private final HostedGroups groups;
   private final LockGracePeriod gracePeriod;
-  private final PositionForwarder forwarder;
   private final KeyReservations reservations = new KeyReservations();
 
   /** Keeps scans from delaying commits. The flow control of the sessions bounds its queue. */
@@ -44,9 +43,7 @@ final class OperationDispatcher implements AutoCloseable {
           Math.max(2, Runtime.getRuntime().availableProcessors() / 2),
           Thread.ofPlatform().name("kv-scan-", 0).daemon().factory());
 
-  OperationDispatcher(
-      HostedGroups groups, LongSupplier currentTsEstimator, PositionForwarder forwarder) {
-    this.forwarder = forwarder;
+  OperationDispatcher(HostedGroups groups, LongSupplier currentTsEstimator) {
     this.groups = groups;
     gracePeriod = new LockGracePeriod(currentTsEstimator);
   }
@@ -183,8 +180,7 @@ final class OperationDispatcher implements AutoCloseable {
     Iterator<CommandResult> results = writeResults.iterator();
     for (KvOperation operation : operations) {
       if (!GroupStateMachine.isRead(operation)) {
-        KvResult result = OperationValidator.addStatusChecksum(operation, results.next().getKv());
-        forwarder.answerWrite(group, operation, result, session);
+        session.addResult(OperationValidator.addStatusChecksum(operation, results.next().getKv()));
       }
     }
     for (KvOperation operation : operations) {

@@ -7,6 +7,7 @@ import io.tidemark.api.Timestamps;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.LogPosition;
+import io.tidemark.api.proto.ResolveLocksRequest;
 import io.tidemark.api.proto.TransactionStatus;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.node.group.HostedGroup;
@@ -47,7 +48,7 @@ final class OperationValidator {
     List<KvOperation> validOperations = new ArrayList<>(operations.size());
     for (KvOperation operation : operations) {
       boolean isTimestampValid = findLargestTimestamp(operation) <= maxTs;
-      if (isTimestampValid && !needsConfirmation(operation)) {
+      if (isTimestampValid && !needsConfirmation(operation) && !omitsPosition(operation)) {
         validOperations.add(operation);
       } else {
         Thread.startVirtualThread(() -> validateAndDispatch(operation, isTimestampValid, session));
@@ -75,6 +76,11 @@ final class OperationValidator {
   private void validateAndDispatch(
       KvOperation operation, boolean isTimestampValid, KvSession session) {
     try {
+      if (omitsPosition(operation)) {
+        throw new InvalidInputException(
+            "the write does not set names_position, like those of a client before release 0.6.0;"
+                + " upgrade the program or its client library to 0.6.0 or later");
+      }
       HostedGroup group = groups.getLedGroup(new GroupId(operation.getGroup()));
       if (!isTimestampValid) {
         checkIssued(findLargestTimestamp(operation));
@@ -114,6 +120,19 @@ final class OperationValidator {
           "timestamp %d is in the future; the cluster's timestamp is %d"
               .formatted(timestamp, currentTs));
     }
+  }
+
+  /**
+   * Returns whether the client would not tell the primary's group of the entry that locks or
+   * commits its other keys. A backup task could then miss the loss of that entry.
+   */
+  private static boolean omitsPosition(KvOperation operation) {
+    // Only the transaction's own client names keys, and only it forgets the transaction.
+    ResolveLocksRequest resolution = operation.getResolveLocks();
+    return !operation.getNamesPosition()
+        && (operation.hasPrewrite()
+            || (resolution.getKeysCount() > 0
+                && resolution.getStatus().getState() == TransactionStatus.State.COMMITTED));
   }
 
   private static boolean needsConfirmation(KvOperation operation) {

@@ -5,7 +5,6 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.KeyRange;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.engine.move.MoveCommandIterator;
@@ -50,7 +49,6 @@ final class MoveDriver {
   private final HostedGroup source;
   private final MoveTargetClient targetClient;
   private final LongSupplier timestampSource;
-  private final ProtocolVersion version;
   private final Semaphore fileMovePermits;
   private final long fileMoveBytes;
 
@@ -62,11 +60,9 @@ final class MoveDriver {
       HostedGroup source,
       MoveTargetClient targetClient,
       LongSupplier timestampSource,
-      ProtocolVersion version,
       Semaphore fileMovePermits,
       long fileMoveBytes) {
     this.fileMoveBytes = fileMoveBytes;
-    this.version = version;
     this.fileMovePermits = fileMovePermits;
     this.source = source;
     this.targetClient = targetClient;
@@ -131,8 +127,7 @@ final class MoveDriver {
   private MovePosition precopyRegion(OutgoingMove move) {
     MovePosition start = MoveCommandIterator.getPhaseStart(move);
     KeyRange range = KeyRange.fromMessage(move.getRegion().getRange());
-    if (!version.isAtLeast(ProtocolVersion.V2)
-        || source.getStore().estimateBytes(range) < fileMoveBytes) {
+    if (source.getStore().estimateBytes(range) < fileMoveBytes) {
       return sendPages(move, start, PageLimits.ofRows(PAGE_BYTES));
     }
     try {

@@ -3,7 +3,6 @@ package io.tidemark.node.move;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.engine.proto.BeginMove;
@@ -20,7 +19,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +44,6 @@ public final class RegionMover implements AutoCloseable {
 
   private final MoveTargetClient targetClient;
   private final LongSupplier timestampSource;
-  private final Supplier<ProtocolVersion> versionSource;
   private final long fileMoveBytes;
   private final Map<GroupId, Semaphore> fileMovePermits = new ConcurrentHashMap<>();
   private final Map<MoveId, CompletableFuture<Void>> runningMoves = new ConcurrentHashMap<>();
@@ -54,12 +51,8 @@ public final class RegionMover implements AutoCloseable {
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("move-", 0).factory());
 
   public RegionMover(
-      MoveTargetClient targetClient,
-      LongSupplier timestampSource,
-      Supplier<ProtocolVersion> versionSource,
-      long fileMoveBytes) {
+      MoveTargetClient targetClient, LongSupplier timestampSource, long fileMoveBytes) {
     this.fileMoveBytes = fileMoveBytes;
-    this.versionSource = versionSource;
     this.targetClient = targetClient;
     this.timestampSource = timestampSource;
   }
@@ -90,10 +83,7 @@ public final class RegionMover implements AutoCloseable {
     if (source.getStore().estimateBytes(range) < Math.min(PRECOPY_THRESHOLD_BYTES, fileMoveBytes)) {
       begin.setReleaseTs(timestampSource.getAsLong());
     }
-    if (versionSource.get().isAtLeast(ProtocolVersion.V3)) {
-      begin.setMinSequence(
-          begin.hasReleaseTs() ? begin.getReleaseTs() : timestampSource.getAsLong());
-    }
+    begin.setMinSequence(begin.hasReleaseTs() ? begin.getReleaseTs() : timestampSource.getAsLong());
     OutgoingMove move =
         source
             .executeCommand(Command.newBuilder().setBeginMove(begin), ProposalPriority.PACED)
@@ -139,8 +129,7 @@ public final class RegionMover implements AutoCloseable {
         fileMovePermits.computeIfAbsent(
             source.getId(), _ -> new Semaphore(MAX_FILE_MOVES_PER_GROUP, /* fair= */ true));
     try {
-      new MoveDriver(
-              source, targetClient, timestampSource, versionSource.get(), permits, fileMoveBytes)
+      new MoveDriver(source, targetClient, timestampSource, permits, fileMoveBytes)
           .completeMove(move, () -> installation.complete(null));
     } catch (RuntimeException e) {
       if (source.isLeader()) {

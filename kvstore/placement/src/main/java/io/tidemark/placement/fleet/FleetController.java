@@ -113,7 +113,7 @@ public final class FleetController implements AutoCloseable {
             group.value(), "repairing its regions after an override; every group needs a leader");
       }
     }
-    if (!metadata.getClusterVersion().getActiveVersion().isAtLeast(ProtocolVersion.V3)) {
+    if (!metadata.getClusterVersion().getActiveVersion().isAtLeast(ProtocolVersion.LATEST)) {
       for (GroupAssignment group : table.groups()) {
         int id = group.group().value();
         if (!group.getLostNodes().isEmpty() && !view.ledGroups().containsKey(group.group())) {
@@ -173,9 +173,7 @@ public final class FleetController implements AutoCloseable {
           "node '%s' is running, or was killed in the last %d s; stop it first"
               .formatted(node, MetadataClient.DEFAULT_SESSION_TIMEOUT.toSeconds()));
     }
-    if (hasIntactDisks) {
-      metadata.getClusterVersion().requireVersion(ProtocolVersion.V2, "--survivor-disks-intact");
-    }
+
     groupTable.updateValue(table -> dropReplicas(table, node, isForced, hasIntactDisks));
     StoreMetadata.of(metadata).deleteReplicaProgress(node);
     metadata.getMembership().removeMember(node);
@@ -188,7 +186,7 @@ public final class FleetController implements AutoCloseable {
    * The group continues from an old disk. With an empty one, the repairs of other groups skip it.
    */
   public void overrideGroup(GroupId group) {
-    metadata.getClusterVersion().requireVersion(ProtocolVersion.V3, "'group override'");
+    metadata.getClusterVersion().requireVersion(ProtocolVersion.LATEST, "'group override'");
     boolean hasLeader = observer.readView().ledGroups().containsKey(group);
     groupTable.updateValue(
         table -> {
@@ -377,8 +375,7 @@ public final class FleetController implements AutoCloseable {
   private @Nullable LossEvidence readLossEvidence(GroupAssignment group, boolean hasIntactDisks) {
     boolean lacksEarlierEvidence =
         !group.getLostNodes().isEmpty() && group.findLossEvidence().isEmpty();
-    if (lacksEarlierEvidence
-        || !metadata.getClusterVersion().getActiveVersion().isAtLeast(ProtocolVersion.V2)) {
+    if (lacksEarlierEvidence) {
       return null;
     }
     // A group that has had regions has committed an entry, even if no progress record is left.

@@ -114,7 +114,6 @@ public record OverridePlan(
     return Optional.empty();
   }
 
-  /** A member of release 0.4.0 reports only the union of both sets. */
   private static List<List<String>> listVoterSets(MemberState state) {
     return state.getOldVotersCount() == 0
         ? List.of(state.getMembersList())

@@ -92,7 +92,9 @@ class BacklogLimitTest {
     assertThat(computeLimitBytes("9000", "500", "500")).isEqualTo(500);
     assertThat(computeLimitBytes("1", "500")).isEqualTo(500);
     assertThat(computeLimitBytes("500")).isEqualTo(500);
-    assertThat(computeLimitBytes("1", "", "")).as("nodes of 0.4.0").isEqualTo(Long.MAX_VALUE);
+    assertThat(computeLimitBytes("1", "", ""))
+        .as("nodes without a limit")
+        .isEqualTo(Long.MAX_VALUE);
     assertThat(computeLimitBytes()).as("an empty cache").isEqualTo(Long.MAX_VALUE);
   }
 

@@ -42,12 +42,12 @@ class OverrideDuringUpgradeTest {
     for (String name : NODE_NAMES.reversed()) {
       cluster.stopNode(name);
     }
-    var outdated = new Member("outdated", MemberRole.COMPACTOR, "", Map.of("protocol", "2"));
+    var outdated = new Member("outdated", MemberRole.COMPACTOR, "", Map.of("protocol", "3"));
     new DocumentDirectory<>(cluster.getMetadata().getSession(), "/members", Member.class)
         .putValue(outdated.name(), outdated);
     CuratorFramework curator = cluster.getMetadata().getSession().getCurator();
     String identity = new String(curator.getData().forPath("/cluster"), UTF_8);
-    curator.setData().forPath("/cluster", identity.replaceFirst("\\d+", "2").getBytes(UTF_8));
+    curator.setData().forPath("/cluster", identity.replaceFirst("\\d+", "3").getBytes(UTF_8));
     cluster.startNode("node-3");
 
     for (String name : NODE_NAMES.subList(0, 2)) {

@@ -10,7 +10,6 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.Limits;
 import io.tidemark.api.Timestamps;
-import io.tidemark.api.feed.Dependency;
 import io.tidemark.api.proto.CheckTransactionRequest;
 import io.tidemark.api.proto.CommitRequest;
 import io.tidemark.api.proto.GetRequest;
@@ -91,7 +90,7 @@ class KvServiceTest {
             cluster.awaitLeader(GROUP),
             List.of(
                 createGet().clearRequest(),
-                createGet().setPrewrite(oversized),
+                createGet().setNamesPosition(true).setPrewrite(oversized),
                 createGet().setGroup(99),
                 createGet()));
 
@@ -101,24 +100,6 @@ class KvServiceTest {
             KvError.Code.INVALID_ARGUMENT, KvError.Code.INVALID_ARGUMENT, KvError.Code.NOT_LEADER);
     assertThat(results.get(1).getError().getMessage()).contains("the limit is 8388608 bytes");
     assertThat(results.get(3).hasGet()).isTrue();
-  }
-
-  /** Like a client before release 0.6.0, the test names no position. */
-  @Test
-  void primaryDependsOnTheOtherKeysOfAClientThatNamesNoPosition() {
-    String primaryKey = "earlier-client";
-    String secondaryKey = "unnamed-position";
-    long indexBeforePrewrite = readAppliedIndex(secondaryKey);
-    long startTs = prewriteKeys(primaryKey, secondaryKey);
-    assertThat(findDependencyIndex(primaryKey, secondaryKey)).isGreaterThan(indexBeforePrewrite);
-
-    long commitTs = cluster.getClient().fetchTimestamp();
-    KvResult commit = executeAtKey(primaryKey, createCommit(startTs, primaryKey, commitTs));
-    KvOperation.Builder resolve = createResolve(startTs, commit.getStatus());
-    resolve.getResolveLocksBuilder().addKeys(ByteString.copyFromUtf8(secondaryKey));
-    long resolutionIndex = executeAtKey(secondaryKey, resolve).getPosition().getIndex();
-
-    assertThat(findDependencyIndex(primaryKey, secondaryKey)).isEqualTo(resolutionIndex);
   }
 
   @Test
@@ -175,7 +156,11 @@ class KvServiceTest {
             .setPrimaryKey(key)
             .setExpiryTs(startTs)
             .addMutations(Mutation.newBuilder().setKey(key));
-    var prewriteOperation = KvOperation.newBuilder().setGroup(GROUP.value()).setPrewrite(prewrite);
+    var prewriteOperation =
+        KvOperation.newBuilder()
+            .setGroup(GROUP.value())
+            .setNamesPosition(true)
+            .setPrewrite(prewrite);
     assertThat(executeOperations(cluster.awaitLeader(GROUP), List.of(prewriteOperation)))
         .noneMatch(KvResult::hasError);
     String newLeader = cluster.getAdmin().transferLeader(GROUP, Optional.empty());
@@ -259,6 +244,22 @@ class KvServiceTest {
     assertThat(
             executeAtKey(key, createPrewrite(startTs, "absent", key)).getStatus().getMinCommitTs())
         .isLessThan(pushTs + 1);
+  }
+
+  @Test
+  void refusesTheWritesOfAClientThatNamesNoPosition() {
+    String key = "unnamed";
+    var prewrite = createPrewrite(cluster.getClient().fetchTimestamp(), key, key);
+    assertInvalid(key, prewrite.clearNamesPosition(), "upgrade the program");
+    assertThat(isKeyLocked(key)).isFalse();
+
+    // A node of release 0.6.0 may have accepted the prewrites.
+    long startTs = prewriteKeys("unnamed-primary", key);
+    var commit = createCommit(startTs, "unnamed-primary", cluster.getClient().fetchTimestamp());
+    var resolve = createResolve(startTs, executeAtKey("unnamed-primary", commit).getStatus());
+    resolve.getResolveLocksBuilder().addKeys(ByteString.copyFromUtf8(key));
+    assertInvalid(key, resolve.clearNamesPosition(), "upgrade the program");
+    assertThat(cluster.getClient().openSnapshot().get(Key.ofUtf8(key))).isPresent();
   }
 
   @Test
@@ -372,6 +373,7 @@ class KvServiceTest {
 
   private static KvOperation.Builder createPrewrite(long startTs, String primaryKey, String key) {
     return KvOperation.newBuilder()
+        .setNamesPosition(true)
         .setPrewrite(
             PrewriteRequest.newBuilder()
                 .setStartTs(startTs)
@@ -395,6 +397,7 @@ class KvServiceTest {
 
   private static KvOperation.Builder createResolve(long startTs, TransactionStatus status) {
     return KvOperation.newBuilder()
+        .setNamesPosition(true)
         .setResolveLocks(ResolveLocksRequest.newBuilder().setStartTs(startTs).setStatus(status));
   }
 
@@ -403,27 +406,6 @@ class KvServiceTest {
     KvError error = executeAtKey(key, operation).getError();
     assertThat(error.getCode()).isEqualTo(KvError.Code.INVALID_ARGUMENT);
     assertThat(error.getMessage()).contains(expectedMessage);
-  }
-
-  private static long readAppliedIndex(String key) {
-    return cluster.awaitLeaderReplica(findGroup(key)).getStore().readWatermark().lineage().index();
-  }
-
-  /**
-   * Returns the last entry in the group of {@code referencedKey} on which that of {@code key}
-   * depends.
-   */
-  private static long findDependencyIndex(String key, String referencedKey) {
-    return cluster
-        .awaitLeaderReplica(findGroup(key))
-        .getStore()
-        .readWatermark()
-        .dependencies()
-        .stream()
-        .filter(dependency -> dependency.epoch().group().equals(findGroup(referencedKey)))
-        .mapToLong(Dependency::index)
-        .max()
-        .orElse(0);
   }
 
   private static boolean isKeyLocked(String key) {

@@ -18,7 +18,6 @@ import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.MoveRegionRequest;
@@ -195,7 +194,6 @@ class RegionMoveTest {
             () -> {
               throw new TidemarkException("the client is closed");
             },
-            () -> ProtocolVersion.V2,
             cluster.getConfig().store().fileMoveBytes());
     HostedGroup source = cluster.awaitLeaderReplica(SOURCE);
 

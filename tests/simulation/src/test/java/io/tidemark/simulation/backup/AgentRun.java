@@ -74,10 +74,7 @@ final class AgentRun {
     run = new FlushRun(settings, runId);
     ledger =
         new UnconfirmedUploads(
-            agent.getNode(),
-            runId,
-            /* hasUncheckedCursors= */ false,
-            predecessor == null ? null : predecessor.ledger);
+            agent.getNode(), runId, predecessor == null ? null : predecessor.ledger);
   }
 
   void startFlush(TaskRecord task, List<Replica> ledReplicas) {

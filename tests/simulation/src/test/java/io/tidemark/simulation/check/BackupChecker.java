@@ -13,7 +13,6 @@ import io.tidemark.api.Change;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
-import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.feed.OffsetRange;
 import io.tidemark.api.feed.OpenLock;
 import io.tidemark.api.feed.SnapshotPage;
@@ -247,15 +246,9 @@ public final class BackupChecker {
         ReplayState.getDefaultInstance());
   }
 
-  /**
-   * Alternates between the two encodings of decisions. The reader has all bytes, and needs no
-   * store.
-   */
+  /** The reader has all bytes, and needs no store. */
   private BlockFileReader encodeSegment(String name, Segment segment) {
-    byte[] content =
-        segment.encodeObject(
-            new BlockFileWriter(spec.incarnation(), Encryption.NONE),
-            segment.sequence() % 2 == 0 ? ProtocolVersion.V1 : ProtocolVersion.V2);
+    byte[] content = segment.encodeObject(new BlockFileWriter(spec.incarnation(), Encryption.NONE));
     return BlockFileReader.decodeObject(
         /* store= */ null, name, new StoredObject(content, /* etag= */ ""), Encryption.NONE);
   }

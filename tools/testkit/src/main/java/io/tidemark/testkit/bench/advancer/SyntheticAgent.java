@@ -67,12 +67,7 @@ final class SyntheticAgent extends AgentGrpc.AgentImplBase {
     var stream = new StreamFlush(0, watermark.foldRecentLocks(KeyRanges.ALL));
     var report = new FlushReport(incarnation, name, /* runId= */ 1, sequence, List.of(stream));
     latestUploads =
-        new RunUploads(
-            name,
-            report.runId(),
-            List.copyOf(segments),
-            Optional.of(report),
-            /* hasUncheckedCursors= */ false);
+        new RunUploads(name, report.runId(), List.copyOf(segments), Optional.of(report));
     sendUpdate();
   }
 
