@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.tidemark</groupId>
     <artifactId>tidemark-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
     <relativePath/>
   </parent>
   <artifactId>tidemark-etcd</artifactId>

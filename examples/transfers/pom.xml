@@ -24,7 +24,7 @@
     <dependency>
       <groupId>io.tidemark</groupId>
       <artifactId>tidemark-client</artifactId>
-      <version>0.6.0</version>
+      <version>0.7.0</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
