@@ -9,6 +9,7 @@ import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import java.net.SocketAddress;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ final class ConnectionCounter implements ClientInterceptor {
 
   @SuppressWarnings("ReferenceEquality")
   private synchronized void recordResponse(@Nullable SocketAddress address) {
-    if (address != localAddress) {
+    if (address != null && address != localAddress) {
       localAddress = address;
       connectionNumber = lastNumber.incrementAndGet();
     }
@@ -46,6 +47,15 @@ final class ConnectionCounter implements ClientInterceptor {
               public void onHeaders(Metadata headers) {
                 recordResponse(getAttributes().get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR));
                 super.onHeaders(headers);
+              }
+
+              // The error for a compacted or a future revision arrives without headers.
+              @Override
+              public void onClose(Status status, Metadata trailers) {
+                if (status.getCode() == Status.Code.OUT_OF_RANGE) {
+                  recordResponse(getAttributes().get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR));
+                }
+                super.onClose(status, trailers);
               }
             },
             requestHeaders);

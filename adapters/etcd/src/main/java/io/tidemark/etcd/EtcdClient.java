@@ -1,21 +1,22 @@
 package io.tidemark.etcd;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
-import io.grpc.ManagedChannel;
-import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
 import io.grpc.stub.BlockingClientCall;
-import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.HistoryUnavailableException;
 import io.tidemark.api.source.Row;
+import io.tidemark.etcd.EtcdErrors.DeadlineException;
 import io.tidemark.etcd.proto.KVGrpc;
 import io.tidemark.etcd.proto.KeyValue;
 import io.tidemark.etcd.proto.MaintenanceGrpc;
@@ -30,12 +31,16 @@ import io.tidemark.etcd.proto.WatchResponse;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Sends requests to one member, and moves to the next when it fails. Thread-safe. */
+/**
+ * Sends requests to one member, and moves to the next when it fails. All results come from one
+ * cluster: the expected one, or else the first that is selected. Thread-safe.
+ */
 final class EtcdClient implements AutoCloseable {
   /** The lowest key of etcd. As the end of a range, it means that the range is unbounded. */
   static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
@@ -47,14 +52,12 @@ final class EtcdClient implements AutoCloseable {
   /** etcd reads the whole backlog of a watch before it sends each part. */
   private static final Duration WATCH_TIMEOUT = Duration.ofMinutes(1);
 
-  private static final int MAX_RESPONSE_BYTES = 32 << 20;
+  static final int MAX_RESPONSE_BYTES = 32 << 20;
   private static final int SCAN_PAGE_BYTES = 8 << 20;
 
   /** etcd sends up to 1,000 revisions at once, and is slow to fragment them if they are small. */
   static final int MAX_WATCH_RESPONSE_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 8, MAX_RESPONSE_BYTES, 256 << 20);
-
-  private static final int MAX_PAGE_ROW_COUNT = 50_000;
 
   /** A request or its response exceeds a size limit. */
   static final class TooLargeException extends TidemarkException {
@@ -63,41 +66,68 @@ final class EtcdClient implements AutoCloseable {
     }
   }
 
-  /** A request has reached its deadline. */
-  private static final class DeadlineException extends UnavailableException {
-    DeadlineException(String message) {
-      super(message);
-    }
-  }
+  /** What the clients of one URL share. */
+  private record SharedState(
+      EndpointSelector selector,
+      RangePager pager,
+      GrowingTimeout rangeTimeout,
+      GrowingTimeout watchTimeout) {}
 
   private final List<MemberChannel> members;
-  private final GrowingTimeout rangeTimeout;
-  private final GrowingTimeout watchTimeout;
-  private final AtomicInteger memberIndex = new AtomicInteger();
+  private final AtomicInteger memberIndex;
+  private final SharedState shared;
 
-  /** etcd limits a page by rows, so the limit in bytes is met through the previous page's mean. */
-  private volatile long meanRowBytes = 64 << 10;
-
-  /** Falls after a page that was too large or too slow, and doubles after each other one. */
-  private volatile long maxRowCount = MAX_PAGE_ROW_COUNT;
+  /** Once present, it never changes. */
+  private final AtomicReference<OptionalLong> clusterId;
 
   EtcdClient(EtcdUrl url) {
-    this(url, LONG_TIMEOUT, WATCH_TIMEOUT);
+    this(url, /* acceptsProxy= */ true, LONG_TIMEOUT, WATCH_TIMEOUT);
+  }
+
+  /** Returns a client each of whose connections reaches one process of etcd. */
+  static EtcdClient createWithoutProxy(EtcdUrl url) {
+    return new EtcdClient(url, /* acceptsProxy= */ false, LONG_TIMEOUT, WATCH_TIMEOUT);
   }
 
   @VisibleForTesting
-  EtcdClient(EtcdUrl url, Duration initialRangeTimeout, Duration initialWatchTimeout) {
-    this(
-        url.endpoints().stream().map(endpoint -> new MemberChannel(endpoint, url)).toList(),
-        new GrowingTimeout(initialRangeTimeout),
-        new GrowingTimeout(initialWatchTimeout));
+  EtcdClient(
+      EtcdUrl url,
+      boolean acceptsProxy,
+      Duration initialRangeTimeout,
+      Duration initialWatchTimeout) {
+    members = url.endpoints().stream().map(endpoint -> new MemberChannel(endpoint, url)).toList();
+    memberIndex = new AtomicInteger();
+    shared =
+        new SharedState(
+            new EndpointSelector(members, acceptsProxy),
+            new RangePager(),
+            new GrowingTimeout(initialRangeTimeout),
+            new GrowingTimeout(initialWatchTimeout));
+    clusterId = new AtomicReference<>(OptionalLong.empty());
   }
 
   private EtcdClient(
-      List<MemberChannel> members, GrowingTimeout rangeTimeout, GrowingTimeout watchTimeout) {
+      List<MemberChannel> members,
+      AtomicInteger memberIndex,
+      SharedState shared,
+      AtomicReference<OptionalLong> clusterId) {
     this.members = members;
-    this.rangeTimeout = rangeTimeout;
-    this.watchTimeout = watchTimeout;
+    this.memberIndex = memberIndex;
+    this.shared = shared;
+    this.clusterId = clusterId;
+  }
+
+  /**
+   * Returns a client of the cluster {@code expectedId}, which skips the endpoints of any other. If
+   * that is empty, the client refuses a URL with several clusters. The caller must not close it.
+   */
+  EtcdClient expectCluster(OptionalLong expectedId) {
+    return new EtcdClient(members, memberIndex, shared, new AtomicReference<>(expectedId));
+  }
+
+  /** Queries every endpoint, and describes those that do not belong to this client's cluster. */
+  List<String> describeStrays() {
+    return shared.selector().selectCluster(requireNonNull(clusterId.get())).describeStrays();
   }
 
   /** Returns a client of only the member that answered last. The caller must not close it. */
@@ -111,7 +141,7 @@ final class EtcdClient implements AutoCloseable {
   }
 
   private EtcdClient pinMember(MemberChannel member) {
-    return new EtcdClient(List.of(member), rangeTimeout, watchTimeout);
+    return new EtcdClient(List.of(member), new AtomicInteger(), shared, clusterId);
   }
 
   /** Moves on from the member of {@code pinned}. Returns false if there is no other. */
@@ -138,9 +168,6 @@ final class EtcdClient implements AutoCloseable {
    */
   void checkRetained(long revision) {
     var request = RangeRequest.newBuilder().setKey(ZERO_BYTE).setCountOnly(true);
-    // etcd's gRPC proxy answers a repeated serializable request from its cache, also after a
-    // compaction. The limit of a count has no effect, except that it makes the request unique.
-    request.setLimit(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
     var _ = readRange(request.setSerializable(true), revision, LONG_TIMEOUT);
   }
 
@@ -180,17 +207,17 @@ final class EtcdClient implements AutoCloseable {
 
   /** For a request that cannot be made smaller. etcd visits each key of its range. */
   private RangeResponse readLargeRange(RangeRequest.Builder request, long revision) {
-    Duration timeout = rangeTimeout.getTimeout();
+    Duration timeout = shared.rangeTimeout().getTimeout();
     try {
       return readRange(request, revision, timeout);
     } catch (DeadlineException e) {
-      rangeTimeout.recordExpiry(timeout);
+      shared.rangeTimeout().recordExpiry(timeout);
       throw e;
     }
   }
 
   GrowingTimeout getWatchTimeout() {
-    return watchTimeout;
+    return shared.watchTimeout();
   }
 
   StatusResponse readStatus() {
@@ -243,34 +270,15 @@ final class EtcdClient implements AutoCloseable {
 
   /** Returns the first pairs of {@code range}, up to about {@code maxBytes}. */
   List<KeyValue> scanPairs(long revision, KeyRange range, int maxBytes) {
-    ByteString endKey = range.endKey().toByteString();
-    if (endKey.equals(ZERO_BYTE)) {
-      return List.of();
-    }
-    var request =
-        RangeRequest.newBuilder()
-            .setKey(range.startKey().size() == 0 ? ZERO_BYTE : range.startKey().toByteString())
-            .setRangeEnd(endKey.isEmpty() ? ZERO_BYTE : endKey)
-            .setLimit(Math.clamp(maxBytes / meanRowBytes, 1, maxRowCount));
-    while (true) {
-      try {
-        RangeResponse response =
-            request.getLimit() == 1
-                ? readLargeRange(request, revision)
-                : readRange(request, revision, LONG_TIMEOUT);
-        if (response.getKvsCount() > 0) {
-          meanRowBytes = response.getSerializedSize() / response.getKvsCount();
-        }
-        maxRowCount = Math.min(2 * maxRowCount, MAX_PAGE_ROW_COUNT);
-        return response.getKvsList();
-      } catch (TooLargeException | DeadlineException e) {
-        if (request.getLimit() == 1) {
-          throw e;
-        }
-        request.setLimit(Math.ceilDiv(request.getLimit(), 16));
-        maxRowCount = request.getLimit();
-      }
-    }
+    return shared
+        .pager()
+        .readPage(
+            range,
+            maxBytes,
+            request ->
+                request.getLimit() == 1
+                    ? readLargeRange(request, revision)
+                    : readRange(request, revision, LONG_TIMEOUT));
   }
 
   RangeResponse readRange(RangeRequest.Builder request, long revision, Duration timeout) {
@@ -282,62 +290,82 @@ final class EtcdClient implements AutoCloseable {
   }
 
   /** Tries each member once. The request must be safe to repeat. */
-  <T> T callMember(Duration timeout, Function<KVGrpc.KVBlockingStub, T> call) {
+  <T extends Message> T callMember(Duration timeout, Function<KVGrpc.KVBlockingStub, T> call) {
     for (int attempt = 1; ; attempt++) {
       int index = memberIndex.get();
-      ManagedChannel channel = members.get(index).getChannel();
       try {
-        return call.apply(
-            KVGrpc.newBlockingStub(channel)
-                .withMaxInboundMessageSize(MAX_RESPONSE_BYTES)
-                .withDeadlineAfter(timeout));
-      } catch (StatusRuntimeException e) {
-        TidemarkException failure = convertStatus(e.getStatus(), index);
-        if (failure instanceof InvalidInputException) {
-          // A certificate that etcd refuses may have been replaced.
-          members.get(index).prepareReconnect();
-        } else if (String.valueOf(e.getStatus().getDescription()).contains("no leader")) {
-          members.get(index).leaveMember();
+        return callIdentifiedMember(members.get(index), timeout, call);
+      } catch (UnavailableException e) {
+        if (Thread.currentThread().isInterrupted()) {
+          throw e;
         }
-        if (!(failure instanceof UnavailableException) || Thread.currentThread().isInterrupted()) {
-          throw failure;
-        }
-        members.get(index).prepareReconnect();
         memberIndex.compareAndSet(index, (index + 1) % members.size());
-        if (attempt == members.size()) {
-          throw failure;
+        if (attempt == members.size() || e instanceof SelectedCluster.NoClusterException) {
+          throw e;
         }
       }
     }
   }
 
+  /** Checks the member again after the call, which may have opened a new connection. */
+  private <T extends Message> T callIdentifiedMember(
+      MemberChannel member, Duration timeout, Function<KVGrpc.KVBlockingStub, T> call) {
+    identifyMember(member);
+    T response;
+    try {
+      response = member.sendRequest(timeout, call);
+    } catch (HistoryUnavailableException e) {
+      identifyMember(member);
+      throw e;
+    }
+    FieldDescriptor field = response.getDescriptorForType().findFieldByName("header");
+    if (field != null && response.getField(field) instanceof ResponseHeader header) {
+      checkHeader(member, header);
+    }
+    return response;
+  }
+
+  /** Throws unless {@code header} comes from the member that answered last. */
+  void checkHeader(ResponseHeader header) {
+    checkHeader(members.get(memberIndex.get()), header);
+  }
+
+  private void checkHeader(MemberChannel member, ResponseHeader header) {
+    MemberIdentity identity = identifyMember(member);
+    if (header.getClusterId() != identity.clusterId()
+        || (header.getMemberId() != identity.memberId() && !shared.selector().acceptsProxy())) {
+      throw new UnavailableException(
+          "etcd at %s has answered as member %x of cluster ID %x, and as member %x of cluster ID %x; if it is a gRPC load balancer, name the members in the URL"
+              .formatted(
+                  identity.endpoint(),
+                  identity.memberId(),
+                  identity.clusterId(),
+                  header.getMemberId(),
+                  header.getClusterId()));
+    }
+  }
+
+  /** Throws unless {@code member} belongs to this client's cluster. */
+  @CanIgnoreReturnValue
+  private MemberIdentity identifyMember(MemberChannel member) {
+    MemberIdentity identity = member.getIdentity();
+    OptionalLong expectedId = requireNonNull(clusterId.get());
+    try {
+      shared.selector().checkMember(identity, expectedId);
+    } catch (UnavailableException e) {
+      member.leaveMember();
+      throw e;
+    }
+    if (expectedId.isEmpty()) {
+      clusterId.compareAndSet(expectedId, OptionalLong.of(identity.clusterId()));
+      return identifyMember(member);
+    }
+    return identity;
+  }
+
   /** Opens a watch stream to the member that answered last. */
   BlockingClientCall<WatchRequest, WatchResponse> openWatch() {
     return WatchGrpc.newBlockingV2Stub(members.get(memberIndex.get()).getChannel()).watch();
-  }
-
-  private TidemarkException convertStatus(Status status, int index) {
-    String description = String.valueOf(status.getDescription());
-    String message =
-        "etcd at %s: %s%s"
-            .formatted(
-                members.get(index).getEndpoint(),
-                description,
-                status.getCause() == null ? "" : ": " + status.getCause().getMessage());
-    // etcd's clients also tell its errors apart by their text.
-    if (description.contains("has been compacted")) {
-      return new HistoryUnavailableException(message);
-    } else if (description.matches(".*(too large|larger than max|exceeds maximum size).*")) {
-      return new TooLargeException(message);
-    } else if (description.contains("database space exceeded")) {
-      return new InvalidInputException(message + "; raise its --quota-backend-bytes");
-    }
-    return switch (status.getCode()) {
-      case INVALID_ARGUMENT, PERMISSION_DENIED, UNAUTHENTICATED ->
-          new InvalidInputException(message);
-      case DEADLINE_EXCEEDED -> new DeadlineException(message);
-      default -> new UnavailableException(message);
-    };
   }
 
   @Override

@@ -31,6 +31,7 @@ final class WatchStream implements AutoCloseable {
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
 
   private final BlockingClientCall<WatchRequest, WatchResponse> call;
+  private final EtcdClient client;
   private final WatchCreateRequest firstWatch;
   private final int watchCount;
   private final Runnable probe;
@@ -40,6 +41,7 @@ final class WatchStream implements AutoCloseable {
   /** {@code probe} runs each second without a response, and throws to end the wait. */
   WatchStream(
       EtcdClient client, long startRevision, int watchCount, boolean isFragmented, Runnable probe) {
+    this.client = client;
     this.watchCount = watchCount;
     this.probe = probe;
     responseTimeout = client.getWatchTimeout();
@@ -94,6 +96,7 @@ final class WatchStream implements AutoCloseable {
         if (response == null) {
           throw new UnavailableException("etcd has ended " + this);
         } else if (response.getEventsCount() > 0 || response.getCompactRevision() > 0) {
+          client.checkHeader(response.getHeader());
           return response;
         } else if (response.getCanceled()) {
           throw new UnavailableException(

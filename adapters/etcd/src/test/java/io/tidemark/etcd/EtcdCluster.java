@@ -3,6 +3,7 @@ package io.tidemark.etcd;
 import static java.util.stream.Collectors.joining;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
 import io.tidemark.api.UnavailableException;
@@ -90,7 +91,39 @@ final class EtcdCluster implements AutoCloseable {
         "--initial-cluster=" + members);
   }
 
-  void startMember(int index) {
+  /** Returns the URL of the members {@code indexes} alone. */
+  String getMembersUrl(int... indexes) {
+    return IntStream.of(indexes)
+        .mapToObj(clientAddresses::get)
+        .collect(joining(",", "etcd://", ""));
+  }
+
+  /**
+   * Restarts a member as a cluster of its own, and waits until both clusters answer.
+   *
+   * @param keepsDisk whether it keeps its keys and the cluster ID
+   */
+  void restartAsStray(int index, boolean keepsDisk) {
+    killMember(index);
+    if (keepsDisk) {
+      // The other members would stop if they reached it, because it has removed them.
+      startMember(index, "--force-new-cluster", "--listen-peer-urls=http://" + findFreeAddress());
+    } else {
+      startMember(
+          index,
+          "--data-dir=" + directory.resolve("stray-" + index),
+          "--initial-cluster=member-%d=%s".formatted(index, peerUrls.get(index)));
+    }
+    for (String address : clientAddresses) {
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptionsInstanceOf(AssertionError.class)
+          .untilAsserted(() -> runEtcdctl(address, "get", "probe"));
+    }
+  }
+
+  /** {@code overrides} replace the options of the same names. */
+  void startMember(int index, String... overrides) {
     Stream<String> command =
         Stream.concat(
             Stream.of(
@@ -102,7 +135,8 @@ final class EtcdCluster implements AutoCloseable {
     try {
       processes.put(
           index,
-          new ProcessBuilder(Stream.concat(command, options.stream()).toList())
+          new ProcessBuilder(
+                  Streams.concat(command, options.stream(), Stream.of(overrides)).toList())
               .redirectErrorStream(true)
               .redirectOutput(directory.resolve("member-" + index + ".log").toFile())
               .start());
@@ -226,6 +260,11 @@ final class EtcdCluster implements AutoCloseable {
         .callMember(EtcdClient.LONG_TIMEOUT, stub -> stub.txn(request))
         .getHeader()
         .getRevision();
+  }
+
+  /** Puts an empty value with etcd's own client. */
+  void putThroughMember(int index, String key) {
+    runEtcdctl(clientAddresses.get(index), "put", key, "");
   }
 
   void compactHistory(long revision) {

@@ -26,6 +26,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -67,7 +68,10 @@ class EtcdConnectionTest {
   void doublesTheTimeoutOfAKeyCountUntilItSuffices() {
     try (var client =
         new EtcdClient(
-            EtcdUrl.parse(etcd.getUrl()), Duration.ofNanos(1000), Duration.ofMinutes(1))) {
+            EtcdUrl.parse(etcd.getUrl()),
+            /* acceptsProxy= */ false,
+            Duration.ofNanos(1000),
+            Duration.ofMinutes(1))) {
       assertThatThrownBy(() -> client.countKeys(EtcdClient.CURRENT_REVISION))
           .isInstanceOf(UnavailableException.class);
 
@@ -88,7 +92,10 @@ class EtcdConnectionTest {
     try (var proxy = new FaultyProxy(etcd.getUrl(), 4 << 20);
         var client =
             new EtcdClient(
-                EtcdUrl.parse(proxy.getUrl()), EtcdClient.LONG_TIMEOUT, Duration.ofSeconds(1))) {
+                EtcdUrl.parse(proxy.getUrl()),
+                /* acceptsProxy= */ false,
+                EtcdClient.LONG_TIMEOUT,
+                Duration.ofSeconds(1))) {
       awaitResponse(client);
       Callable<Long> readFirstRevision =
           () -> {
@@ -148,6 +155,7 @@ class EtcdConnectionTest {
                 EtcdUrl.parse(slowProxy.getUrl() + fastProxy.getUrl().replace("etcd://", ",")))) {
       EtcdClient member = client.pinMember();
       awaitResponse(member);
+      long identificationBytes = fastProxy.getForwardedBytes();
       try (var reader =
           new WatchReader(
               member,
@@ -157,12 +165,12 @@ class EtcdConnectionTest {
               () -> client.avoidMember(member),
               revision - 1)) {
         assertThat(reader.readCommit(revision)).isPresent();
-        assertThat(fastProxy.getForwardedBytes()).isZero();
+        assertThat(fastProxy.getForwardedBytes()).isEqualTo(identificationBytes);
 
         assertThat(reader.shouldReopen()).isTrue();
       }
       awaitResponse(client.pinMember());
-      assertThat(fastProxy.getForwardedBytes()).isPositive();
+      assertThat(fastProxy.getForwardedBytes()).isGreaterThan(identificationBytes);
     }
   }
 
@@ -217,7 +225,13 @@ class EtcdConnectionTest {
       await()
           .atMost(Duration.ofMinutes(1))
           .ignoreExceptionsInstanceOf(UnavailableException.class)
-          .until(() -> client.readHeader(EtcdClient.CURRENT_REVISION).getRevision() == revision);
+          .until(
+              () ->
+                  client
+                          .expectCluster(OptionalLong.empty())
+                          .readHeader(EtcdClient.CURRENT_REVISION)
+                          .getRevision()
+                      == revision);
     }
   }
 

@@ -14,7 +14,6 @@ import io.tidemark.api.source.SourceWatermark;
 import io.tidemark.etcd.proto.TxnRequest;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -60,22 +59,6 @@ class EtcdSourceTest {
     assertThat(source.isContinuation(earlier, diverged)).isFalse();
     writeKeys("later");
     assertThat(source.isContinuation(earlier, readWatermark())).isFalse();
-  }
-
-  @Test
-  void detectsACompactionBehindAGrpcProxy() throws IOException {
-    writeKeys("first", "second");
-    long revision = etcd.readRevision() - 1;
-    try (var client = new EtcdClient(EtcdUrl.parse(etcd.startGrpcProxy()))) {
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .ignoreExceptionsInstanceOf(UnavailableException.class)
-          .until(() -> !client.isCompacted(revision));
-
-      etcd.compactHistory(revision + 1);
-
-      assertThat(client.isCompacted(revision)).isTrue();
-    }
   }
 
   @Test
@@ -134,25 +117,6 @@ class EtcdSourceTest {
     etcd.readRevision();
 
     assertThat(source.isContinuation(earlier, readWatermark())).isTrue();
-  }
-
-  /** Both clusters answer under one URL, as after a member was restored beside a live cluster. */
-  @Test
-  void detectsWatchOnOtherHistoryThanWatermark(@TempDir Path directory) throws IOException {
-    try (var other = new EtcdCluster(directory, 1);
-        ChangeSource split =
-            new EtcdAdapter().openSource(etcd.getUrl() + other.getUrl().replace("etcd://", ","));
-        CommitReader reader = split.openReader(0, split.readWatermark())) {
-      writeKeys("first");
-      other.commitWrites(Map.of(Key.ofUtf8("other"), EMPTY_VALUE));
-      etcd.signalMembers("STOP");
-      SourceWatermark watermark = split.addFingerprint(split.readWatermark());
-      etcd.signalMembers("CONT");
-
-      assertThatThrownBy(() -> reader.readCommit(watermark.version()))
-          .isInstanceOf(HistoryUnavailableException.class)
-          .hasMessageContaining("different events at revision 2");
-    }
   }
 
   /** A second read would lack the delete. */

@@ -44,12 +44,16 @@ final class FaultyProxy implements AutoCloseable {
     droppedSockets.addAll(sockets);
   }
 
-  @Override
-  public void close() throws IOException {
-    server.close();
+  void closeOpenConnections() throws IOException {
     for (Socket socket : sockets) {
       socket.close();
     }
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+    closeOpenConnections();
   }
 
   private void acceptConnections() {

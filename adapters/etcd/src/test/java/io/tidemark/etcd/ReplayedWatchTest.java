@@ -9,7 +9,11 @@ import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.HistoryUnavailableException;
+import io.tidemark.etcd.proto.ClusterGrpc;
 import io.tidemark.etcd.proto.KVGrpc;
+import io.tidemark.etcd.proto.Member;
+import io.tidemark.etcd.proto.MemberListRequest;
+import io.tidemark.etcd.proto.MemberListResponse;
 import io.tidemark.etcd.proto.RangeRequest;
 import io.tidemark.etcd.proto.RangeResponse;
 import io.tidemark.etcd.proto.WatchGrpc;
@@ -65,7 +69,7 @@ class ReplayedWatchTest {
             new KVGrpc.KVImplBase() {
               @Override
               public void range(RangeRequest request, StreamObserver<RangeResponse> observer) {
-                if (isCompacted) {
+                if (isCompacted && request.getRevision() > 0) {
                   observer.onError(
                       Status.OUT_OF_RANGE
                           .withDescription("required revision has been compacted")
@@ -74,6 +78,18 @@ class ReplayedWatchTest {
                   observer.onNext(RangeResponse.getDefaultInstance());
                   observer.onCompleted();
                 }
+              }
+            })
+        .addService(
+            new ClusterGrpc.ClusterImplBase() {
+              @Override
+              public void memberList(
+                  MemberListRequest request, StreamObserver<MemberListResponse> observer) {
+                observer.onNext(
+                    MemberListResponse.newBuilder()
+                        .addMembers(Member.getDefaultInstance())
+                        .build());
+                observer.onCompleted();
               }
             })
         .addService(

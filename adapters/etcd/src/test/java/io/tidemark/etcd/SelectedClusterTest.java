@@ -1,0 +1,88 @@
+package io.tidemark.etcd;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.net.HostAndPort;
+import io.tidemark.api.InvalidInputException;
+import io.tidemark.api.UnavailableException;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class SelectedClusterTest {
+  private static final long CLUSTER_ID = 0xab;
+  private static final OptionalLong EXPECTED_ID = OptionalLong.of(CLUSTER_ID);
+  private static final MemberIdentity SECOND = createMember(CLUSTER_ID, 2, 1L, 2L, 3L);
+  private static final MemberIdentity THIRD = createMember(CLUSTER_ID, 3, 1L, 2L, 3L);
+  private static final MemberIdentity FORKED = createMember(CLUSTER_ID, 1, 1L);
+  private static final MemberIdentity FOREIGN = createMember(0xcd, 7, 7L, 8L, 9L);
+  private static final MemberIdentity PROXY = createMember(CLUSTER_ID, 1, 0L);
+
+  @Test
+  void selectsTheExpectedClusterFromOneAnswer() {
+    for (MemberIdentity stray : List.of(FORKED, FOREIGN, PROXY)) {
+      SelectedCluster cluster =
+          SelectedCluster.select(List.of(stray, SECOND), 3, EXPECTED_ID, false);
+
+      assertThat(cluster.strays()).containsExactly(stray);
+      assertThat(cluster.containsMember(stray)).isFalse();
+      assertThat(cluster.containsMember(THIRD)).isTrue();
+      assertThat(cluster.satisfiesExpectation(OptionalLong.empty())).isFalse();
+    }
+  }
+
+  @Test
+  void refusesAnyStrayWithoutAnExpectedId() {
+    for (MemberIdentity stray : List.of(FORKED, FOREIGN, PROXY)) {
+      assertThatThrownBy(
+              () ->
+                  SelectedCluster.select(
+                      List.of(stray, SECOND, THIRD), 3, OptionalLong.empty(), false))
+          .isInstanceOf(InvalidInputException.class)
+          .hasMessageContaining(stray.toString());
+    }
+  }
+
+  @Test
+  void waitsWhileOnlyAStrayAnswers() {
+    for (MemberIdentity stray : List.of(FORKED, FOREIGN)) {
+      assertThatThrownBy(() -> SelectedCluster.select(List.of(stray), 3, EXPECTED_ID, false))
+          .isInstanceOf(UnavailableException.class);
+    }
+  }
+
+  @Test
+  void waitsIfTwoClustersWithTheExpectedIdQualify() {
+    MemberIdentity grownFork = createMember(CLUSTER_ID, 1, 1L, 4L, 5L);
+
+    assertThatThrownBy(
+            () -> SelectedCluster.select(List.of(grownFork, SECOND), 3, EXPECTED_ID, false))
+        .isInstanceOf(UnavailableException.class);
+  }
+
+  @Test
+  void acceptsAMemberThatHasNotAppliedAnAddition() {
+    MemberIdentity current = createMember(CLUSTER_ID, 1, 1L, 2L, 3L, 4L);
+
+    assertThat(
+            SelectedCluster.select(List.of(current, SECOND), 3, OptionalLong.empty(), false)
+                .strays())
+        .isEmpty();
+  }
+
+  @Test
+  void acceptsAProxyOfATargetOnlyForTheSameClusterId() {
+    assertThat(SelectedCluster.select(List.of(PROXY), 1, OptionalLong.empty(), true).clusterId())
+        .isEqualTo(CLUSTER_ID);
+    assertThatThrownBy(
+            () -> SelectedCluster.select(List.of(PROXY, FOREIGN), 2, OptionalLong.empty(), true))
+        .isInstanceOf(InvalidInputException.class);
+  }
+
+  private static MemberIdentity createMember(long clusterId, int memberId, Long... memberIds) {
+    return new MemberIdentity(
+        HostAndPort.fromParts("127.0.0.1", memberId), clusterId, memberId, Set.of(memberIds));
+  }
+}
