@@ -3,17 +3,19 @@ package io.tidemark.metadata.server;
 import com.google.common.collect.Maps;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.metadata.server.PeerMessages.FindRun;
+import io.tidemark.metadata.server.PeerMessages.FollowerRun;
 import io.tidemark.metadata.server.PeerMessages.FoundRun;
 import io.tidemark.metadata.server.PeerMessages.GetLastRun;
 import io.tidemark.metadata.server.PeerMessages.GetRun;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether this process is the one at the configured address of its server ID. ZooKeeper
@@ -22,20 +24,32 @@ import java.util.function.IntConsumer;
  * Thread-safe.
  *
  * <p>Peers can also disagree about an address. So enough of them must reach a new run that every
- * quorum of an earlier run includes one, which then tells the earlier run to exit.
+ * quorum of an earlier run includes one. Such a peer follows only a leader that it has told of the
+ * superseded run, and that leader neither replicates with that run nor is that run.
  */
 final class AddressCheck {
+  /** The connections of this server in ZooKeeper's quorum. */
+  interface Replication {
+    /** Returns the leader that this server follows. */
+    OptionalInt findLeaderId();
+
+    /** Closes the connection to {@code serverId} as a follower or as the leader. */
+    void disconnectServer(int serverId);
+  }
+
   private final Ensemble ensemble;
   private final EnsembleCaller peers;
   private final UUID runId;
   private final VoteRule rule;
-  private final Map<Integer, UUID> lastRunIdsByServer = new ConcurrentHashMap<>();
-  private final Set<UUID> supersededRunIds = new HashSet<>();
+  private final PeerRuns runs = new PeerRuns(this::disconnectServer);
   private final Set<Integer> confirmingPeerIds = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Boolean> confirmation = new CompletableFuture<>();
   private final CompletableFuture<String> duplicateAddress = new CompletableFuture<>();
   private volatile int requiredPeerCount;
-  private volatile IntConsumer supersessionListener = _ -> {};
+  private volatile @Nullable Replication replication;
+
+  /** The superseded runs that this server has last reported to its leader. */
+  private volatile Set<UUID> reportedRunIds = Set.of();
 
   AddressCheck(Ensemble ensemble, EnsembleCaller peers, UUID runId, VoteRule rule) {
     this.ensemble = ensemble;
@@ -53,9 +67,8 @@ final class AddressCheck {
     var _ = duplicateAddress.thenRun(listener);
   }
 
-  /** {@code listener} gets the ID of a server when this one first reaches a later run of it. */
-  void setSupersessionListener(IntConsumer listener) {
-    supersessionListener = listener;
+  void setReplication(Replication replication) {
+    this.replication = replication;
   }
 
   /** Lets the peers of one quorum suffice, because no earlier run of this server can return. */
@@ -100,7 +113,9 @@ final class AddressCheck {
     Set<Integer> peerIds = Set.copyOf(confirmingPeerIds);
     Map<Integer, FoundRun> answers =
         peers.callPeers(
-            new GetLastRun(ensemble.localId()), FoundRun.class, rule.getQuorumPeerCount());
+            new GetLastRun(ensemble.localId(), /* follower= */ null),
+            FoundRun.class,
+            rule.getQuorumPeerCount());
     Maps.filterKeys(answers, peerIds::contains).forEach(this::applyAnswer);
     return !duplicateAddress.isDone();
   }
@@ -114,34 +129,66 @@ final class AddressCheck {
     }
   }
 
-  /** Answers a {@link FindRun}. */
+  /**
+   * Tells {@code leaderId} the superseded runs, and returns whether this server may follow it. Call
+   * it while connected to that leader, which then disconnects this run if it is superseded later.
+   */
+  boolean reportToLeader(int leaderId) {
+    Set<UUID> supersededRunIds = runs.listSupersededRunIds();
+    var request = new GetLastRun(ensemble.localId(), new FollowerRun(runId, supersededRunIds));
+    Optional<FoundRun> answer = peers.callPeer(leaderId, request, FoundRun.class);
+    if (answer.isEmpty()) {
+      return false;
+    }
+    UUID refusedRunId = answer.get().supersededRunId();
+    if (refusedRunId == null) {
+      reportedRunIds = supersededRunIds;
+    } else if (refusedRunId.equals(runId)) {
+      duplicateAddress.complete(answer.get().address());
+    }
+    return refusedRunId == null;
+  }
+
+  /** Answers a {@link FindRun}, once no earlier run can be in a quorum with this server. */
   FoundRun findRun(int serverId) {
     UUID foundRunId =
         peers
             .callPeer(serverId, new GetRun(), UUID.class)
-            .map(found -> recordRun(serverId, found))
+            .map(found -> runs.recordRun(serverId, found))
             .orElse(null);
-    return new FoundRun(ensemble.getElectionAddress(serverId), foundRunId);
+    Replication current = replication;
+    if (current != null && !reportedRunIds.containsAll(runs.listSupersededRunIds())) {
+      OptionalInt leaderId = current.findLeaderId();
+      if (leaderId.isPresent() && !reportToLeader(leaderId.getAsInt())) {
+        current.disconnectServer(leaderId.getAsInt());
+      }
+    }
+    return new FoundRun(
+        ensemble.getElectionAddress(serverId), foundRunId, /* supersededRunId= */ null);
   }
 
   /** Answers a {@link GetLastRun}. */
-  FoundRun getLastRun(int serverId) {
-    return new FoundRun(ensemble.getElectionAddress(serverId), lastRunIdsByServer.get(serverId));
+  FoundRun getLastRun(GetLastRun request) {
+    int serverId = request.serverId();
+    FollowerRun follower = request.follower();
+    UUID supersededRunId = null;
+    if (follower != null) {
+      if (!runs.admitFollower(serverId, follower)) {
+        supersededRunId = follower.runId();
+      } else if (follower.supersededRunIds().contains(runId)) {
+        supersededRunId = runId;
+        duplicateAddress.complete(ensemble.getElectionAddress(ensemble.localId()));
+      }
+    }
+    return new FoundRun(
+        ensemble.getElectionAddress(serverId), runs.findLastRunId(serverId), supersededRunId);
   }
 
-  /** Returns the latest run of the server. A run that has lost the address never gets it back. */
-  private synchronized UUID recordRun(int serverId, UUID foundRunId) {
-    return lastRunIdsByServer.merge(
-        serverId,
-        foundRunId,
-        (last, found) -> {
-          if (last.equals(found) || supersededRunIds.contains(found)) {
-            return last;
-          }
-          supersededRunIds.add(last);
-          supersessionListener.accept(serverId);
-          return found;
-        });
+  private void disconnectServer(int serverId) {
+    Replication current = replication;
+    if (current != null) {
+      current.disconnectServer(serverId);
+    }
   }
 
   private void updateConfirmation() {

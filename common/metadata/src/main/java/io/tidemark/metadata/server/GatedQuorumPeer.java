@@ -8,6 +8,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.common.IOUtils;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Without a required state it presents the zxid of an empty disk. ZooKeeper then ignores its
  * vote, and lets it join only a leader that a quorum of the other servers follows.
  */
-final class GatedQuorumPeer extends QuorumPeer {
+final class GatedQuorumPeer extends QuorumPeer implements AddressCheck.Replication {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration LEADER_POLL_DELAY = Duration.ofMillis(20);
 
@@ -54,14 +55,34 @@ final class GatedQuorumPeer extends QuorumPeer {
     this.gate = gate;
     gate.setRequiredStateListener(this::interruptRound);
     gate.setLeaderStartCheck(this::isStartingToLead);
-    gate.getAddressCheck().setSupersessionListener(this::disconnectServer);
+    gate.getAddressCheck().setReplication(this);
+  }
+
+  @Override
+  public OptionalInt findLeaderId() {
+    return follower == null ? OptionalInt.empty() : OptionalInt.of((int) getCurrentVote().getId());
+  }
+
+  /**
+   * A follower calls this just before it acknowledges its leader, and follows only without error.
+   */
+  @Override
+  public void setCurrentEpoch(long epoch) throws IOException {
+    OptionalInt leaderId = findLeaderId();
+    if (leaderId.isPresent() && !gate.getAddressCheck().reportToLeader(leaderId.getAsInt())) {
+      throw new IOException(
+          "leader %d does not answer on its election port, or it or this server has lost its address"
+              .formatted(leaderId.getAsInt()));
+    }
+    super.setCurrentEpoch(epoch);
   }
 
   /**
    * Ends the replication with an earlier run of {@code serverId}, whose acknowledgements would
    * count as those of the new run. It learns of that run before it joins a leader again.
    */
-  private void disconnectServer(int serverId) {
+  @Override
+  public void disconnectServer(int serverId) {
     Leader currentLeader = leader;
     if (currentLeader != null) {
       currentLeader.getLearners().stream()

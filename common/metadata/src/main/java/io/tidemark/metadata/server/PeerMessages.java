@@ -2,6 +2,7 @@ package io.tidemark.metadata.server;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -37,11 +38,25 @@ final class PeerMessages {
   /** Makes the recipient send {@link GetRun} to its configured address of {@code serverId}. */
   record FindRun(int serverId) implements Request {}
 
-  /** The answer to {@link FindRun}. {@code runId} is null if nothing answers at {@code address}. */
-  record FoundRun(String address, @Nullable UUID runId) {}
+  /**
+   * The answer to {@link FindRun} and {@link GetLastRun}.
+   *
+   * @param runId null if nothing answers at {@code address}
+   * @param supersededRunId the run of the asking follower or of its leader, if it has lost its
+   *     address
+   */
+  record FoundRun(String address, @Nullable UUID runId, @Nullable UUID supersededRunId) {}
 
-  /** Is answered at once, by the last {@link FoundRun} for {@code serverId} that had a run. */
-  record GetLastRun(int serverId) implements Request {}
+  /**
+   * Is answered at once, by the last {@link FoundRun} for {@code serverId} that had a run.
+   *
+   * @param follower set if that server sends the request to its leader. It is no request of its
+   *     own, because a leader of release 0.6.0 must answer too, and ignores only unknown fields.
+   */
+  record GetLastRun(int serverId, @Nullable FollowerRun follower) implements Request {}
+
+  /** A follower's run, and the runs of other servers that it knows to have lost their address. */
+  record FollowerRun(UUID runId, Set<UUID> supersededRunIds) {}
 
   /**
    * Asks whether the recipient is a candidate in that round, and has yet to open its quorum port.

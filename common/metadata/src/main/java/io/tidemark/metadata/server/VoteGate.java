@@ -203,7 +203,7 @@ final class VoteGate {
       case StoreRecord store -> records.storeRecord(store);
       case GetRun _ -> runId;
       case FindRun(int serverId) -> addressCheck.findRun(serverId);
-      case GetLastRun(int serverId) -> addressCheck.getLastRun(serverId);
+      case GetLastRun lastRun -> addressCheck.getLastRun(lastRun);
       case IsStartingToLead(long electionRound) -> leaderStartCheck.test(electionRound);
       case GetStatus _ -> getStatus();
       case OverrideGate _ -> {

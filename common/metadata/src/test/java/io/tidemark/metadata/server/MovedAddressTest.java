@@ -1,7 +1,6 @@
 package io.tidemark.metadata.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Path;
@@ -38,10 +37,9 @@ class MovedAddressTest {
     }
   }
 
-  /** Expected to fail: three peers admit the clone, and the leader need not be one of them. */
+  /** Three peers admit the clone, and the leader is not one of them. */
   @Test
-  void knownIssueOneOfFiveServersLeavesTheQuorumThatItsCloneJoins(@TempDir Path directory)
-      throws Exception {
+  void oneOfFiveServersLeavesTheQuorumThatItsCloneJoins(@TempDir Path directory) throws Exception {
     try (var network = new TestNetwork();
         var ensemble = new TestEnsemble(directory, 5, network)) {
       // The leader keeps an election connection that the clone opens only if its own ID is lower.
@@ -62,11 +60,8 @@ class MovedAddressTest {
       var _ = ensemble.startClone(movedId);
       await().atMost(TIMEOUT).until(ensemble::isAnyCloneServing);
 
-      GateStatus.State state = ensemble.fetchStatus(movedId).state();
-      assertThatThrownBy(
-              () -> assertThat(state).as("the original").isNotEqualTo(GateStatus.State.SERVING))
-          .isInstanceOf(AssertionError.class)
-          .hasMessageContaining("the original");
+      ensemble.awaitState(GateStatus.State.ELECTING, movedId);
+      assertThat(ensemble.isLeader(leaderId)).as("the leader needs no election").isTrue();
     }
   }
 }
