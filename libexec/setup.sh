@@ -58,6 +58,18 @@ select_etcd() {
   type etcd etcdctl &>/dev/null || install_conda_package etcd "$tools_directory/etcd"
 }
 
+# Sets native_directory to the native libraries of the JAR files in the directory $1, and extracts
+# them on first use. Fails if it cannot; each process then extracts them to its temporary directory.
+prepare_native_libraries() {
+  local jars=("$1"/{rocksdbjni,zstd-jni}-*.jar)
+  printf -v native_directory %s "$1/native/$HOSTTYPE" "${jars[@]/#*\//-}"
+  # zstd's library is extracted last.
+  local libraries=("$native_directory"/libzstd-*)
+  [[ -f ${libraries[0]} ]] && return
+  [[ -w $1 ]] && "$JAVA_HOME/bin/java" "${common_java_options[@]}" -cp "$1/tidemark-cli.jar" \
+    io.tidemark.launcher.process.NativeLibraries "$native_directory" </dev/null &>/dev/null
+}
+
 # Prints the path of the JVM's ahead-of-time cache for the JAR files in the directory $1, and creates
 # the cache if it is out of date. Fails if there is none; the program then only starts more slowly.
 # shellcheck disable=SC2094  # The directory is opened only to lock it.

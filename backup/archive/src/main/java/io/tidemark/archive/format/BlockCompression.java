@@ -4,7 +4,10 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.util.Native;
+import com.google.common.base.Suppliers;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.TidemarkException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Deque;
@@ -31,10 +34,30 @@ public final class BlockCompression {
   private static final int REUSED_BUFFER_BYTES = 256 << 10;
   private static final Deque<byte[]> IDLE_BUFFERS = new ConcurrentLinkedDeque<>();
 
+  /** Unlike the initializer of zstd's classes, it reports each failure with its cause. */
+  private static final Supplier<Boolean> LIBRARY = Suppliers.memoize(BlockCompression::loadLibrary);
+
   private BlockCompression() {}
+
+  private static boolean loadLibrary() {
+    try {
+      Native.load();
+      return true;
+    } catch (UnsatisfiedLinkError | ExceptionInInitializerError e) {
+      throw new TidemarkException(
+          ("cannot load the zstd library from the temporary directory %s, which may be mounted"
+                  + " noexec (%s); run 'tidemark --version' once as the owner of the installation,"
+                  + " which extracts the library there, or set java.io.tmpdir to another directory")
+              .formatted(
+                  System.getProperty("java.io.tmpdir"),
+                  String.valueOf(e.getMessage()).lines().findFirst().orElse("")),
+          e);
+    }
+  }
 
   /** Returns one frame with the first {@code length} bytes of {@code content}. */
   public static byte[] compressBlock(byte[] content, int length) {
+    var _ = LIBRARY.get();
     byte[] frame = new byte[Math.toIntExact(Zstd.compressBound(length))];
     int frameLength =
         useContext(
@@ -78,6 +101,7 @@ public final class BlockCompression {
 
   /** Returns the content length that {@code frame} declares, or a negative number. */
   static long getContentLength(ByteBuffer frame) {
+    var _ = LIBRARY.get();
     int offset = frame.arrayOffset() + frame.position();
     return Zstd.getFrameContentSize(frame.array(), offset, frame.remaining());
   }

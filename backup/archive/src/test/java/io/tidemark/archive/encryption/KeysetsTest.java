@@ -1,17 +1,21 @@
 package io.tidemark.archive.encryption;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.crypto.tink.InsecureSecretKeyAccess;
 import com.google.crypto.tink.KeysetHandle;
 import com.google.crypto.tink.TinkJsonProtoKeysetFormat;
 import com.google.crypto.tink.aead.AeadConfig;
 import com.google.crypto.tink.aead.PredefinedAeadParameters;
+import io.tidemark.runtime.text.Json;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,6 +43,50 @@ class KeysetsTest {
         .isEqualTo(PredefinedAeadParameters.XAES_256_GCM_192_BIT_NONCE);
     assertThat(Encryption.load(keysetFile).decrypt(ciphertext, ASSOCIATED_DATA))
         .isEqualTo(PLAINTEXT);
+  }
+
+  @Test
+  void readsAKeysetThatAWindowsEditorHasSaved() throws IOException {
+    Path keysetFile = directory.resolve("keyset.json");
+    int keyId = Keysets.createKeyset(keysetFile);
+    Files.writeString(keysetFile, "\ufeff" + Files.readString(keysetFile).replace("\n", "\r\n"));
+
+    assertThat(Keysets.readKeyset(keysetFile).getPrimary().getId()).isEqualTo(keyId);
+  }
+
+  @Test
+  void refusalNamesItsCauseButNoKey() throws IOException {
+    Path keysetFile = directory.resolve("keyset.json");
+    Keysets.createKeyset(keysetFile);
+    String json = Files.readString(keysetFile);
+    String secret = Json.MAPPER.readTree(json).at("/key/0/keyData/value").asString();
+    Map<String, String> causesByText =
+        Map.of(
+            " \n",
+            "the file is empty",
+            json.substring(0, json.indexOf(secret) + secret.length()),
+            "truncated at line 1",
+            json.replace('"' + secret + '"', secret),
+            "invalid JSON",
+            json.replace("\"status\"", "\"keyId\""),
+            "a repeated field",
+            "[" + json + "]",
+            "not a JSON object with the array 'key'",
+            "{\"encryptedKeyset\": \"%s\"}".formatted(secret),
+            "it is encrypted",
+            json.replace("ENABLED", secret),
+            "unknown status");
+
+    for (Map.Entry<String, String> entry : causesByText.entrySet()) {
+      Files.writeString(keysetFile, entry.getKey());
+      assertThatThrownBy(() -> Encryption.load(keysetFile))
+          .isInstanceOf(KeysetException.class)
+          .hasMessageContainingAll(keysetFile.toString(), entry.getValue())
+          .hasMessageNotContaining(secret.substring(10, 20))
+          .hasNoCause();
+    }
+    Files.writeString(keysetFile, json, StandardCharsets.UTF_16);
+    assertThatThrownBy(() -> Encryption.load(keysetFile)).hasMessageContaining("save it as UTF-8");
   }
 
   @Test

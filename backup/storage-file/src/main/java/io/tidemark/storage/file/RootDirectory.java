@@ -1,8 +1,11 @@
 package io.tidemark.storage.file;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.util.Objects.requireNonNull;
 
+import com.sun.security.auth.module.UnixSystem;
 import io.tidemark.storage.StorageAccessException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -20,6 +23,7 @@ import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -36,6 +40,8 @@ final class RootDirectory implements AutoCloseable {
       PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-rw----"));
   private static final FileAttribute<?> DIRECTORY_MODE =
       PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwxrwx---"));
+
+  private static final boolean IS_SUPERUSER = new UnixSystem().getUid() == 0;
 
   private final Path path;
   private final SecureDirectoryStream<Path> handle;
@@ -73,7 +79,39 @@ final class RootDirectory implements AutoCloseable {
   }
 
   FileChannel openFile(Path file, OpenOption... options) throws IOException {
-    return (FileChannel) handle.newByteChannel(file, Set.of(options), FILE_MODE);
+    Set<OpenOption> optionSet = Set.of(options);
+    var channel = (FileChannel) handle.newByteChannel(file, optionSet, FILE_MODE);
+    if (optionSet.contains(CREATE_NEW)) {
+      try {
+        inheritOwner(file);
+      } catch (IOException e) {
+        channel.close();
+        throw e;
+      }
+    }
+    return channel;
+  }
+
+  /**
+   * Gives an entry that the superuser has created in another user's directory the owner, group and
+   * permissions of that directory. Otherwise the servers that wrote the backup could not read it.
+   * The owner of the storage directory itself need not be theirs, and gains nothing.
+   */
+  private void inheritOwner(Path entry) throws IOException {
+    Path directory = entry.getParent();
+    if (!IS_SUPERUSER || directory == null) {
+      return;
+    }
+    Map<String, Object> parent = Files.readAttributes(path.resolve(directory), "unix:uid,gid,mode");
+    Path created = path.resolve(entry);
+    if (!Files.getAttribute(created, "unix:uid", NOFOLLOW_LINKS).equals(parent.get("uid"))) {
+      // A directory also keeps the setgid bit. Other users get no access.
+      int mask = Files.isDirectory(created, NOFOLLOW_LINKS) ? 02770 : 0660;
+      int mode = (int) requireNonNull(parent.get("mode")) & mask;
+      Files.setAttribute(created, "unix:gid", parent.get("gid"), NOFOLLOW_LINKS);
+      Files.setAttribute(created, "unix:mode", mode, NOFOLLOW_LINKS);
+      Files.setAttribute(created, "unix:uid", parent.get("uid"), NOFOLLOW_LINKS);
+    }
   }
 
   Optional<BasicFileAttributes> findAttributes(Path file) throws IOException {
@@ -108,6 +146,7 @@ final class RootDirectory implements AutoCloseable {
       try {
         if (findAttributes(ancestor).isEmpty()) {
           Files.createDirectory(path.resolve(ancestor), DIRECTORY_MODE);
+          inheritOwner(ancestor);
         }
       } catch (FileAlreadyExistsException _) {
         // Created by a concurrent write.

@@ -3,7 +3,9 @@ package io.tidemark.storage.file;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.sun.security.auth.module.UnixSystem;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.storage.ObjectStore;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import jdk.jfr.Recording;
@@ -67,6 +70,34 @@ class FileObjectStoreTest extends ObjectStoreContract {
           .as(name)
           .endsWith("---");
     }
+  }
+
+  @Test
+  void superuserLeavesABackupToTheUserWhoWroteIt() throws IOException {
+    assumeTrue(new UnixSystem().getUid() == 0, "only the superuser can change an owner");
+    int serverId = 54_321;
+    Path task = Files.createDirectory(directory.resolve("task"));
+    Files.setAttribute(task, "unix:mode", 02775);
+    for (Path path : List.of(directory, task)) {
+      Files.setAttribute(path, "unix:uid", serverId);
+      Files.setAttribute(path, "unix:gid", serverId + 1);
+    }
+    try (ObjectStore store = openStore()) {
+      store.putImmutable("task/compacted/file", new byte[] {1});
+      store.putImmutable(NAME, new byte[] {1});
+      var _ = store.replaceObject(NAME, new byte[] {2}, store.getObject(NAME).orElseThrow().etag());
+      store.putImmutable("other/file", new byte[] {1});
+    }
+
+    for (String name : List.of("task/compacted", "task/compacted/file", NAME)) {
+      Path path = directory.resolve(name);
+      assertThat(Files.readAttributes(path, "unix:uid,gid"))
+          .as(name)
+          .isEqualTo(Map.of("uid", serverId, "gid", serverId + 1));
+      assertThat((int) Files.getAttribute(path, "unix:mode") & 07777)
+          .isEqualTo(Files.isDirectory(path) ? 02770 : 0660);
+    }
+    assertThat(Files.getAttribute(directory.resolve("other/file"), "unix:uid")).isEqualTo(0);
   }
 
   /** Opening a FIFO blocks in the kernel and ignores interrupts, as a call on a hung mount does. */

@@ -1,5 +1,6 @@
 package io.tidemark.launcher.plan;
 
+import com.google.common.base.Ascii;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Names;
 import io.tidemark.runtime.file.TextFiles;
@@ -26,7 +27,7 @@ public record HostList(List<Host> hosts) {
   public HostList {
     Set<String> names = new HashSet<>();
     for (Host host : hosts) {
-      if (!names.add(host.name())) {
+      if (!names.add(Ascii.toLowerCase(host.name()))) {
         throw new InvalidInputException("host '%s' is listed twice".formatted(host.name()));
       }
     }
@@ -60,6 +61,7 @@ public record HostList(List<Host> hosts) {
     Addresses.checkHost(fields.getFirst());
     List<ProcessRole> roles = null;
     String zone = null;
+    Set<String> fieldNames = new HashSet<>();
     for (String field : fields.subList(1, fields.size())) {
       String value = field.substring(field.indexOf('=') + 1);
       if (field.equals("roles=none")) {
@@ -71,6 +73,12 @@ public record HostList(List<Host> hosts) {
         zone = value;
       } else {
         throw new InvalidInputException("expected roles=ROLE,... or zone=ZONE: '" + field + "'");
+      }
+      String fieldName = field.substring(0, field.indexOf('='));
+      if (!fieldNames.add(fieldName)) {
+        throw new InvalidInputException(
+            "the field '%s' is repeated; give a host one zone=ZONE and one roles=ROLE,ROLE,..."
+                .formatted(fieldName));
       }
     }
     return new Host(fields.getFirst(), roles, zone);

@@ -1,24 +1,18 @@
 package io.tidemark.launcher.process;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.io.Resources;
 import io.tidemark.launcher.plan.ClusterPlan;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.launcher.plan.ProcessSpec;
 import io.tidemark.runtime.text.Addresses;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.util.Environment;
 
 /** Builds commands that run {@code tidemark} with the JDK and the class path of this process. */
 public final class JavaCommand {
@@ -75,7 +69,8 @@ public final class JavaCommand {
     options.add("-XX:ErrorFile=" + runDirectory.resolve("crash.log"));
     options.add("-Djava.io.tmpdir=" + runDirectory);
     options.add(
-        "-Djava.library.path=" + extractRocksDbLibrary(directory.getNativeLibraryDirectory()));
+        "-Djava.library.path="
+            + NativeLibraries.prepareDirectory(directory.getNativeLibraryDirectory()));
     if (process.role() == ProcessRole.NODE) {
       options.addAll(new NodeAotCache(directory).listJvmOptions());
     }
@@ -110,27 +105,6 @@ public final class JavaCommand {
       options.add("-XX:AOTCache=" + STARTUP_CACHE);
     }
     return options;
-  }
-
-  /**
-   * Extracts the library once for all processes, and returns its directory. Otherwise each process
-   * maps a private copy, and leaves it behind when it is killed.
-   */
-  private static Path extractRocksDbLibrary(Path parentDirectory) throws IOException {
-    String fileName = Environment.getJniLibraryFileName("rocksdb");
-    URLConnection resource = Resources.getResource(fileName).openConnection();
-    // The URL contains the version, so an upgrade does not find the previous library.
-    Path directory =
-        parentDirectory.resolve(Integer.toHexString(resource.getURL().toString().hashCode()));
-    if (Files.notExists(directory.resolve(fileName))) {
-      Path temporaryFile =
-          Files.createTempFile(Files.createDirectories(directory), fileName, ".tmp");
-      try (InputStream library = resource.getInputStream()) {
-        Files.copy(library, temporaryFile, REPLACE_EXISTING);
-      }
-      Files.move(temporaryFile, directory.resolve(fileName), ATOMIC_MOVE);
-    }
-    return directory;
   }
 
   /** Quotes {@code option} for the argument file of the {@code java} launcher. */

@@ -141,6 +141,9 @@ class ClusterPlannerTest {
           """
           a               | host 'a' is listed twice
           b roles=storage | line 2: unknown role 'storage'
+          A               | host 'A' is listed twice
+          b zone=x zone=y | line 2: the field 'zone' is repeated
+          b roles=node zone=x roles=none | line 2: the field 'roles' is repeated
           b east          | line 2: expected roles=ROLE,... or zone=ZONE: 'east'
           b:7400          | line 2: expected a host name or an IP address: 'b:7400'
           """)
