@@ -12,6 +12,7 @@ import com.google.protobuf.Message;
 import io.grpc.stub.BlockingClientCall;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Lease;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.feed.HistoryUnavailableException;
@@ -245,7 +246,7 @@ final class EtcdClient implements AutoCloseable {
 
   List<Row> scanRows(long revision, KeyRange range, int maxBytes) {
     return scanPairs(revision, range, maxBytes).stream()
-        .map(pair -> new Row(Key.of(pair.getKey()), pair.getValue()))
+        .map(pair -> new Row(Key.of(pair.getKey()), pair.getValue(), Lease.ofId(pair.getLease())))
         .toList();
   }
 

@@ -31,7 +31,10 @@ final class EtcdErrors {
     } else if (description.matches(".*(too large|larger than max|exceeds maximum size).*")) {
       return new EtcdClient.TooLargeException(message);
     } else if (description.contains("database space exceeded")) {
-      return new InvalidInputException(message + "; raise its --quota-backend-bytes");
+      return new InvalidInputException(
+          message
+              + "; raise --quota-backend-bytes on each member, and then clear the NOSPACE alarm,"
+              + " which outlasts a restart, with 'etcdctl alarm disarm'");
     } else if (description.contains("revision of auth store is old")) {
       // A user or a role changed during the request. The code is INVALID_ARGUMENT.
       return new UnavailableException(message);

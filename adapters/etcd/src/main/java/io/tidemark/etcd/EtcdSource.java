@@ -14,6 +14,7 @@ import io.tidemark.etcd.proto.Position;
 import io.tidemark.etcd.proto.ResponseHeader;
 import io.tidemark.etcd.proto.StatusResponse;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * Reads etcd as one partition whose versions are its revisions. It never writes.
@@ -110,6 +111,11 @@ final class EtcdSource implements ChangeSource {
         new ReaderPace(pacePeriod, Ticker.systemTicker()),
         () -> client.avoidMember(member),
         after.version());
+  }
+
+  @Override
+  public OptionalLong readLeaseTtlSeconds(long leaseId) {
+    return Leases.readTtlSeconds(client, leaseId);
   }
 
   @Override

@@ -9,8 +9,8 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
-import io.tidemark.api.source.BatchTarget;
 import io.tidemark.api.source.Row;
+import io.tidemark.api.source.VersionedTarget;
 import io.tidemark.etcd.proto.Compare;
 import io.tidemark.etcd.proto.DeleteRangeRequest;
 import io.tidemark.etcd.proto.KeyValue;
@@ -24,22 +24,27 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Writes rows in transactions that commit only while this restore's progress key exists. */
-class EtcdTarget implements BatchTarget {
+class EtcdTarget implements VersionedTarget {
   private static final Key PROGRESS_KEY = Key.ofUtf8("/tidemark/unfinished-restore");
 
   /** Exists while a put without a comparison may still arrive. No restore ends meanwhile. */
   private static final Key PENDING_PUT_KEY = Key.ofUtf8("/tidemark/unfinished-restore-put");
 
-  private static final KeyRanges RESERVED_RANGES =
+  private static final KeyRanges PROGRESS_RANGES =
       KeyRanges.of(KeyRange.ofKey(PROGRESS_KEY), KeyRange.ofKey(PENDING_PUT_KEY));
+
+  private static final KeyRanges RESERVED_RANGES = PROGRESS_RANGES;
 
   /** The default of etcd's {@code --max-txn-ops}. */
   private static final int MAX_TRANSACTION_ROW_COUNT = 128;
 
   private static final long NO_LEASE = 0;
+  private static final String LEASE_NOT_FOUND = "lease not found";
 
   private final EtcdClient client;
   private final RevocableLease creationLease;
+  private final RestoredLeases leases;
+  private final RevisionBump revisionBump;
 
   /** Identifies the progress key that this object last stored, whose value changes. */
   private volatile long progressCreateRevision = -1;
@@ -53,6 +58,53 @@ class EtcdTarget implements BatchTarget {
   EtcdTarget(EtcdClient client) {
     this.client = client;
     creationLease = new RevocableLease(client);
+    leases = new RestoredLeases(client);
+    revisionBump =
+        new RevisionBump(client, KeyRanges.ALL.subtract(PROGRESS_RANGES), this::rewriteProgress);
+  }
+
+  @Override
+  public long readVersion() {
+    return revisionBump.readRevision();
+  }
+
+  @Override
+  public boolean isEmpty() {
+    try {
+      return revisionBump.isEmpty();
+    } catch (InvalidInputException e) {
+      // A user who may read only the restored ranges can still restore them.
+      if (hasMessage(e, "permission denied")) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public void checkReachable(long minVersion) {
+    revisionBump.checkReachable(minVersion);
+  }
+
+  @Override
+  public long raiseVersion(long minVersion) {
+    return revisionBump.raiseRevision(minVersion);
+  }
+
+  @Override
+  public String getRestartAdvice() {
+    return RevisionBump.RESTART_ADVICE;
+  }
+
+  /** Creates a revision. The value stays, so a delayed copy of the request changes nothing. */
+  private void rewriteProgress() {
+    var put = PutRequest.newBuilder().setKey(PROGRESS_KEY.toByteString()).setIgnoreValue(true);
+    commitFenced(createFencedPuts(List.of()).addSuccess(RequestOp.newBuilder().setPut(put)));
+  }
+
+  @Override
+  public boolean supportsLeases() {
+    return true;
   }
 
   @Override
@@ -78,14 +130,21 @@ class EtcdTarget implements BatchTarget {
     Lists.partition(rows, MAX_TRANSACTION_ROW_COUNT).forEach(this::writeTransaction);
   }
 
-  /** Halves a transaction that exceeds the target's limit of bytes or of operations. */
+  /**
+   * Halves a transaction that exceeds the target's limit of bytes or of operations, or whose first
+   * lease expires before its last is granted.
+   */
   private void writeTransaction(List<Row> rows) {
     try {
-      commitRows(rows);
+      commitFenced(createFencedPuts(rows));
     } catch (TidemarkException e) {
       boolean isTooLarge = e instanceof EtcdClient.TooLargeException;
-      boolean hasTooManyRows = String.valueOf(e.getMessage()).contains("too many operations");
-      if (rows.size() > 1 && (isTooLarge || hasTooManyRows)) {
+      boolean hasEndedLease = hasMessage(e, LEASE_NOT_FOUND);
+      if (hasEndedLease) {
+        leases.forgetEnded(rows);
+      }
+      if (rows.size() > 1
+          && (isTooLarge || hasEndedLease || hasMessage(e, "too many operations"))) {
         writeTransaction(rows.subList(0, rows.size() / 2));
         writeTransaction(rows.subList(rows.size() / 2, rows.size()));
       } else if (isTooLarge) {
@@ -96,8 +155,12 @@ class EtcdTarget implements BatchTarget {
     }
   }
 
-  private void commitRows(List<Row> rows) {
-    if (!commitTransaction(createFencedPuts(rows))) {
+  private static boolean hasMessage(TidemarkException failure, String text) {
+    return String.valueOf(failure.getMessage()).contains(text);
+  }
+
+  private void commitFenced(TxnRequest.Builder request) {
+    if (!commitTransaction(request)) {
       throw new InvalidInputException(
           "another process has ended the restore: it has deleted the key '%s'"
               .formatted(PROGRESS_KEY));
@@ -124,10 +187,16 @@ class EtcdTarget implements BatchTarget {
     if (refusal != null) {
       throw refusal;
     }
+    PutRequest put = createPut(row);
     announcePut();
     try {
-      client.pinMember().callMember(EtcdClient.LONG_TIMEOUT, stub -> stub.put(createPut(row)));
+      client.pinMember().callMember(EtcdClient.LONG_TIMEOUT, stub -> stub.put(put));
     } catch (UnavailableException e) {
+      if (hasMessage(e, LEASE_NOT_FOUND)) {
+        deletePendingPut();
+        leases.forgetEnded(List.of(row));
+        throw e;
+      }
       InvalidInputException failure = createPendingPutException();
       failure.addSuppressed(e);
       // The next put must not take the key for its own.
@@ -155,7 +224,7 @@ class EtcdTarget implements BatchTarget {
         createFencedPuts(List.of(new Row(PENDING_PUT_KEY, putId)))
             .addCompare(comparePendingPut().setVersion(0));
     if (!commitTransaction(request)) {
-      commitRows(List.of());
+      commitFenced(createFencedPuts(List.of()));
       // An attempt whose reply was lost may have created the key.
       if (readPair(PENDING_PUT_KEY).filter(pair -> pair.getValue().equals(putId)).isEmpty()) {
         throw createPendingPutException();
@@ -274,8 +343,12 @@ class EtcdTarget implements BatchTarget {
         .setDeleteRange(DeleteRangeRequest.newBuilder().setKey(key.toByteString()));
   }
 
-  private static PutRequest createPut(Row row) {
-    return PutRequest.newBuilder().setKey(row.key().toByteString()).setValue(row.value()).build();
+  private PutRequest createPut(Row row) {
+    return PutRequest.newBuilder()
+        .setKey(row.key().toByteString())
+        .setValue(row.value())
+        .setLease(leases.acquireId(row.lease()))
+        .build();
   }
 
   @Override

@@ -45,6 +45,7 @@ record Revision(long number, List<Event> events, List<Key> deletedKeys) {
 
   SourceCommit toCommit() {
     Map<Key, Optional<ByteString>> writes = new HashMap<>();
+    Map<Key, Long> leaseIds = new HashMap<>();
     deletedKeys.forEach(key -> writes.put(key, Optional.empty()));
     for (Event event : events) {
       writes.put(
@@ -52,7 +53,9 @@ record Revision(long number, List<Event> events, List<Key> deletedKeys) {
           event.getType() == Event.Type.DELETE
               ? Optional.empty()
               : Optional.of(event.getKv().getValue()));
+      leaseIds.put(Key.of(event.getKv().getKey()), event.getKv().getLease());
     }
-    return new SourceCommit(number, writes);
+    leaseIds.values().removeIf(id -> id == 0);
+    return new SourceCommit(number, writes, leaseIds);
   }
 }

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Lease;
+import io.tidemark.api.UnavailableException;
 import io.tidemark.api.source.Row;
 import io.tidemark.etcd.proto.TxnRequest;
 import java.io.IOException;
@@ -69,6 +71,37 @@ class EtcdTargetTest {
     }
 
     assertThat(etcd.readState("row/", 0)).hasSameSizeAs(rows);
+  }
+
+  @Test
+  void replacesALeaseThatEndsBeforeItsLastRowIsWritten() {
+    var lease = new Lease(7, 3600);
+    Key firstKey = Key.ofUtf8("leased/1");
+    var smallRow = new Row(Key.ofUtf8("leased/2"), ByteString.EMPTY, lease);
+    // The default of --max-request-bytes admits this value in a put, but not in a transaction.
+    var largeRow =
+        new Row(Key.ofUtf8("leased/3"), ByteString.copyFrom(new byte[(1536 << 10) - 63]), lease);
+    assertThat(target.replaceProgress(Optional.empty(), PROGRESS)).isTrue();
+    try {
+      target.writeRows(List.of(new Row(firstKey, ByteString.EMPTY, lease)));
+      Key previousKey = firstKey;
+      for (Row row : List.of(smallRow, largeRow)) {
+        Leases.revokeLease(client, readLeaseId(previousKey));
+
+        assertThatThrownBy(() -> target.writeRows(List.of(row)))
+            .isInstanceOf(UnavailableException.class);
+        target.writeRows(List.of(row));
+
+        assertThat(Leases.readTtlSeconds(client, readLeaseId(row.key()))).hasValue(3600);
+        previousKey = row.key();
+      }
+    } finally {
+      assertThat(target.replaceProgress(PROGRESS, Optional.empty())).isTrue();
+    }
+  }
+
+  private long readLeaseId(Key key) {
+    return target.scanRows(KeyRange.ofKey(key), 1).getFirst().lease().id();
   }
 
   @Test

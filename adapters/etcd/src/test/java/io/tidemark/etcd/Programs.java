@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
 
 /** Runs programs as a user would. */
 final class Programs {
-  private static final String PROGRAM =
+  static final String PROGRAM =
       Path.of(System.getProperty("program", "../../bin/tidemark")).toAbsolutePath().toString();
 
   record Result(int status, String output, String errors) {
