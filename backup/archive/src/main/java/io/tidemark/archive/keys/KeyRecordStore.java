@@ -1,11 +1,17 @@
 package io.tidemark.archive.keys;
 
+import static io.tidemark.archive.keys.TaskKeyRecords.addRetiredKeys;
+import static io.tidemark.archive.keys.TaskKeyRecords.findRetiredKeys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
+import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.CheckpointState;
+import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.KeyId;
@@ -25,9 +31,11 @@ import io.tidemark.storage.WriteResult;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -43,10 +51,35 @@ public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
     return readObject().map(this::decodeRecord);
   }
 
-  /** Permits the first key of an incarnation that has no objects yet. */
+  /**
+   * Permits the first key of an incarnation that has no objects yet.
+   *
+   * @throws InvalidInputException if the task has retired that key
+   */
   public void createRecord(Keyset keyset) {
+    permitPrimaryKey(
+        keyset, record -> record.getKeysCount() == 0 ? appendPrimaryKey(record, keyset) : record);
+  }
+
+  /** Applies {@code transition}, and takes over the retired keys of the other incarnations. */
+  private void permitPrimaryKey(Keyset keyset, UnaryOperator<KeyRecord> transition) {
     checkKeyPrefix(keyset);
-    updateRecord(record -> record.getKeysCount() == 0 ? appendPrimaryKey(record, keyset) : record);
+    TaskKeyRecords before = readTaskRecords();
+    before.checkPrimaryKey(keyset);
+    updateRecord(record -> applyKeepingRetiredKeys(record, transition, before.getRetiredKeys()));
+    TaskKeyRecords after = readTaskRecords();
+    updateRecord(record -> addRetiredKeys(record, after.getRetiredKeys()));
+    after.checkPrimaryKey(keyset);
+  }
+
+  private static KeyRecord applyKeepingRetiredKeys(
+      KeyRecord record, UnaryOperator<KeyRecord> transition, Map<KeyId, RecordedKey> retiredKeys) {
+    return addRetiredKeys(
+        addRetiredKeys(transition.apply(record), findRetiredKeys(record)), retiredKeys);
+  }
+
+  private TaskKeyRecords readTaskRecords() {
+    return TaskKeyRecords.readRecords(store, layout.task());
   }
 
   /** As {@link #createRecord(Keyset)}, and authenticates {@code parent} for the child's owner. */
@@ -84,7 +117,8 @@ public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
 
   /**
    * Creates the object if it is absent, with the keys of the newest objects, or with the primary
-   * key of {@code keyset} if there are no objects.
+   * key of {@code keyset} if there are no objects. A key that another incarnation has retired stays
+   * retired.
    *
    * @throws KeysetException if {@code keyset} cannot decrypt those objects
    */
@@ -92,7 +126,9 @@ public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
     updateRecord(
         record ->
             record.getKeysCount() == 0
-                ? inferRecord(keyset).orElseGet(() -> appendPrimaryKey(record, keyset))
+                ? addRetiredKeys(
+                    inferRecord(keyset).orElseGet(() -> appendPrimaryKey(record, keyset)),
+                    readTaskRecords().getRetiredKeys())
                 : record);
   }
 
@@ -119,13 +155,15 @@ public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
    * Permits the primary key of {@code keyset}.
    *
    * @throws KeysetException unless {@code keyset} has every key that a restore can need
+   * @throws InvalidInputException if the task has retired that key
    */
   public void addKey(Keyset keyset) {
-    checkKeyPrefix(keyset);
-    Set<String> missingForObjects = new EncryptedObjects(store, layout).listMissingKeys(keyset);
-    updateRecord(
+    Supplier<Set<String>> missingForObjects =
+        Suppliers.memoize(() -> new EncryptedObjects(store, layout).listMissingKeys(keyset));
+    permitPrimaryKey(
+        keyset,
         record -> {
-          Set<String> missing = new TreeSet<>(missingForObjects);
+          Set<String> missing = new TreeSet<>(missingForObjects.get());
           streamPermittedKeys(record)
               .filter(key -> !containsKey(keyset, key))
               .forEach(key -> missing.add(getKeyId(key).toString()));
@@ -139,17 +177,21 @@ public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
   }
 
   /**
-   * Takes over from {@code source} whether each key of {@code keyset} is permitted. It does nothing
-   * if {@code source} records no such key.
+   * Permits the keys of {@code keyset} that {@code source} permits, and retires for the task name
+   * every key that either storage has retired.
    */
   public void copyKeys(KeyRecordStore source, Keyset keyset) {
+    TaskKeyRecords sourceRecords = source.readTaskRecords();
     List<RecordedKey> sourceKeys =
-        source.readRecord().stream()
-            .flatMap(record -> record.getKeysList().stream())
+        sourceRecords
+            .getRecords()
+            .getOrDefault(source, KeyRecord.getDefaultInstance())
+            .getKeysList()
+            .stream()
             .filter(key -> containsKey(keyset, key))
             .toList();
     List<KeyId> sourceIds = sourceKeys.stream().map(KeyRecordStore::getKeyId).toList();
-    updateRecord(
+    UnaryOperator<KeyRecord> replaceKeys =
         record ->
             record.toBuilder()
                 .clearKeys()
@@ -158,29 +200,75 @@ public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
                         .filter(key -> !sourceIds.contains(getKeyId(key)))
                         .toList())
                 .addAllKeys(sourceKeys)
-                .build());
+                .build();
+    Map<KeyId, RecordedKey> retiredKeys = sourceRecords.getRetiredKeys();
+    updateRecord(record -> applyKeepingRetiredKeys(record, replaceKeys, retiredKeys));
+    TaskKeyRecords copyRecords = readTaskRecords();
+    retiredKeys.putAll(copyRecords.getRetiredKeys());
+    copyRecords.storeRetiredKeys(retiredKeys);
   }
 
-  /** Stops permitting a key. The objects that it has encrypted still need it. */
+  /**
+   * Stops permitting a key in every incarnation of the task name, including later ones. The objects
+   * that it has encrypted still need it.
+   *
+   * @throws InvalidInputException if this incarnation, or one that has not ended, has no other key
+   */
   public void retireKey(KeyId keyId) {
+    TaskKeyRecords before = readTaskRecords();
+    RecordedKey key =
+        before.getRecords().values().stream()
+            .flatMap(record -> record.getKeysList().stream())
+            .filter(recorded -> getKeyId(recorded).equals(keyId))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new InvalidInputException(
+                        "task '%s' has no recorded key %s; it permits %s"
+                            .formatted(
+                                layout.task(),
+                                keyId,
+                                readRecord()
+                                    .map(KeyRecordStore::listPermittedKeyIds)
+                                    .orElse(List.of()))));
+    before
+        .getRecords()
+        .forEach(
+            (other, record) -> {
+              if (permitsOnlyKey(record, keyId) && (other.equals(this) || other.isUnended())) {
+                throw other.createOnlyKeyFailure(keyId);
+              }
+            });
     updateRecord(
         record -> {
-          int index =
-              record.getKeysList().stream().map(KeyRecordStore::getKeyId).toList().indexOf(keyId);
-          if (index < 0) {
-            throw new InvalidInputException(
-                "task '%s' has no recorded key %s; it permits %s"
-                    .formatted(layout.task(), keyId, listPermittedKeyIds(record)));
+          // Another command may have retired the other key meanwhile.
+          if (permitsOnlyKey(record, keyId)) {
+            throw createOnlyKeyFailure(keyId);
           }
-          KeyRecord.Builder next = record.toBuilder();
-          next.getKeysBuilder(index).setRetired(true);
-          if (listPermittedKeyIds(next.build()).isEmpty()) {
-            throw new InvalidInputException(
-                "key %s is the only key that task '%s' permits; add another first"
-                    .formatted(keyId, layout.task()));
-          }
-          return next.build();
+          return addRetiredKeys(record, Map.of(keyId, key));
         });
+    before.storeRetiredKeys(Map.of(keyId, key));
+    readTaskRecords().storeRetiredKeys(Map.of(keyId, key));
+  }
+
+  private static boolean permitsOnlyKey(KeyRecord record, KeyId keyId) {
+    return listPermittedKeyIds(record).equals(List.of(keyId));
+  }
+
+  private boolean isUnended() {
+    try {
+      return new CheckpointStore(store, layout).readCheckpoint().getState()
+          != CheckpointState.REMOVED;
+    } catch (DamagedBackupException _) {
+      // A refused start leaves no checkpoint, and a damaged backup must not keep a key in use.
+      return false;
+    }
+  }
+
+  private InvalidInputException createOnlyKeyFailure(KeyId keyId) {
+    return new InvalidInputException(
+        "key %s is the only key that incarnation %s of task '%s' permits; first add another with 'tidemark keyset add --incarnation %2$s'"
+            .formatted(keyId, layout.incarnation(), layout.task()));
   }
 
   /**

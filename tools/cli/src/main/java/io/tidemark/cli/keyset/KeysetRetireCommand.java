@@ -12,7 +12,8 @@ import picocli.CommandLine.Parameters;
 /** {@code keyset retire}. */
 @Command(
     name = "retire",
-    description = "Forbid a task to encrypt with a key. Stored objects still need it.",
+    description =
+        "Forbid every incarnation of a task to encrypt with a key, permanently. Stored objects still need it.",
     footer = "  tidemark keyset retire 1839204417 --storage s3://backups/prod --task payments")
 final class KeysetRetireCommand extends BaseCommand {
   @Parameters(paramLabel = "KEY", description = "The ID that 'keyset list' shows.")
@@ -28,8 +29,8 @@ final class KeysetRetireCommand extends BaseCommand {
       var result = KeysetCommand.KeyChange.of(records, new KeyId(keyId));
       printResult(
           result,
-          "Incarnation %s has retired key %d, and writers stop using it within a minute. Keep the key until 'keyset list' then shows no objects for it."
-              .formatted(result.incarnation(), keyId));
+          "Task '%s' has retired key %d, and writers stop using it within a minute. Keep the key until 'keyset list' then shows no objects for it."
+              .formatted(records.layout().task(), keyId));
     }
   }
 }
