@@ -8,10 +8,10 @@ import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.DamagedBackupException;
 import io.tidemark.api.InvalidInputException;
-import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.StateObject;
 import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.KeyId;
@@ -19,16 +19,12 @@ import io.tidemark.archive.encryption.Keyset;
 import io.tidemark.archive.encryption.KeysetException;
 import io.tidemark.archive.format.BlockFileReader;
 import io.tidemark.archive.format.BlockFileWriter;
-import io.tidemark.archive.format.ChecksumRetries;
 import io.tidemark.archive.format.DamagedObjectException;
 import io.tidemark.archive.proto.FileFooter;
 import io.tidemark.archive.proto.KeyRecord;
 import io.tidemark.archive.proto.RecordedKey;
-import io.tidemark.runtime.concurrent.RetryPolicy;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.StoredObject;
-import io.tidemark.storage.WriteResult;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -44,11 +40,8 @@ import java.util.stream.Stream;
  * 0.4.0 started has none until an owner restores it. Thread-safe; the caller owns {@code store}.
  */
 public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
-  private static final RetryPolicy RETRY_POLICY =
-      RetryPolicy.ofFixedDelay(Duration.ofMillis(100)).withMaxAttempts(4);
-
   public Optional<KeyRecord> readRecord() {
-    return readObject().map(this::decodeRecord);
+    return openObject().readValue();
   }
 
   /**
@@ -340,36 +333,23 @@ public record KeyRecordStore(ObjectStore store, BackupLayout layout) {
 
   /** After a rejection or an unknown outcome, reads the object back and decides again. */
   void updateRecord(UnaryOperator<KeyRecord> transition) {
-    RETRY_POLICY.runWithRetries(() -> compareAndSetRecord(transition));
+    openObject()
+        .updateValue(
+            StateObject.BRIEF_RETRIES,
+            stored -> {
+              KeyRecord current = stored.orElse(KeyRecord.getDefaultInstance());
+              return Optional.of(transition.apply(current)).filter(next -> !next.equals(current));
+            });
   }
 
-  private void compareAndSetRecord(UnaryOperator<KeyRecord> transition) {
-    Optional<StoredObject> stored = readObject();
-    KeyRecord current = stored.map(this::decodeRecord).orElse(KeyRecord.getDefaultInstance());
-    KeyRecord next = transition.apply(current);
-    if (next.equals(current)) {
-      return;
-    }
-    byte[] content =
-        new BlockFileWriter(layout.incarnation(), Encryption.NONE)
-            .sealFile(FileFooter.newBuilder().setKeyRecord(next))
-            .content();
-    WriteResult result =
-        stored.isPresent()
-            ? store.replaceObject(getName(), content, stored.get().etag())
-            : store.createObject(getName(), content);
-    if (!(result instanceof WriteResult.Accepted)) {
-      throw new UnavailableException("cannot update %s: %s".formatted(getName(), result));
-    }
+  private StateObject<KeyRecord> openObject() {
+    return new StateObject<>(store, getName(), this::decodeRecord, this::encodeRecord);
   }
 
-  private Optional<StoredObject> readObject() {
-    return ChecksumRetries.readIntact(
-        () -> {
-          Optional<StoredObject> object = store.getObject(getName());
-          var _ = object.map(this::decodeRecord);
-          return object;
-        });
+  private byte[] encodeRecord(KeyRecord record) {
+    return new BlockFileWriter(layout.incarnation(), Encryption.NONE)
+        .sealFile(FileFooter.newBuilder().setKeyRecord(record))
+        .content();
   }
 
   private KeyRecord decodeRecord(StoredObject object) {
