@@ -5,7 +5,7 @@ that backup's locks, and nothing said so.
 
 **Cause.** The compactor finds a removed task only in `/locked-tasks`. The nodes register live tasks again, but not removed ones.
 
-**Open.** It was found too late for an attempt. A fix needs the storage URL of each removed task outside the metadata, for example in the nodes' copies of the tasks.
+**Open** at the time; [fixed later](locks-of-removed-tasks.md). It was found too late for an attempt. A fix needs the storage URL of each removed task outside the metadata, for example in the nodes' copies of the tasks.
 Listing the buckets of the live tasks would miss other buckets, and would lock the backups of other clusters. A daily `backup compact` extends the locks meanwhile.
 
 **Test.** `BucketRecoveryIT.knownIssueLossOfTheMetadataEndsTheLocksOfARemovedTask` deletes the task's records from the metadata, and fails as expected.

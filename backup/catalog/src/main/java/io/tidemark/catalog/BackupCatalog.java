@@ -32,10 +32,14 @@ public final class BackupCatalog {
     this.store = store;
   }
 
+  /** Lists the directories that can hold a task's incarnations. */
+  public List<TaskName> listTasks() {
+    return listNames("").map(TaskName::new).toList();
+  }
+
   /** Lists the incarnations of every task. */
   public List<BackupLayout> listIncarnations() {
-    return listNames("")
-        .map(TaskName::new)
+    return listTasks().stream()
         .gather(Gatherers.mapConcurrent(LISTING_CONCURRENCY, this::listIncarnations))
         .flatMap(List::stream)
         .toList();

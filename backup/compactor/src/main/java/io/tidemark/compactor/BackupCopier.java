@@ -9,7 +9,6 @@ import io.tidemark.api.UnavailableException;
 import io.tidemark.archive.BackupLayout;
 import io.tidemark.archive.checkpoint.Checkpoint;
 import io.tidemark.archive.checkpoint.CheckpointCodec;
-import io.tidemark.archive.checkpoint.CheckpointState;
 import io.tidemark.archive.checkpoint.CheckpointStore;
 import io.tidemark.archive.checkpoint.ParentLink;
 import io.tidemark.archive.checkpoint.Publication;
@@ -192,7 +191,7 @@ public record BackupCopier(
     Checkpoint previous =
         CheckpointCodec.decodeCheckpoint(layout.getCheckpointName(), stored.content());
     Checkpoint next = CopyTransitions.advanceCheckpoint(previous, source.checkpoint(), retention);
-    source.encryption().findKeyset().ifPresent(keyset -> copyKeyRecord(source, previous, keyset));
+    source.encryption().findKeyset().ifPresent(keyset -> copyKeyRecord(source, keyset));
     Optional<Window> current = readAlignedWindow(source, previous);
     Window window =
         current
@@ -218,20 +217,18 @@ public record BackupCopier(
   }
 
   /** The copy encrypts the logs that it compacts itself, so it has to follow a key rotation. */
-  private void copyKeyRecord(Backup source, Checkpoint previous, Keyset keyset) {
+  private void copyKeyRecord(Backup source, Keyset keyset) {
     BackupLayout layout = source.layout();
     var sealed = new SealedRetention(destination, layout, keyset);
     try {
-      if (previous.getState() != CheckpointState.REMOVED) {
-        new KeyRecordStore(destination, layout)
-            .copyKeys(new KeyRecordStore(source.store(), layout), keyset);
-      }
+      new KeyRecordStore(destination, layout)
+          .copyKeys(new KeyRecordStore(source.store(), layout), keyset);
       if (retention.isPresent()) {
         sealed.writeRetention(retention);
       } else {
         sealed.copyRetention(new SealedRetention(source.store(), layout, keyset));
       }
-    } catch (DamagedObjectException | KeysetException e) {
+    } catch (DamagedObjectException | InvalidInputException | KeysetException e) {
       // No restore reads the record, and most rounds encrypt nothing.
       logger.warn("The copy keeps its key record: {}", e.getMessage());
     }

@@ -6,7 +6,6 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.archive.BackupLayout;
 import io.tidemark.catalog.Backup;
 import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.election.Candidate;
@@ -24,8 +23,7 @@ import io.tidemark.restore.sort.SortResources;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.concurrent.PeriodicTask;
 import io.tidemark.runtime.config.MaintenanceConfig;
-import io.tidemark.storage.ObjectStore;
-import io.tidemark.storage.ObjectStores;
+import io.tidemark.storage.StorageUrl;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -58,7 +56,7 @@ public final class CompactorServer implements ElectionListener {
   private static final Duration MOUNT_PROBE_TIMEOUT = Duration.ofSeconds(15);
 
   private final StepRunner runner = new StepRunner(MOUNT_PROBE_TIMEOUT);
-  private final LockExtender lockExtender = new LockExtender(Optional.empty());
+  private final ClusterLocks locks;
   private final TaskRegistry registry;
   private final DocumentDirectory<TaskSpec> maintainedTasks;
   private final MaintenanceSchedule schedule;
@@ -69,7 +67,11 @@ public final class CompactorServer implements ElectionListener {
   private final List<PeriodicTask> termTasks = new ArrayList<>();
 
   private CompactorServer(
-      MetadataClient metadata, MaintenanceConfig config, SortResources resources) {
+      MetadataClient metadata,
+      MaintenanceConfig config,
+      SortResources resources,
+      LockedStorageUrls lockedUrls) {
+    locks = new ClusterLocks(metadata.getClusterId(), config.storageUrls(), lockedUrls);
     registry = TaskRegistry.of(metadata);
     maintainedTasks = TaskRegistry.of(metadata).getMaintainedTasks();
     schedule =
@@ -83,19 +85,19 @@ public final class CompactorServer implements ElectionListener {
     inventoryInterval = config.compactionInterval().dividedBy(2);
   }
 
-  /**
-   * Starts a compactor that sorts in the data directory of {@code context} and keeps no state
-   * there.
-   */
+  /** Starts a compactor that sorts in the data directory of {@code context}, which it can lose. */
   public static AutoCloseable start(ServerContext context) {
+    context.getConfig().maintenance().storageUrls().forEach(StorageUrl::parse);
     MetadataClient metadata =
         MetadataClient.connectServer(context.getConfig(), MetadataClient.DEFAULT_SESSION_TIMEOUT);
     Membership.Registration registration = metadata.registerServer(context, MemberRole.COMPACTOR);
+    var lockedUrls = new LockedStorageUrls(metadata, context.getDataDirectory());
     var server =
         new CompactorServer(
             metadata,
             context.getConfig().maintenance(),
-            SortResources.forProcess(context.getDataDirectory()));
+            SortResources.forProcess(context.getDataDirectory()),
+            lockedUrls);
     Candidate candidate =
         metadata.getElection(MemberRole.COMPACTOR).joinElection(context.getName(), server);
     PeriodicTask snapshotTask =
@@ -103,7 +105,10 @@ public final class CompactorServer implements ElectionListener {
             "build-snapshots",
             server.pollInterval,
             () -> server.maintainBackups(MaintenanceStep.SNAPSHOT));
+    PeriodicTask copyTask =
+        PeriodicTask.start("copy-locked-urls", MAX_POLL_INTERVAL, lockedUrls::synchronizeCopies);
     return () -> {
+      copyTask.close();
       snapshotTask.close();
       candidate.close();
       registration.close();
@@ -135,10 +140,14 @@ public final class CompactorServer implements ElectionListener {
             () -> maintainBackups(MaintenanceStep.INVENTORY)));
     termTasks.add(
         PeriodicTask.start(
-            "extend-locks", MAX_POLL_INTERVAL, () -> maintainTasks(this::extendLocks)));
+            "extend-locks",
+            MAX_POLL_INTERVAL,
+            () -> maintainTasks(spec -> Optional.of(locks.extendLocksOfTask(spec)))));
     termTasks.add(
         PeriodicTask.start(
-            "extend-removed-locks", REMOVED_LOCK_POLL_INTERVAL, this::extendLocksOfRemovedTasks));
+            "extend-removed-locks",
+            REMOVED_LOCK_POLL_INTERVAL,
+            () -> locks.extendLocksOfRemovedTasks(readTasks(registry::readState))));
     var cleaner = new RemovedTaskCleaner(schedule);
     termTasks.add(
         PeriodicTask.start(
@@ -185,46 +194,6 @@ public final class CompactorServer implements ElectionListener {
   @CanIgnoreReturnValue
   private List<Backup> maintainBackups(MaintenanceStep step) {
     return maintainTasks(spec -> TaskBackups.runStep(spec, schedule, step));
-  }
-
-  private Optional<TaskSpec> extendLocks(TaskSpec spec) {
-    try (ObjectStore store = ObjectStores.open(spec.storageUrl())) {
-      String incarnation = spec.incarnation().value();
-      if (lockExtender.extendLocks(store, spec.storageUrl(), spec.name())
-          && registry.getLockedTasks().readValue(incarnation).isEmpty()) {
-        registry.getLockedTasks().putValue(incarnation, spec);
-      }
-    }
-    return Optional.of(spec);
-  }
-
-  /** A removed task's bucket may be gone for good, so a failure raises no alert. */
-  private void extendLocksOfRemovedTasks() {
-    List<TaskSpec> locked = registry.getLockedTasks().readValues();
-    RegistryState state = registry.readState();
-    for (TaskSpec spec : locked) {
-      if (state
-          .findTask(spec.name())
-          .filter(task -> task.getIncarnation().equals(spec.incarnation()))
-          .isPresent()) {
-        continue;
-      }
-      String snapshotDirectory =
-          new BackupLayout(spec.name(), spec.incarnation()).getSnapshotRootDirectory();
-      try (ObjectStore store = ObjectStores.open(spec.storageUrl())) {
-        boolean isDeleted = store.listObjects(snapshotDirectory).findAny().isEmpty();
-        lockExtender.extendLocks(store, spec.storageUrl(), spec.name());
-        if (isDeleted || !lockExtender.hasDefaultLock(spec.storageUrl())) {
-          registry.getLockedTasks().deleteValue(spec.incarnation().value());
-        }
-      } catch (TidemarkException e) {
-        logger.warn(
-            "Cannot extend the locks of removed task {} (incarnation {}): {}",
-            spec.name(),
-            spec.incarnation(),
-            e.getMessage());
-      }
-    }
   }
 
   @CanIgnoreReturnValue

@@ -2,7 +2,6 @@ package io.tidemark.compactor;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.TaskName;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.archive.BackupLayout;
@@ -65,28 +64,28 @@ public final class LockExtender {
     }
   }
 
-  /**
-   * Runs a pass if {@code store}, which is at {@code storageUrl}, has a lock and one is due.
-   *
-   * @return whether it has found a lock
-   */
-  @CanIgnoreReturnValue
-  public boolean extendLocks(ObjectStore store, String storageUrl, TaskName task) {
+  /** Runs a pass if {@code store}, which is at {@code storageUrl}, has a lock and one is due. */
+  public void extendLocks(ObjectStore store, String storageUrl, TaskName task) {
+    extendLocks(store, storageUrl, task, () -> {});
+  }
+
+  /** As the public method, and runs {@code beforePass} if a pass is due. */
+  void extendLocks(ObjectStore store, String storageUrl, TaskName task, Runnable beforePass) {
     Optional<ObjectLocks> opened = ObjectStores.openLocks(storageUrl, profileName);
     if (opened.isEmpty()) {
-      return false;
+      return;
     }
     try (ObjectLocks locks = opened.get()) {
       Optional<DefaultLock> defaultLock = readDefaultLock(locks, storageUrl);
       if (defaultLock.isEmpty()) {
-        return false;
+        return;
       }
       var pass = new Pass(storageUrl, task, defaultLock.get().period());
       if (recentPasses.getIfPresent(pass) == null) {
+        beforePass.run();
         runPass(store, locks, task, defaultLock.get());
         recentPasses.put(pass, true);
       }
-      return true;
     }
   }
 

@@ -5,11 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ObjectArrays;
+import io.tidemark.api.IncarnationId;
+import io.tidemark.api.TaskName;
+import io.tidemark.archive.BackupLayout;
+import io.tidemark.archive.checkpoint.CheckpointStore;
+import io.tidemark.archive.checkpoint.TaskDescriptor;
 import io.tidemark.cli.command.ExitCode;
 import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.metadata.MetadataClient;
+import io.tidemark.metadata.zookeeper.DocumentDirectory;
 import io.tidemark.registry.task.TaskRegistry;
+import io.tidemark.registry.task.TaskSpec;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectStores;
 import io.tidemark.storage.ObjectSummary;
@@ -26,7 +33,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.function.IntConsumer;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -50,7 +61,9 @@ class BucketRecoveryIT {
               options
                   .setNodeCount(1)
                   .setProcessCount(ProcessRole.COORDINATOR, 1)
-                  .setProcessCount(ProcessRole.COMPACTOR, 1));
+                  .setProcessCount(ProcessRole.COMPACTOR, 1)
+                  .addConfigOverrides(
+                      Map.of("maintenance.storage_urls", STORAGE_URL + "/configured")));
 
   private static S3Settings settings;
   private static S3Client client;
@@ -225,43 +238,124 @@ class BucketRecoveryIT {
     runCompactorUntil(
         () ->
             client
-                    .headObject(head -> head.bucket(BUCKET).key(segmentKey).versionId(versionId))
-                    .objectLockRetainUntilDate()
-                    .isAfter(deletionLockEnd)
-                && hasLockedTask("ending"));
+                .headObject(head -> head.bucket(BUCKET).key(segmentKey).versionId(versionId))
+                .objectLockRetainUntilDate()
+                .isAfter(deletionLockEnd));
 
     fixture.getCli().run("task", "remove", "ending").assertSuccess();
-    String lateKey = prefix + "audit/late";
-    var _ = putObject(lateKey);
-    Instant extendedLockEnd = readLockEnd(lateKey).plus(Duration.ofHours(12));
-    runCompactorUntil(() -> readLockEnd(lateKey).isAfter(extendedLockEnd));
+    assertCompactorExtendsLock(prefix + "audit/late");
   }
 
-  /** Expected to fail: only the metadata has the storage URL of a removed task. */
   @Test
-  void knownIssueLossOfTheMetadataEndsTheLocksOfARemovedTask() throws IOException {
-    String incarnation = startTask("forgotten");
-    runCompactorUntil(() -> hasLockedTask("forgotten"));
+  void removedTaskStaysLockedAfterALossOfTheMetadata() throws IOException {
+    String directory = "lost/forgotten/" + startTask("forgotten", STORAGE_URL + "/lost");
+    assertCompactorExtendsLock(directory + "/audit/early");
     fixture.getCli().run("task", "remove", "forgotten").assertSuccess();
     try (MetadataClient metadata = MetadataClient.connect(fixture.getCluster().loadConfig())) {
-      TaskRegistry.of(metadata).getLockedTasks().deleteValue(incarnation);
-      TaskRegistry.of(metadata).getMaintainedTasks().deleteValue(incarnation);
+      new DocumentDirectory<>(metadata.getSession(), "/", String.class)
+          .deleteValue("locked-storage-urls");
+      TaskRegistry.of(metadata).getMaintainedTasks().deleteValue(directory.split("/")[2]);
     }
-    String key = "forgotten/" + incarnation + "/audit/late";
+
+    assertCompactorExtendsLock(directory + "/audit/late");
+  }
+
+  @Test
+  void removedTaskStaysLockedAfterALossOfTheCompactorsDisk() throws IOException {
+    String directory = "moved/replaced/" + startTask("replaced", STORAGE_URL + "/moved");
+    assertCompactorExtendsLock(directory + "/audit/early");
+    fixture.getCli().run("task", "remove", "replaced").assertSuccess();
+    Files.delete(
+        fixture.getCluster().getDataDirectory("compactor-1").resolve("locked-storage-urls"));
+
+    assertCompactorExtendsLock(directory + "/audit/late");
+  }
+
+  @Test
+  void taskThatRelease060HasRecordedAndRemovedStaysLocked() throws IOException {
+    String incarnation = startTask("upgraded", STORAGE_URL + "/previous");
+    try (MetadataClient metadata = MetadataClient.connect(fixture.getCluster().loadConfig())) {
+      TaskSpec spec =
+          TaskRegistry.of(metadata)
+              .readState()
+              .findTask(new TaskName("upgraded"))
+              .orElseThrow()
+              .spec();
+      new DocumentDirectory<>(metadata.getSession(), "/locked-tasks", TaskSpec.class)
+          .putValue(incarnation, spec);
+    }
+    fixture.getCli().run("task", "remove", "upgraded").assertSuccess();
+
+    assertCompactorExtendsLock("previous/upgraded/" + incarnation + "/audit/late");
+  }
+
+  @Test
+  void onlyThisClustersBackupsAreLockedInAConfiguredUrl() throws IOException {
+    String url = STORAGE_URL + "/configured";
+    var foreign = new BackupLayout(new TaskName("foreign"), new IncarnationId("first"));
+    try (ObjectStore store = ObjectStores.open(url, settings)) {
+      new CheckpointStore(store, foreign)
+          .createCheckpoint(
+              new TaskDescriptor(
+                  foreign.task(), foreign.incarnation(), "other", 1, Optional.empty(), false));
+    }
+    String foreignKey = "configured/" + foreign.getManifestName(1);
+    var _ = putObject(foreignKey);
+    Instant foreignLockEnd = readLockEnd(foreignKey);
+    // No compactor sees this task, whose name sorts after the foreign one.
+    String incarnation = startTask("unseen", url);
+    fixture.getCli().run("task", "remove", "unseen").assertSuccess();
+
+    assertCompactorExtendsLock("configured/unseen/" + incarnation + "/audit/late");
+    assertCompactorExtendsLock("configured/lost-checkpoint/first/snapshot/1/manifest");
+
+    assertThat(readLockEnd(foreignKey)).isEqualTo(foreignLockEnd);
+  }
+
+  /** MinIO applies a bucket policy only to anonymous callers, so this one limits a session. */
+  @Test
+  void bucketPolicyProtectsStateAndLimitsLocks() throws IOException {
+    String policy =
+        StoragePolicies.readPolicy("bucket", STORAGE_URL)
+            .replace("\"Principal\":\"*\",", "")
+            .replace(
+                "\"Statement\":[",
+                "\"Statement\":[{\"Effect\":\"Allow\",\"Action\":\"s3:*\",\"Resource\":\"arn:aws:s3:::*\"},");
+    String key = "policy/first/keys";
+    String lockedKey = "policy/first/audit/locked";
+    var _ = putObject(lockedKey);
+    try (S3Client limited = StoragePolicies.openClient(fixture.getCluster(), policy)) {
+      IntConsumer lockForDays =
+          dayCount ->
+              limited.putObjectRetention(
+                  put ->
+                      put.bucket(BUCKET)
+                          .key(lockedKey)
+                          .retention(
+                              lock ->
+                                  lock.mode("COMPLIANCE")
+                                      .retainUntilDate(
+                                          Instant.now().plus(Duration.ofDays(dayCount)))));
+      lockForDays.accept(32);
+      for (ThrowingCallable request :
+          List.<ThrowingCallable>of(
+              () -> lockForDays.accept(3650),
+              () -> limited.deleteObject(delete -> delete.bucket(BUCKET).key(key)),
+              () ->
+                  limited.deleteObject(
+                      delete ->
+                          delete.bucket(BUCKET).key(key).versionId(UUID.randomUUID().toString())),
+              () -> limited.deleteBucketLifecycle(delete -> delete.bucket(BUCKET)))) {
+        assertThatThrownBy(request).hasMessageContaining("Access Denied");
+      }
+    }
+  }
+
+  /** Stores {@code key}, and runs a new compactor process until that has extended its lock. */
+  private static void assertCompactorExtendsLock(String key) throws IOException {
     var _ = putObject(key);
     Instant extendedLockEnd = readLockEnd(key).plus(Duration.ofHours(12));
-
-    String recordedKey = "registered/" + startTask("registered") + "/audit/late";
-    runCompactorUntil(() -> hasLockedTask("registered"));
-    fixture.getCli().run("task", "remove", "registered").assertSuccess();
-    var _ = putObject(recordedKey);
-    runCompactorUntil(() -> readLockEnd(recordedKey).isAfter(extendedLockEnd));
-
-    Instant lockEnd = readLockEnd(key);
-    assertThatThrownBy(
-            () -> assertThat(lockEnd).as("the lock of the removed task").isAfter(extendedLockEnd))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("the lock of the removed task");
+    runCompactorUntil(() -> readLockEnd(key).isAfter(extendedLockEnd));
   }
 
   private static String putObject(String key) {
@@ -270,13 +364,6 @@ class BucketRecoveryIT {
             put -> put.bucket(BUCKET).key(key).checksumAlgorithm(ChecksumAlgorithm.CRC32),
             RequestBody.fromString("content"))
         .versionId();
-  }
-
-  private static boolean hasLockedTask(String name) {
-    try (MetadataClient metadata = MetadataClient.connect(fixture.getCluster().loadConfig())) {
-      return TaskRegistry.of(metadata).getLockedTasks().readValues().stream()
-          .anyMatch(spec -> spec.name().value().equals(name));
-    }
   }
 
   private static void runCompactorUntil(Callable<Boolean> condition) throws IOException {
@@ -401,11 +488,12 @@ class BucketRecoveryIT {
 
   /** Returns the incarnation, once it has published. */
   private static String startTask(String task) {
+    return startTask(task, STORAGE_URL);
+  }
+
+  private static String startTask(String task, String storageUrl) {
     JsonNode started =
-        fixture
-            .getCli()
-            .run("task", "start", task, "--storage=" + STORAGE_URL, "--json")
-            .readJson();
+        fixture.getCli().run("task", "start", task, "--storage=" + storageUrl, "--json").readJson();
     fixture.getCli().run("task", "wait", task, "--until=now").assertSuccess();
     return started.get("incarnation").stringValue();
   }

@@ -17,7 +17,6 @@ import io.tidemark.launcher.LocalCluster;
 import io.tidemark.launcher.plan.ProcessRole;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.ObjectSummary;
-import io.tidemark.storage.S3Settings;
 import io.tidemark.systemtests.fixture.Cli;
 import io.tidemark.systemtests.fixture.CliResult;
 import io.tidemark.systemtests.fixture.ClusterExtension;
@@ -33,10 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import tools.jackson.databind.JsonNode;
@@ -287,19 +283,7 @@ class StoragePolicyIT {
   }
 
   private static S3Client openClient(String policy) {
-    Map<String, String> session = assumeRole(policy);
-    S3Settings settings = S3Settings.fromEnvironment(fixture.getCluster().getEnvironment());
-    return S3Client.builder()
-        .endpointOverride(settings.endpoint())
-        .region(Region.of(settings.region()))
-        .forcePathStyle(true)
-        .credentialsProvider(
-            StaticCredentialsProvider.create(
-                AwsSessionCredentials.create(
-                    session.get("AWS_ACCESS_KEY_ID"),
-                    session.get("AWS_SECRET_ACCESS_KEY"),
-                    session.get("AWS_SESSION_TOKEN"))))
-        .build();
+    return StoragePolicies.openClient(fixture.getCluster(), policy);
   }
 
   private static void assertDenied(String name, Consumer<String> request) {

@@ -5,6 +5,8 @@ import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.AgentGrpc;
 import io.tidemark.api.proto.CreateKeyCheckValueRequest;
+import io.tidemark.api.proto.StartTaskRequest;
+import io.tidemark.archive.encryption.Encryption;
 import io.tidemark.archive.encryption.Keyset;
 import io.tidemark.archive.keys.KeyCheckValues;
 import io.tidemark.coordinator.context.CoordinatorContext;
@@ -12,6 +14,7 @@ import io.tidemark.metadata.topology.Member;
 import io.tidemark.metadata.watchdog.NodeSample;
 import io.tidemark.runtime.concurrent.ConcurrentCalls;
 import io.tidemark.runtime.rpc.RpcErrors;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +67,20 @@ record KeysetCheck(CoordinatorContext context) {
               .formatted(
                   keyset.getFile(), keyset.getPrimaryKeyId(), context.name(), differingNodes));
     }
+  }
+
+  /** As {@link #checkPrimaryKey}, for the key that the caller of {@code request} will permit. */
+  void checkCallerKey(StartTaskRequest request) {
+    var incarnation = new IncarnationId(request.getIncarnation());
+    Keyset keyset =
+        Encryption.load(Path.of(request.getEncryptionKeysetPath())).findKeyset().orElseThrow();
+    if (!KeyCheckValues.matchesPrimaryKey(
+        keyset, incarnation, request.getKeyCheckValue().toByteArray())) {
+      throw new InvalidInputException(
+          "keyset %s has primary key %s on %s, but another where this command runs; use the same file as the servers"
+              .formatted(keyset.getFile(), keyset.getPrimaryKeyId(), context.name()));
+    }
+    checkPrimaryKey(keyset, incarnation);
   }
 
   private byte[] fetchCheckValue(Member node, CreateKeyCheckValueRequest request) {

@@ -94,12 +94,16 @@ record TaskStarter(CoordinatorContext context, HeapMonitor heapMonitor) {
   }
 
   /**
-   * Throws {@link InvalidInputException} if the registry or the heap budget would refuse the task.
+   * Throws {@link InvalidInputException} if the registry, the heap budget or the servers' keysets
+   * would refuse the task.
    */
   void checkAdmission(StartTaskRequest request) {
     RegistryState registry = context.getRegistry().readState();
     heapMonitor.sampleRegions();
     heapMonitor.checkTasks(registry.registerTask(createSpec(request, chooseStartTs(request))));
+    if (request.hasKeyCheckValue()) {
+      new KeysetCheck(context).checkCallerKey(request);
+    }
   }
 
   private long chooseStartTs(StartTaskRequest request) {

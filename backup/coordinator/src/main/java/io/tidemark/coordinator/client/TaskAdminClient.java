@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import io.grpc.Deadline;
 import io.grpc.Status;
@@ -28,6 +29,9 @@ import io.tidemark.api.proto.TaskReference;
 import io.tidemark.api.proto.TaskStatus;
 import io.tidemark.api.proto.UpdateTaskRequest;
 import io.tidemark.api.proto.UpdateTaskResponse;
+import io.tidemark.archive.encryption.Encryption;
+import io.tidemark.archive.encryption.Keyset;
+import io.tidemark.archive.keys.KeyCheckValues;
 import io.tidemark.coordinator.context.StorageCache;
 import io.tidemark.coordinator.status.StatusReader;
 import io.tidemark.metadata.MetadataClient;
@@ -38,6 +42,7 @@ import io.tidemark.runtime.rpc.ChannelPool;
 import io.tidemark.runtime.rpc.RpcErrors;
 import io.tidemark.storage.ObjectStores;
 import io.tidemark.storage.S3Settings;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -107,16 +112,27 @@ public final class TaskAdminClient implements AutoCloseable {
   }
 
   /**
-   * Throws {@link InvalidInputException} if the registry or the heap budget would refuse the task.
-   * It changes nothing.
+   * Throws {@link InvalidInputException} if the registry or the heap budget would refuse the task,
+   * or if the servers have another primary key than this process. It changes nothing.
    */
   public void checkAdmission(TaskOptions options, Duration timeout) {
-    StartTaskRequest request = options.toRequest(IncarnationId.generate());
+    StartTaskRequest request = addKeyCheckValue(options.toRequest(IncarnationId.generate()));
     Deadline deadline = createDeadline(timeout);
     var _ =
         retryUntil(
             deadline,
             () -> createAdminStub(deadline, START_ATTEMPT_TIMEOUT).checkAdmission(request));
+  }
+
+  private static StartTaskRequest addKeyCheckValue(StartTaskRequest request) {
+    if (!request.hasEncryptionKeysetPath()) {
+      return request;
+    }
+    Keyset keyset =
+        Encryption.load(Path.of(request.getEncryptionKeysetPath())).findKeyset().orElseThrow();
+    byte[] checkValue =
+        KeyCheckValues.createCheckValue(keyset, new IncarnationId(request.getIncarnation()));
+    return request.toBuilder().setKeyCheckValue(ByteString.copyFrom(checkValue)).build();
   }
 
   /**

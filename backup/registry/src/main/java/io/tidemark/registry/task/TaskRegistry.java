@@ -29,7 +29,6 @@ public final class TaskRegistry {
   private final DocumentDirectory<String> endedTasks;
 
   private final DocumentDirectory<TaskSpec> maintainedTasks;
-  private final DocumentDirectory<TaskSpec> lockedTasks;
 
   /** Lost incarnations whose name another one had. An entry counts only while its task is lost. */
   private final DocumentDirectory<TaskRecord> waitingTasks;
@@ -43,7 +42,6 @@ public final class TaskRegistry {
     document = new Document<>(session, "/registry", RegistryState.class, RegistryState.EMPTY);
     endedTasks = new DocumentDirectory<>(session, "/ended-tasks", String.class);
     maintainedTasks = new DocumentDirectory<>(session, "/maintained-tasks", TaskSpec.class);
-    lockedTasks = new DocumentDirectory<>(session, "/locked-tasks", TaskSpec.class);
     waitingTasks = new DocumentDirectory<>(session, "/waiting-tasks", TaskRecord.class);
     unrecordedEndsVersion = new Document<>(session, "/unrecorded-ends-version", Long.class, 0L);
   }
@@ -58,14 +56,6 @@ public final class TaskRegistry {
    */
   public DocumentDirectory<TaskSpec> getMaintainedTasks() {
     return maintainedTasks;
-  }
-
-  /**
-   * Returns the tasks in buckets with Object Lock, by incarnation. An entry outlives the task's
-   * removal until its backup is deleted.
-   */
-  public DocumentDirectory<TaskSpec> getLockedTasks() {
-    return lockedTasks;
   }
 
   /** Returns the protocol version with which the tasks must run. Does no I/O. */

@@ -15,6 +15,7 @@ import io.tidemark.archive.encryption.Keyset;
 import io.tidemark.archive.keys.KeyRecordStore;
 import io.tidemark.archive.keys.PlaintextGuard;
 import io.tidemark.archive.keys.SealedRetention;
+import io.tidemark.archive.keys.TaskKeyRecords;
 import io.tidemark.catalog.Backup;
 import io.tidemark.catalog.BackupCatalog;
 import io.tidemark.catalog.BackupLocation;
@@ -59,6 +60,9 @@ record Continuation(
           .checkNoEncryptedIncarnation(
               location.layout().task(),
               "restore without --continue-backup, and then start a task with --encryption-keyset");
+    } else {
+      TaskKeyRecords.readRecords(parent.store(), location.layout().task())
+          .checkPrimaryKey(parent.encryption().findKeyset().orElseThrow());
     }
     return new Continuation(
         child,

@@ -13,12 +13,23 @@ import java.util.List;
  *     it
  * @param gracePeriod how long an object stays after the window has stopped naming it. It should
  *     exceed the duration of a restore, which otherwise has to start over.
+ * @param storageUrls where the compactor extends the Object Lock of this cluster's backups, besides
+ *     the URLs that it has seen in tasks
  */
 public record MaintenanceConfig(
-    Duration compactionInterval, Duration snapshotInterval, Duration gracePeriod) {
+    Duration compactionInterval,
+    Duration snapshotInterval,
+    Duration gracePeriod,
+    List<String> storageUrls) {
   public MaintenanceConfig {
     InputChecks.checkPositive("compaction_interval", compactionInterval);
     InputChecks.checkPositive("snapshot_interval", snapshotInterval);
+    storageUrls = List.copyOf(storageUrls);
+  }
+
+  public MaintenanceConfig(
+      Duration compactionInterval, Duration snapshotInterval, Duration gracePeriod) {
+    this(compactionInterval, snapshotInterval, gracePeriod, List.of());
   }
 
   /** Returns the defaults, for a command that runs without a cluster. */
@@ -27,6 +38,6 @@ public record MaintenanceConfig(
   }
 
   public MaintenanceConfig withGracePeriod(Duration newGracePeriod) {
-    return new MaintenanceConfig(compactionInterval, snapshotInterval, newGracePeriod);
+    return new MaintenanceConfig(compactionInterval, snapshotInterval, newGracePeriod, storageUrls);
   }
 }

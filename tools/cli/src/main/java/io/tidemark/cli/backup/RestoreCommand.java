@@ -185,9 +185,11 @@ public final class RestoreCommand extends BaseCommand {
   }
 
   private static void checkAdmission(ClusterConfig config, TaskSpec child) {
+    TaskOptions options =
+        TaskOptions.of(child.name(), child.storageUrl()).withRanges(child.ranges());
     try (var client = TaskAdminClient.connect(config)) {
       client.checkAdmission(
-          TaskOptions.of(child.name(), child.storageUrl()).withRanges(child.ranges()),
+          child.findKeysetFile().map(options::withEncryptionKeyset).orElse(options),
           ADMISSION_TIMEOUT);
     }
   }
