@@ -24,8 +24,7 @@ final class PageCodec {
 
   /** Throws {@link UnavailableException} for a damaged page, so that the source sends it again. */
   static MovePage decodePage(ImportPageRequest request) {
-    if (request.hasPageChecksum()
-        && request.getPageChecksum() != computeChecksum(request.getPage())) {
+    if (request.getPageChecksum() != computeChecksum(request.getPage())) {
       throw new UnavailableException("the page does not match its page_checksum");
     }
     try {

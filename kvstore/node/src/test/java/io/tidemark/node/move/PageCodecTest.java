@@ -22,10 +22,4 @@ class PageCodecTest {
     assertThatThrownBy(() -> PageCodec.decodePage(changed.build()))
         .isInstanceOf(UnavailableException.class);
   }
-
-  @Test
-  void acceptsPageOfEarlierRelease() {
-    assertThat(PageCodec.decodePage(request.toBuilder().clearPageChecksum().build()))
-        .isEqualTo(page);
-  }
 }

@@ -74,9 +74,7 @@ enum MessageCodec {
   static Message decodeRequest(RaftRequest envelope) throws InvalidProtocolBufferException {
     for (MessageCodec codec : values()) {
       if (codec.method == envelope.getMethod()) {
-        if (envelope.hasPayloadChecksum()) {
-          checkPayload(envelope.getPayload(), envelope.getPayloadChecksum());
-        }
+        checkPayload(envelope.getPayload(), envelope.getPayloadChecksum());
         return parsePayload(codec.requestPrototype, envelope.getPayload());
       }
     }
@@ -107,9 +105,7 @@ enum MessageCodec {
   }
 
   PeerResponse decodeResponse(RaftResponse envelope) throws InvalidProtocolBufferException {
-    if (envelope.hasPayloadChecksum()) {
-      checkPayload(envelope.getPayload(), envelope.getPayloadChecksum());
-    }
+    checkPayload(envelope.getPayload(), envelope.getPayloadChecksum());
     return new PeerResponse(
         envelope.hasError()
             ? ErrorResponse.parseFrom(envelope.getError())
