@@ -94,7 +94,7 @@ class BlockedReadTest {
   }
 
   @Test
-  void onlyARollbackOfNamedKeysNeedsNoAnswerFromThePrimary() {
+  void noResolutionIsConfirmedWithoutAnAnswerFromThePrimary() {
     cluster.handler = (_, _) -> null;
     LockInfo lock = LOCKED.getError().getLocks(0);
     var resolution = ResolveLocksRequest.newBuilder();
@@ -109,7 +109,7 @@ class BlockedReadTest {
                       lock, resolution.build(), Deadlines.createDeadline(Duration.ofMillis(200)));
       assertThatThrownBy(confirmation::getAsBoolean).isInstanceOf(UnavailableException.class);
       resolution.addKeys(ByteString.copyFromUtf8("x"));
-      assertThat(confirmation.getAsBoolean()).isTrue();
+      assertThatThrownBy(confirmation::getAsBoolean).isInstanceOf(UnavailableException.class);
       resolution.getStatusBuilder().setState(TransactionStatus.State.COMMITTED);
       assertThatThrownBy(confirmation::getAsBoolean).isInstanceOf(UnavailableException.class);
     }

@@ -225,15 +225,14 @@ class TransactionTest {
   }
 
   @Test
-  void changesCommitTimestampOnlyAfterDefiniteRejection() {
+  void neverChangesTheCommitTimestamp() {
     cluster.scriptResults(KvOperation::hasCommit, UNAVAILABLE, createStatus(PENDING, 0));
 
     CommitResult result = commitOnce(NO_RESENDS);
 
     List<Long> timestamps = listCommitTimestamps();
-    assertThat(timestamps).hasSize(3);
-    assertThat(timestamps.get(1)).isEqualTo(timestamps.get(0)).isLessThan(timestamps.get(2));
-    assertThat(result).isEqualTo(new CommitResult.Committed(timestamps.get(2)));
+    assertThat(timestamps).hasSize(2).containsOnly(timestamps.getFirst());
+    assertThat(result).isInstanceOf(CommitResult.Unknown.class);
   }
 
   @Test

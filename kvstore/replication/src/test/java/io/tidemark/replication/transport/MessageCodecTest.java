@@ -16,12 +16,14 @@ class MessageCodecTest {
   private static final MessageCodec CODEC = MessageCodec.GET_MEMBER_STATE;
 
   @Test
-  void refusesADamagedRequestAndAcceptsOneWithoutAChecksum() throws InvalidProtocolBufferException {
+  void refusesADamagedRequestAndOneWithoutAChecksum() throws InvalidProtocolBufferException {
     var request = GetMemberStateRequest.newBuilder().setIsTrialVote(true).build();
     RaftRequest envelope = CODEC.encodeRequest(1, new GroupId(1), request);
 
-    assertThat(MessageCodec.decodeRequest(envelope.toBuilder().clearPayloadChecksum().build()))
-        .isEqualTo(request);
+    assertThat(MessageCodec.decodeRequest(envelope)).isEqualTo(request);
+    assertThatThrownBy(
+            () -> MessageCodec.decodeRequest(envelope.toBuilder().clearPayloadChecksum().build()))
+        .hasMessage("the payload does not match its checksum");
     assertThatThrownBy(
             () -> MessageCodec.decodeRequest(envelope.toBuilder().clearPayload().build()))
         .hasMessage("the payload does not match its checksum");
