@@ -337,13 +337,7 @@ public final class TaskAdminClient implements AutoCloseable {
     TaskNameRequest.Builder request =
         createNameRequest(name).toBuilder().setRequiresSingleMatch(true);
     incarnation.map(IncarnationId::value).ifPresent(request::setIncarnation);
-    TaskReference task = resolveTask(request.build(), deadline);
-    if (request.hasIncarnation() && !request.getIncarnation().equals(task.getIncarnation())) {
-      throw new InvalidInputException(
-          "a coordinator of a release before 0.6.0 cannot select incarnation %s; upgrade the coordinators first"
-              .formatted(request.getIncarnation()));
-    }
-    return task;
+    return resolveTask(request.build(), deadline);
   }
 
   private TaskReference resolveTask(TaskName name, Deadline deadline) {
