@@ -12,6 +12,7 @@ import io.grpc.Deadline;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.CommitRequest;
 import io.tidemark.api.proto.ForgetTransactionRequest;
@@ -22,6 +23,7 @@ import io.tidemark.api.proto.Mutation;
 import io.tidemark.api.proto.PrewriteRequest;
 import io.tidemark.api.proto.ResolveLocksRequest;
 import io.tidemark.api.proto.TransactionStatus;
+import io.tidemark.protocol.LateCommits;
 import io.tidemark.protocol.StatusChecksums;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -61,7 +63,12 @@ final class TwoPhaseCommit {
   private long minCommitTs;
 
   /** The entries that locked the secondary keys, other than the one that locked the primary. */
-  private final List<LogPosition> prewritePositions = new ArrayList<>();
+  private List<LogPosition> prewritePositions = List.of();
+
+  /** The cluster's time when the prewrites of {@link #prewritePositions} began and ended. */
+  private long prewriteStartTs;
+
+  private long prewriteEndTs;
 
   private boolean isCommitted;
 
@@ -92,35 +99,61 @@ final class TwoPhaseCommit {
   void prewriteKeys() {
     lease.startRenewal();
     try {
-      Deadline deadline = context.createOperationDeadline();
-      GroupId primaryGroup = context.routes().findGroup(primaryKey, deadline);
-      var request =
-          KeyedRequest.createBatched(
-              keys -> buildPrewrite(keys, primaryGroup),
-              key -> getMutation(key).getSerializedSize());
-      LockHandler lockHandler = context.lockResolver().createWriteHandler(startTs, priority);
       // Heartbeats renew only the primary lock, so it must not wait for the others.
-      List<Key> orderedKeys =
-          ImmutableList.<Key>builder().add(primaryKey).addAll(getSecondaryKeys()).build();
-      for (KvDispatcher.Reply reply :
-          context.dispatcher().executeRequest(request, orderedKeys, lockHandler, deadline)) {
-        TransactionStatus status = reply.result().getStatus();
-        if (status.getState() != TransactionStatus.State.PENDING) {
-          throw createExpiryException();
-        }
-        minCommitTs = Math.max(minCommitTs, status.getMinCommitTs());
-        if (reply.result().hasPosition() && !reply.keys().contains(primaryKey)) {
-          prewritePositions.add(reply.result().getPosition());
-        }
-      }
+      lockKeys(
+          ImmutableList.<Key>builder().add(primaryKey).addAll(getSecondaryKeys()).build(),
+          priority);
     } catch (RuntimeException e) {
       rollBackKeys();
       throw e;
     }
   }
 
+  private void lockKeys(List<Key> keys, AttemptPriority prewritePriority) {
+    long requestTs = context.timestamps().estimateCurrentTs();
+    Deadline deadline = context.createOperationDeadline();
+    GroupId primaryGroup = context.routes().findGroup(primaryKey, deadline);
+    var request =
+        KeyedRequest.createBatched(
+            batch -> buildPrewrite(batch, primaryGroup, prewritePriority),
+            key -> getMutation(key).getSerializedSize());
+    LockHandler lockHandler = context.lockResolver().createWriteHandler(startTs, prewritePriority);
+    List<LogPosition> positions = new ArrayList<>();
+    for (KvDispatcher.Reply reply :
+        context.dispatcher().executeRequest(request, keys, lockHandler, deadline)) {
+      TransactionStatus status = reply.result().getStatus();
+      if (status.getState() != TransactionStatus.State.PENDING) {
+        throw createExpiryException();
+      }
+      minCommitTs = Math.max(minCommitTs, status.getMinCommitTs());
+      if (reply.result().hasPosition() && !reply.keys().contains(primaryKey)) {
+        positions.add(reply.result().getPosition());
+      }
+    }
+    prewritePositions = positions;
+    prewriteStartTs = requestTs;
+    prewriteEndTs = context.timestamps().estimateCurrentTs();
+  }
+
+  /**
+   * Repeats old prewrites, so that the commit is not {@linkplain LateCommits late}. That changes no
+   * lock, and takes a lost one again. It names no reservation, which another writer's could refuse.
+   */
+  private void renewOldPrewrites() {
+    if (!prewritePositions.isEmpty()
+        && context.timestamps().estimateCurrentTs()
+            > Timestamps.plus(prewriteEndTs, LateCommits.PREWRITE_RENEWAL_AGE)) {
+      try {
+        lockKeys(List.copyOf(getSecondaryKeys()), AttemptPriority.NONE);
+      } catch (TidemarkException _) {
+        // The commit names the old prewrites, and the primary's leader decides whether they hold.
+      }
+    }
+  }
+
   /** Commits the primary, and then the other keys in the background. */
   CommitResult commitKeys() {
+    renewOldPrewrites();
     Deadline deadline = context.createOperationDeadline();
     long commitTs;
     try {
@@ -192,8 +225,9 @@ final class TwoPhaseCommit {
     return new CommitResult.Aborted(cause);
   }
 
-  private KvOperation.Builder buildPrewrite(List<Key> keys, GroupId primaryGroup) {
-    return priority
+  private KvOperation.Builder buildPrewrite(
+      List<Key> keys, GroupId primaryGroup, AttemptPriority prewritePriority) {
+    return prewritePriority
         .createOperation()
         .setNamesPosition(true)
         .setPrewrite(
@@ -232,6 +266,7 @@ final class TwoPhaseCommit {
                 .setCommitTs(commitTs)
                 .addAllSecondaryKeys(Iterables.transform(colocatedKeys, Key::toByteString))
                 .addAllDependencies(prewritePositions)
+                .setPrewriteTs(prewritePositions.isEmpty() ? 0 : prewriteStartTs)
                 .setIncludesAllKeys(includesAllKeys()));
   }
 
@@ -289,7 +324,7 @@ final class TwoPhaseCommit {
 
   private TransactionConflictException createExpiryException() {
     return new TransactionConflictException(
-        "the transaction with start_ts=%d was rolled back because its locks expired"
+        "the transaction with start_ts=%d was rolled back because its locks expired or may have been lost"
             .formatted(startTs));
   }
 }

@@ -119,7 +119,7 @@ public final class GroupStateMachine implements AutoCloseable {
     ProtocolVersion version = ProtocolVersion.fromNumber(Math.max(1, batch.getProtocolVersion()));
     updateState(
         state -> {
-          state.lineage.recordEntry(index, batch.getEpochId());
+          state.lineage.recordEntry(index, batch.getEpochId(), version);
           for (Command command : batch.getCommandsList()) {
             results.add(CommandDispatcher.applyCommand(state, command, version, sstFile));
           }

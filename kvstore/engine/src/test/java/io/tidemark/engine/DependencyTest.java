@@ -11,11 +11,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.Dependency;
 import io.tidemark.api.proto.KvError;
 import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.LogPosition;
 import io.tidemark.engine.proto.Command;
+import io.tidemark.protocol.LateCommits;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -97,28 +99,23 @@ class DependencyTest extends GroupTestBase {
         .anyMatch(dependency -> dependency.epoch().group().value() == position.getGroup());
   }
 
-  /** Expected to fail: the group no longer lists the epoch that has replaced the lost entry. */
+  /** The primary's leader checks any later commit; see {@link LateCommits}. */
   @Test
-  void knownIssueCommitOverAHistoryWindowAfterTheLossRevealsNoLostPrewrite() throws IOException {
+  void commitRevealsALostPrewriteAfterTheRetentionHasPassedTheLoss() throws IOException {
+    long commitTs = Timestamps.plus(START_TS, LateCommits.MAX_PREWRITE_AGE);
     Command commit = prewriteAndCreateCommit();
     oldCopy.applyEntry(/* epochId= */ 2, createClose(30));
-    oldCopy.applyEntry(/* epochId= */ 3, createClose(50), createRetention(40, 1));
-    oldCopy.applyEntry(/* epochId= */ 3, createClose(60));
+    oldCopy.applyEntry(/* epochId= */ 3, createClose(commitTs), createRetention(commitTs - 2, 1));
+    oldCopy.applyEntry(/* epochId= */ 3, createClose(commitTs + 1));
     Command.Builder lateCommit = commit.toBuilder();
-    lateCommit.getKvBuilder().getCommitBuilder().setCommitTs(70);
+    lateCommit.getKvBuilder().getCommitBuilder().setCommitTs(commitTs);
 
     intact.applyCommands(lateCommit.build());
 
-    assertThat(intact.readChangelog()).containsExactly("a=1@70");
-    List<Dependency> dependencies = intact.machine().readWatermark().dependencies();
-    assertThat(dependencies).hasSize(1);
-    assertThatThrownBy(
-            () ->
-                assertThat(dependencies.getFirst().conflictsWith(oldCopy.readLineage()))
-                    .as("the loss is revealed")
-                    .isTrue())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("the loss is revealed");
+    var report = oldCopy.machine().raiseRetention(oldCopy.machine().readWatermark(), commitTs - 1);
+    assertThat(intact.machine().readWatermark().dependencies())
+        .singleElement()
+        .matches(dependency -> dependency.conflictsWith(report.lineage()));
   }
 
   /** Expected to fail: no node checks a client's position against the log of its group. */

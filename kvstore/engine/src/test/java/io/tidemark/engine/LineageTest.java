@@ -5,12 +5,16 @@ import static io.tidemark.engine.TestCommands.createRetention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.Lineage;
 import io.tidemark.engine.proto.CommandBatch;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LineageTest extends GroupTestBase {
   @Test
@@ -29,13 +33,19 @@ class LineageTest extends GroupTestBase {
     }
   }
 
-  @Test
-  void prefixesOfOneLogNeverConflictAndRetentionDropsEpochs() throws IOException {
+  /** An entry of protocol version 3 must drop the same epochs as on a replica of release 0.6.0. */
+  @ParameterizedTest
+  @CsvSource({"3, PT0S", "4, PT2M"})
+  void prefixesOfOneLogNeverConflictAndRetentionDropsEpochs(
+      int protocolVersion, Duration extraRetention) throws IOException {
     TestGroup group = openGroup(1, KeyRange.ALL);
     List<Lineage> lineages = new ArrayList<>();
     for (int closedTs = 10; closedTs < 40; closedTs++) {
       group.applyEntry(
-          /* epochId= */ closedTs / 3, createClose(closedTs), createRetention(closedTs - 5, 1));
+          /* epochId= */ closedTs / 3,
+          protocolVersion,
+          createClose(closedTs),
+          createRetention(Timestamps.plus(closedTs - 5, extraRetention), 1));
       lineages.add(group.readLineage());
       lineages.add(group.readLineage().dropEarlierEpochs());
     }

@@ -218,7 +218,7 @@ public final class Node implements Closeable {
   }
 
   private void startKvService() {
-    var service = new KvService(groups, client);
+    var service = new KvService(groups, client, StoreMetadata.of(metadata).getRejoinMarker());
     parts.register(service::close);
     context.getRpcServer().addDirectService(service, Role.CLIENT);
   }

@@ -1,17 +1,21 @@
 package io.tidemark.engine.watermark;
 
 import com.google.common.collect.Lists;
+import io.tidemark.api.ProtocolVersion;
+import io.tidemark.api.Timestamps;
 import io.tidemark.api.feed.Lineage;
 import io.tidemark.api.proto.LogPosition;
 import io.tidemark.engine.mvcc.GroupTimestamps;
 import io.tidemark.engine.proto.GroupSnapshot;
 import io.tidemark.engine.proto.LeaderEpochState;
+import io.tidemark.protocol.LateCommits;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Tracks the {@link Lineage} of the applied entries. It keeps each epoch that ended at or after the
- * retention timestamp, and therefore the one that any live task's checkpoint names.
+ * retention timestamp, and therefore the one that any live task's checkpoint names. It also keeps
+ * those that a commit after that timestamp can name; see {@link LateCommits}.
  */
 public final class LineageTracker {
   private final int group;
@@ -27,7 +31,7 @@ public final class LineageTracker {
   }
 
   /** Records an entry, before its commands are applied. */
-  public void recordEntry(long index, long epochId) {
+  public void recordEntry(long index, long epochId, ProtocolVersion version) {
     // An epoch includes the entries of Raft's own before it, which can have replaced lost ones.
     long firstIndex = epochs.isEmpty() ? index : appliedIndex + 1;
     appliedIndex = index;
@@ -38,19 +42,25 @@ public final class LineageTracker {
               .setInitialClosedTs(timestamps.getClosedTs())
               .build());
     }
-    epochs.subList(0, countExpiredEpochs(timestamps.getRetentionTs())).clear();
+    long retentionTs = timestamps.getRetentionTs();
+    long expiryTs = version.isAtLeast(ProtocolVersion.V4) ? getExpiryTs(retentionTs) : retentionTs;
+    epochs.subList(0, countExpiredEpochs(expiryTs)).clear();
   }
 
   /** Returns the first entry of the epochs that {@code retentionTs} would keep. */
   public long findFirstRetainedIndex(long retentionTs) {
     return epochs.isEmpty()
         ? 0
-        : epochs.get(countExpiredEpochs(retentionTs)).getEpoch().getFirstIndex();
+        : epochs.get(countExpiredEpochs(getExpiryTs(retentionTs))).getEpoch().getFirstIndex();
   }
 
-  private int countExpiredEpochs(long retentionTs) {
+  private static long getExpiryTs(long retentionTs) {
+    return Timestamps.minus(retentionTs, LateCommits.EXTRA_EPOCH_RETENTION);
+  }
+
+  private int countExpiredEpochs(long expiryTs) {
     int count = 0;
-    while (count + 1 < epochs.size() && epochs.get(count + 1).getInitialClosedTs() < retentionTs) {
+    while (count + 1 < epochs.size() && epochs.get(count + 1).getInitialClosedTs() < expiryTs) {
       count++;
     }
     return count;

@@ -7,6 +7,7 @@ import io.tidemark.api.proto.KvRequestBatch;
 import io.tidemark.api.proto.KvResponseBatch;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.node.group.HostedGroups;
+import io.tidemark.placement.metadata.RejoinMarker;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Serves the streams of clients. Its handlers never block, so it runs on the event loop. */
@@ -15,9 +16,9 @@ public final class KvService extends KvGrpc.KvImplBase implements AutoCloseable 
   private final OperationValidator validator;
   private final AtomicLong totalUnsentBytes = new AtomicLong();
 
-  public KvService(HostedGroups groups, TidemarkClient client) {
+  public KvService(HostedGroups groups, TidemarkClient client, RejoinMarker rejoinMarker) {
     dispatcher = new OperationDispatcher(groups, client.getTimestampClient()::estimateCurrentTs);
-    validator = new OperationValidator(groups, client, dispatcher);
+    validator = new OperationValidator(groups, client, dispatcher, rejoinMarker);
   }
 
   @Override

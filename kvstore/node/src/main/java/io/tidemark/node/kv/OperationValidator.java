@@ -4,14 +4,18 @@ import com.google.common.primitives.Longs;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.InvalidInputException;
 import io.tidemark.api.Timestamps;
+import io.tidemark.api.proto.CommitRequest;
 import io.tidemark.api.proto.KvOperation;
 import io.tidemark.api.proto.KvResult;
 import io.tidemark.api.proto.LogPosition;
 import io.tidemark.api.proto.ResolveLocksRequest;
+import io.tidemark.api.proto.RollbackRequest;
 import io.tidemark.api.proto.TransactionStatus;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
+import io.tidemark.placement.metadata.RejoinMarker;
+import io.tidemark.protocol.LateCommits;
 import io.tidemark.protocol.StatusChecksums;
 import io.tidemark.runtime.concurrent.Deadlines;
 import java.time.Duration;
@@ -20,7 +24,8 @@ import java.util.List;
 
 /**
  * Checks what a client states and the state machine cannot verify: that a timestamp is not in the
- * future, and that a status is the primary's. Thread-safe.
+ * future, and that a status is the primary's. It also checks each {@linkplain LateCommits late
+ * commit}. Thread-safe.
  *
  * <p>The operations of a correct client normally pass without a call. Any other operation waits on
  * its own thread for placement or for the primary's group, and is then dispatched or refused.
@@ -34,8 +39,14 @@ final class OperationValidator {
   private final HostedGroups groups;
   private final TidemarkClient client;
   private final OperationDispatcher dispatcher;
+  private final RejoinMarker rejoinMarker;
 
-  OperationValidator(HostedGroups groups, TidemarkClient client, OperationDispatcher dispatcher) {
+  OperationValidator(
+      HostedGroups groups,
+      TidemarkClient client,
+      OperationDispatcher dispatcher,
+      RejoinMarker rejoinMarker) {
+    this.rejoinMarker = rejoinMarker;
     this.groups = groups;
     this.client = client;
     this.dispatcher = dispatcher;
@@ -48,7 +59,10 @@ final class OperationValidator {
     List<KvOperation> validOperations = new ArrayList<>(operations.size());
     for (KvOperation operation : operations) {
       boolean isTimestampValid = findLargestTimestamp(operation) <= maxTs;
-      if (isTimestampValid && !needsConfirmation(operation) && !omitsPosition(operation)) {
+      if (isTimestampValid
+          && !needsConfirmation(operation)
+          && !omitsPosition(operation)
+          && !LateCommits.isLate(operation.getCommit(), maxTs)) {
         validOperations.add(operation);
       } else {
         Thread.startVirtualThread(() -> validateAndDispatch(operation, isTimestampValid, session));
@@ -105,11 +119,31 @@ final class OperationValidator {
           return;
         }
       }
-      dispatcher.dispatchOperations(List.of(operation), session);
+      dispatcher.dispatchOperations(List.of(replaceUnprovableCommit(operation)), session);
     } catch (RuntimeException e) {
       session.addResults(KvErrors.createResults(List.of(operation), e));
       session.flushResults();
     }
+  }
+
+  /**
+   * Returns a rollback for a late commit whose prewrites may be lost, and otherwise {@code
+   * operation}. A rollback answers COMMITTED if an earlier copy of the commit has taken effect.
+   */
+  private KvOperation replaceUnprovableCommit(KvOperation operation) {
+    CommitRequest commit = operation.getCommit();
+    long currentTs =
+        Timestamps.plus(client.getTimestampClient().estimateCurrentTs(), ESTIMATE_TOLERANCE);
+    if (!LateCommits.isLate(commit, currentTs)
+        || !rejoinMarker.mayHaveRejoinedSince(LateCommits.getPrewriteTs(commit))) {
+      return operation;
+    }
+    return operation.toBuilder()
+        .setRollback(
+            RollbackRequest.newBuilder()
+                .setStartTs(commit.getStartTs())
+                .setPrimaryKey(commit.getPrimaryKey()))
+        .build();
   }
 
   private void checkIssued(long timestamp) {

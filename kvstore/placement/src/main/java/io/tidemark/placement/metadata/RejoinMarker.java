@@ -1,6 +1,8 @@
 package io.tidemark.placement.metadata;
 
+import io.tidemark.api.Timestamps;
 import io.tidemark.metadata.zookeeper.ZooKeeperSession;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 
@@ -10,6 +12,9 @@ import java.util.Optional;
  */
 public final class RejoinMarker {
   private static final String PATH = "/leaderless-rejoin";
+
+  /** The largest tolerated difference between the clocks of ZooKeeper and of placement. */
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(30);
 
   /** Identifies one write of the marker. {@code time} is by the clock of ZooKeeper's leader. */
   public record Version(long zxid, Instant time) {}
@@ -23,6 +28,13 @@ public final class RejoinMarker {
   public void writeMarker() {
     session.runOperation(
         "write " + PATH, curator -> curator.create().orSetData().forPath(PATH, new byte[0]));
+  }
+
+  /** Returns whether a rejoin may have begun after {@code timestamp}. Reads the latest state. */
+  public boolean mayHaveRejoinedSince(long timestamp) {
+    session.awaitSync();
+    Instant earliestTime = Timestamps.toInstant(timestamp).minus(MAX_CLOCK_SKEW);
+    return readVersion().filter(version -> version.time().isAfter(earliestTime)).isPresent();
   }
 
   /**
