@@ -26,6 +26,7 @@ import io.tidemark.runtime.concurrent.Futures;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -54,6 +55,8 @@ public final class HostedGroup {
 
   /** Whether the group waits for the repair of its regions after an override. */
   private volatile boolean isFenced;
+
+  private volatile Optional<String> readOnlyReason = Optional.empty();
 
   HostedGroup(
       GroupStateMachine store,
@@ -116,6 +119,10 @@ public final class HostedGroup {
 
   void setFenced(boolean isFenced) {
     this.isFenced = isFenced;
+  }
+
+  void setReadOnlyReason(Optional<String> reason) {
+    readOnlyReason = reason;
   }
 
   /** Throws {@link NotLeaderException} unless this node believes that it leads the group. */
@@ -200,7 +207,24 @@ public final class HostedGroup {
   @CanIgnoreReturnValue
   public List<CommandResult> executeCommands(List<Command> commands, ProposalPriority priority) {
     checkLeader();
+    Optional<String> reason = readOnlyReason;
+    if (reason.isPresent() && commands.stream().anyMatch(HostedGroup::needsWritableCluster)) {
+      throw new TidemarkException(reason.get());
+    }
     return replicateCommands(commands, priority);
+  }
+
+  /**
+   * Returns whether {@code command} brings new rows or raises the epoch of a region. A higher epoch
+   * would let an older copy win against that of a group that returns.
+   */
+  private static boolean needsWritableCluster(Command command) {
+    return switch (command.getKindCase()) {
+      case SPLIT_REGIONS, MERGE_REGIONS, BEGIN_MOVE, BEGIN_RESTORE, INGEST_FILE -> true;
+      case ROLLBACK_STEP ->
+          command.getRollbackStep().hasFence() || command.getRollbackStep().hasStage();
+      default -> false;
+    };
   }
 
   private List<CommandResult> replicateCommands(List<Command> commands, ProposalPriority priority) {

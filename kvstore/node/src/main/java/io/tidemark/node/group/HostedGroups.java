@@ -3,6 +3,7 @@ package io.tidemark.node.group;
 import com.google.common.base.Ticker;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.UnavailableException;
+import io.tidemark.placement.metadata.LossyOverrides;
 import io.tidemark.replication.NotLeaderException;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +26,7 @@ public final class HostedGroups {
   private final List<Runnable> leadershipListeners = new CopyOnWriteArrayList<>();
   private volatile int maxUsedGroupId;
   private volatile List<GroupId> fencedGroups = List.of();
+  private volatile Optional<String> readOnlyReason = Optional.empty();
 
   public Optional<HostedGroup> findGroup(GroupId id) {
     return Optional.ofNullable(groups.get(id));
@@ -107,16 +110,42 @@ public final class HostedGroups {
     return fencedGroups;
   }
 
-  /** Keeps exactly the groups {@code ids} from serving. */
-  synchronized void setFencedGroups(List<GroupId> ids) {
-    fencedGroups = ids;
-    groups.values().forEach(group -> group.setFenced(ids.contains(group.getId())));
+  /** Describes why the cluster takes no writes, if it takes none. Never blocks. */
+  public Optional<String> findReadOnlyReason() {
+    return readOnlyReason;
+  }
+
+  /** Keeps exactly the unrepaired and the skipped groups from serving. */
+  synchronized void applyOverrides(LossyOverrides overrides) {
+    List<GroupId> givenUpGroups = overrides.listWriteBlockingGroups();
+    Optional<String> newReason =
+        givenUpGroups.isEmpty()
+            ? Optional.empty()
+            : Optional.of(
+                "the cluster is read-only, because an override has given up the groups %s; bring back their disks, or restore a backup into a new cluster"
+                    .formatted(givenUpGroups));
+    // A group with older rows must not be both unfenced and writable between the two steps.
+    if (newReason.isPresent()) {
+      setReadOnlyReason(newReason);
+    }
+    fencedGroups =
+        Stream.concat(
+                overrides.listUnrepairedGroups().stream(), overrides.listSkippedGroups().stream())
+            .toList();
+    groups.values().forEach(group -> group.setFenced(fencedGroups.contains(group.getId())));
+    setReadOnlyReason(newReason);
     if (!listLedGroups().isEmpty()) {
       notifyLeadershipGained();
     }
   }
 
+  private void setReadOnlyReason(Optional<String> reason) {
+    readOnlyReason = reason;
+    groups.values().forEach(group -> group.setReadOnlyReason(reason));
+  }
+
   synchronized void addGroup(HostedGroup group) {
+    group.setReadOnlyReason(readOnlyReason);
     group.setFenced(fencedGroups.contains(group.getId()));
     groups.put(group.getId(), group);
     // A replica can win an election before it is listed here.

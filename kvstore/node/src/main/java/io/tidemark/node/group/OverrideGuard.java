@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -94,9 +93,6 @@ final class OverrideGuard {
 
   /** The lock keeps a slow call from applying an older value than a later call. */
   private synchronized void updateFences() {
-    LossyOverrides current = overrides.getCachedValue();
-    groups.setFencedGroups(
-        Stream.concat(current.listUnrepairedGroups().stream(), current.listSkippedGroups().stream())
-            .toList());
+    groups.applyOverrides(overrides.getCachedValue());
   }
 }

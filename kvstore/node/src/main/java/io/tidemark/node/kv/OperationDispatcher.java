@@ -16,6 +16,7 @@ import io.tidemark.replication.Replica;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -81,8 +82,8 @@ final class OperationDispatcher implements AutoCloseable {
         updateReservation(group, operation, session);
         continue;
       }
-      reservations
-          .checkPrewrite(group, operation)
+      checkWritable(operation)
+          .or(() -> reservations.checkPrewrite(group, operation))
           .or(
               () ->
                   Admission.admitOperation(
@@ -106,6 +107,16 @@ final class OperationDispatcher implements AutoCloseable {
     if (batched.size() + urgentGets.size() < partition.getOperations().size()) {
       session.flushResults();
     }
+  }
+
+  /** A read-only cluster locks and commits nothing, and still resolves the locks that it has. */
+  private Optional<KvError> checkWritable(KvOperation operation) {
+    return groups
+        .findReadOnlyReason()
+        .filter(_ -> operation.hasPrewrite() || operation.hasCommit())
+        .map(
+            reason ->
+                KvError.newBuilder().setCode(KvError.Code.RESTORING).setMessage(reason).build());
   }
 
   private void updateReservation(HostedGroup group, KvOperation operation, KvSession session) {

@@ -15,10 +15,8 @@ import io.tidemark.node.feed.TimestampCloser;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
 import io.tidemark.node.group.PeerProbe;
-import io.tidemark.node.move.ConflictFiles;
 import io.tidemark.node.move.RegionRepairer;
 import io.tidemark.node.peer.PeerLeaderCaller;
-import io.tidemark.placement.metadata.BootstrapState;
 import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.runtime.ServerContext;
 import io.tidemark.runtime.concurrent.Deadlines;
@@ -63,15 +61,7 @@ public final class NodeMaintenance implements AutoCloseable {
     StoreMetadata storeMetadata = StoreMetadata.of(metadata);
     var caller =
         new PeerLeaderCaller(storeMetadata.getGroupTable(), node -> getChannel(context, node));
-    var repairer =
-        new RegionRepairer(
-            groups,
-            storeMetadata,
-            caller,
-            probe,
-            client::fetchTimestamp,
-            new ConflictFiles(context.getDataDirectory()),
-            BootstrapState.openDocument(metadata));
+    var repairer = new RegionRepairer(groups, metadata, caller, probe, client::fetchTimestamp);
     PeriodicTask repairTask =
         PeriodicTask.start("region-repair", SHORT_INTERVAL, repairer::repairNextGroup);
     storeMetadata.getLossyOverrides().addListener(repairTask::requestRun);

@@ -49,8 +49,14 @@ record RegionRepairPlan(
 
   /**
    * {@code claimsByGroup} has every group that has a replica, and must pass {@link #haveSameMoves}.
+   *
+   * <p>Two groups hold a key at one epoch only if the source of a move was repaired while its
+   * target was skipped. The target's copy is the later one.
+   *
+   * @param hasReturned whether {@code group} has been skipped since its last repair
    */
-  static RegionRepairPlan createPlan(GroupId group, Map<GroupId, RegionClaims> claimsByGroup) {
+  static RegionRepairPlan createPlan(
+      GroupId group, boolean hasReturned, Map<GroupId, RegionClaims> claimsByGroup) {
     RegionClaims own = requireNonNull(claimsByGroup.get(group));
     RangeMap<Key, RegionClaim> ownClaims = TreeRangeMap.create();
     own.getClaimsList().forEach(claim -> ownClaims.put(toRange(claim), claim));
@@ -62,7 +68,8 @@ record RegionRepairPlan(
         (source, claims) -> {
           for (RegionClaim claim : claims.getClaimsList()) {
             claimedRanges.add(toKeyRange(claim));
-            staleRanges.addAll(listOlderRanges(ownClaims, claim));
+            staleRanges.addAll(
+                listOlderRanges(ownClaims, claim, !hasReturned && !source.equals(group)));
             if (claim.getPhase() != RegionClaim.Phase.RELEASED || source.equals(group)) {
               continue;
             }
@@ -139,9 +146,9 @@ record RegionRepairPlan(
 
   /** Returns the keys of {@code claim} for which {@code ownClaims} has an earlier claim. */
   private static List<KeyRange> listOlderRanges(
-      RangeMap<Key, RegionClaim> ownClaims, RegionClaim claim) {
+      RangeMap<Key, RegionClaim> ownClaims, RegionClaim claim, boolean includesTies) {
     return ownClaims.subRangeMap(toRange(claim)).asMapOfRanges().entrySet().stream()
-        .filter(overlap -> CLAIM_ORDER.compare(overlap.getValue(), claim) < 0)
+        .filter(overlap -> CLAIM_ORDER.compare(overlap.getValue(), claim) < (includesTies ? 1 : 0))
         .map(
             overlap ->
                 new KeyRange(overlap.getKey().lowerEndpoint(), overlap.getKey().upperEndpoint()))

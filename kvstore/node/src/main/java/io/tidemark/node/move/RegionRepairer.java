@@ -6,12 +6,15 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Channel;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.ProtocolVersion;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.UnavailableException;
 import io.tidemark.api.proto.GroupAdminResponse;
 import io.tidemark.engine.proto.Command;
 import io.tidemark.engine.proto.RegionClaims;
 import io.tidemark.engine.proto.RepairRegions;
+import io.tidemark.metadata.ClusterVersion;
+import io.tidemark.metadata.MetadataClient;
 import io.tidemark.metadata.zookeeper.Document;
 import io.tidemark.node.group.HostedGroup;
 import io.tidemark.node.group.HostedGroups;
@@ -27,9 +30,9 @@ import io.tidemark.placement.metadata.LossyOverride;
 import io.tidemark.placement.metadata.LossyOverride.RepairState;
 import io.tidemark.placement.metadata.LossyOverrides;
 import io.tidemark.placement.metadata.StoreMetadata;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,28 +43,46 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Repairs the regions of a group after a {@link LossyOverride}, and then lets it serve. The groups
- * of a cluster are repaired one at a time, so that only one of them creates a missing range.
+ * of a cluster are repaired one at a time, so that only one of them creates a missing range. Not
+ * thread-safe.
  */
-public record RegionRepairer(
-    HostedGroups groups,
-    StoreMetadata metadata,
-    PeerLeaderCaller caller,
-    PeerProbe probe,
-    LongSupplier timestampSource,
-    ConflictFiles conflictFiles,
-    Document<BootstrapState> bootstrapState) {
+public final class RegionRepairer {
   private static final Logger logger = LoggerFactory.getLogger(RegionRepairer.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+
+  private final HostedGroups groups;
+  private final StoreMetadata metadata;
+  private final ClusterVersion version;
+  private final PeerLeaderCaller caller;
+  private final PeerProbe probe;
+  private final LongSupplier timestampSource;
+  private final Document<BootstrapState> bootstrapState;
+
+  /** The groups that stay skipped, because other groups may have taken writes to their keys. */
+  private final Set<GroupId> conflictingGroups = new HashSet<>();
+
+  public RegionRepairer(
+      HostedGroups groups,
+      MetadataClient metadata,
+      PeerLeaderCaller caller,
+      PeerProbe probe,
+      LongSupplier timestampSource) {
+    this.groups = groups;
+    this.metadata = StoreMetadata.of(metadata);
+    this.caller = caller;
+    this.probe = probe;
+    this.timestampSource = timestampSource;
+    version = metadata.getClusterVersion();
+    bootstrapState = BootstrapState.openDocument(metadata);
+  }
 
   /** Repairs the next group if this node leads it. Throws unless each group answers or is lost. */
   public void repairNextGroup() {
     LossyOverrides cached = metadata.getLossyOverrides().getCachedValue();
     for (GroupId id : cached.listSkippedGroups()) {
-      if (findLedGroup(id).isPresent()) {
+      if (findLedGroup(id).isPresent() && !conflictingGroups.contains(id)) {
         LossyOverride skipped = cached.findOverride(id).orElseThrow();
-        metadata
-            .getLossyOverrides()
-            .updateValue(current -> current.withState(skipped, RepairState.PENDING));
+        metadata.getLossyOverrides().updateValue(current -> current.withReturnedGroup(skipped));
       }
     }
     if (cached.listUnrepairedGroups().isEmpty()) {
@@ -87,10 +108,19 @@ public record RegionRepairer(
     return groups.findGroup(id).filter(group -> group.getReplica().isLeader());
   }
 
-  /** Fences {@code id}, so that it repairs its regions if its disks return. */
+  /**
+   * Makes the cluster read-only, and fences {@code id} until its disks return and it is repaired.
+   */
   private void skipGroup(GroupId id) {
+    // A node of release 0.6.0 would go on taking writes.
+    if (!version.getActiveVersion().isAtLeast(ProtocolVersion.V4)) {
+      throw new UnavailableException(
+          "group %s has lost all replicas, and is given up only once the upgrade is complete; see 'cluster version'"
+              .formatted(id));
+    }
     metadata.getLossyOverrides().updateValue(current -> current.withSkippedGroup(id));
-    logger.warn("Group {} has lost all replicas, so repairs and moves continue without it", id);
+    logger.warn(
+        "Group {} has lost all replicas, so it is given up and the cluster is read-only", id);
   }
 
   private void repairGroup(HostedGroup group, LossyOverrides overrides) {
@@ -119,7 +149,13 @@ public record RegionRepairer(
             .filter(id -> !claims.containsKey(id))
             .toList();
     skippedGroups.forEach(this::skipGroup);
-    RegionRepairPlan plan = RegionRepairPlan.createPlan(group.getId(), claims);
+    RegionRepairPlan plan =
+        RegionRepairPlan.createPlan(
+            group.getId(), override.wasSkipped() || override.blocksWrites(), claims);
+    if (override.wasSkipped() && !plan.staleRanges().isEmpty()) {
+      keepGroupSkipped(override, plan.staleRanges());
+      return;
+    }
     if (!plan.missingRanges().isEmpty() && isInitializing) {
       logger.warn("No group holds {} yet; repeat 'cluster initialize'", plan.missingRanges());
       plan = plan.withoutMissingRanges();
@@ -139,9 +175,6 @@ public record RegionRepairer(
       plan = plan.withoutMissingRanges();
     }
     long moveSequence = requireNonNull(claims.get(group.getId())).getNextMoveSequence();
-    if (override.wasSkipped() && !plan.staleRanges().isEmpty()) {
-      saveConflictingRows(group, plan.staleRanges(), override, moveSequence);
-    }
     var repair =
         RepairRegions.newBuilder()
             .setExpectedNextMoveSequence(moveSequence)
@@ -149,8 +182,6 @@ public record RegionRepairer(
             .addAllInstalledSequences(
                 RegionRepairPlan.listInstalledSequences(group.getId(), claims))
             .addAllSupersededMoves(plan.supersededMoves())
-            // The regions that now serve must win against the later copies that the plan ignores.
-            .setRaisesEpochs(!skippedGroups.isEmpty())
             .addAllStaleRanges(plan.staleRanges().toMessages())
             .addAllMissingRanges(plan.missingRanges().toMessages());
     group.executeRepairCommand(Command.newBuilder().setRepairRegions(repair));
@@ -175,16 +206,16 @@ public record RegionRepairer(
     finishRepair(override, plan.sourcesToRepair());
   }
 
-  private void saveConflictingRows(
-      HostedGroup group, KeyRanges ranges, LossyOverride override, long moveSequence) {
-    // Another node may have answered for this group, so apply everything up to that answer.
-    group.executeRepairCommand(Command.newBuilder().setListRegionClaims(true));
-    Path file = conflictFiles.saveRows(group, ranges, override, moveSequence);
+  /** Each copy of {@code ranges} can hold writes that the other lacks, so neither is erased. */
+  private void keepGroupSkipped(LossyOverride override, KeyRanges ranges) {
+    conflictingGroups.add(override.group());
+    metadata
+        .getLossyOverrides()
+        .updateValue(current -> current.withState(override, RepairState.SKIPPED));
     logger.error(
-        "Other groups have served {} while group {} was skipped, and may lack its writes. It saved its conflicting rows in {}; merge them and delete the file",
-        ranges,
-        group.getId(),
-        file);
+        "Group {} stays given up and keeps its rows, because other groups have taken writes to {} since release 0.6.0 gave it up; restore a backup into a new cluster",
+        override.group(),
+        ranges);
   }
 
   /** While the group is fenced, no source can finish a move toward it and erase the region. */

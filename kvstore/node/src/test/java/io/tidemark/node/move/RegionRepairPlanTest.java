@@ -32,7 +32,7 @@ class RegionRepairPlanTest {
     "2, COPYING, 2, HELD, true",
     "2, RELEASED, 2, HELD, true",
     "2, HELD, 1, HELD, false",
-    "2, HELD, 2, HELD, false",
+    "2, HELD, 2, HELD, true",
     "2, HELD, 2, COPYING, false",
     "2, HELD, 2, RELEASED, false"
   })
@@ -45,6 +45,7 @@ class RegionRepairPlanTest {
     RegionRepairPlan plan =
         RegionRepairPlan.createPlan(
             GROUP,
+            /* hasReturned= */ false,
             Map.of(
                 GROUP, createClaims(1, createClaim("", "m", epoch, phase)),
                 OTHER_GROUP, createClaims(1, createClaim("c", "", otherEpoch, otherPhase))));
@@ -54,10 +55,22 @@ class RegionRepairPlanTest {
   }
 
   @Test
+  void returnedGroupKeepsARegionThatItsSourceHoldsAtTheSameEpoch() {
+    RegionClaims claims = createClaims(1, createClaim("", "", 2, HELD));
+
+    RegionRepairPlan plan =
+        RegionRepairPlan.createPlan(
+            GROUP, /* hasReturned= */ true, Map.of(GROUP, claims, OTHER_GROUP, claims));
+
+    assertThat(plan.staleRanges()).isEqualTo(KeyRanges.of());
+  }
+
+  @Test
   void releasedRegionIsNotMissing() {
     RegionRepairPlan plan =
         RegionRepairPlan.createPlan(
             GROUP,
+            /* hasReturned= */ false,
             Map.of(
                 GROUP, createClaims(1, createClaim("", "c", 1, COPYING)),
                 OTHER_GROUP, createClaims(1, createClaim("c", "m", 2, RELEASED))));
@@ -93,7 +106,9 @@ class RegionRepairPlanTest {
 
     RegionRepairPlan plan =
         RegionRepairPlan.createPlan(
-            GROUP, Map.of(GROUP, createClaims(8, createRelease(OTHER_GROUP)), OTHER_GROUP, target));
+            GROUP,
+            /* hasReturned= */ false,
+            Map.of(GROUP, createClaims(8, createRelease(OTHER_GROUP)), OTHER_GROUP, target));
 
     assertThat(plan.revertedRanges()).isEqualTo(KeyRanges.of(createRange("", "c")));
   }
@@ -104,6 +119,7 @@ class RegionRepairPlanTest {
     RegionRepairPlan plan =
         RegionRepairPlan.createPlan(
             GROUP,
+            /* hasReturned= */ false,
             Map.of(
                 GROUP,
                 createClaims(1),
@@ -130,7 +146,9 @@ class RegionRepairPlanTest {
 
     RegionRepairPlan plan =
         RegionRepairPlan.createPlan(
-            GROUP, Map.of(GROUP, target, OTHER_GROUP, createClaims(8, createRelease(GROUP))));
+            GROUP,
+            /* hasReturned= */ false,
+            Map.of(GROUP, target, OTHER_GROUP, createClaims(8, createRelease(GROUP))));
 
     assertThat(plan.sourcesToRepair()).isEqualTo(hasOnlyCopy ? Set.of(OTHER_GROUP) : Set.of());
   }
@@ -152,7 +170,8 @@ class RegionRepairPlanTest {
         Map.of(GROUP, createClaims(1), OTHER_GROUP, createClaims(2, createClaim("", "m", 1, HELD)));
     assertThat(RegionRepairPlan.hasUnknownTarget(claims)).isFalse();
 
-    KeyRanges missingRanges = RegionRepairPlan.createPlan(GROUP, claims).missingRanges();
+    KeyRanges missingRanges =
+        RegionRepairPlan.createPlan(GROUP, /* hasReturned= */ false, claims).missingRanges();
 
     assertThatThrownBy(() -> assertThat(missingRanges.ranges()).isEmpty())
         .isInstanceOf(AssertionError.class)

@@ -18,6 +18,7 @@ import io.tidemark.placement.metadata.BootstrapState;
 import io.tidemark.placement.metadata.GroupAssignment;
 import io.tidemark.placement.metadata.GroupTable;
 import io.tidemark.placement.metadata.LossEvidence;
+import io.tidemark.placement.metadata.LossyOverrides;
 import io.tidemark.placement.metadata.StoreMetadata;
 import io.tidemark.placement.routing.RoutingTable;
 import io.tidemark.runtime.ServerContext;
@@ -106,8 +107,13 @@ public final class FleetController implements AutoCloseable {
           table.nextGroupId(),
           "not created while no group holds some keys; if the metadata is old, start every node and run 'metadata rebuild'");
     }
-    for (GroupId group :
-        StoreMetadata.of(metadata).getLossyOverrides().readValue().listUnrepairedGroups()) {
+    LossyOverrides overrides = StoreMetadata.of(metadata).getLossyOverrides().readValue();
+    for (GroupId group : overrides.listWriteBlockingGroups()) {
+      status.putUnsettledGroups(
+          group.value(),
+          "given up, so the cluster is read-only; bring back its disks, or restore a backup into a new cluster");
+    }
+    for (GroupId group : overrides.listUnrepairedGroups()) {
       if (view.ledGroups().containsKey(group)) {
         status.putUnsettledGroups(
             group.value(), "repairing its regions after an override; every group needs a leader");

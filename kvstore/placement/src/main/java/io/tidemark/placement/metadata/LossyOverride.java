@@ -1,5 +1,8 @@
 package io.tidemark.placement.metadata;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.ImmutableSortedMap;
 import io.tidemark.api.GroupId;
 import java.util.List;
@@ -16,8 +19,10 @@ import java.util.Map;
  * @param minNumbersBySurvivor for each survivor that an earlier override has excluded, the number
  *     of that override. A disk of that survivor with a lower number is still excluded.
  * @param revision counts the changes of {@code state}, so that the newer of two copies is known
- * @param wasSkipped whether the group has been skipped since its last repair. Other groups may then
- *     have served its keys from older copies.
+ * @param wasSkipped whether release 0.6.0 has skipped the group since its last repair. Other groups
+ *     may then have taken writes to older copies of its keys.
+ * @param blocksWrites whether the group has been skipped under protocol version 4 since its last
+ *     repair. The cluster is then read-only.
  */
 public record LossyOverride(
     GroupId group,
@@ -26,7 +31,9 @@ public record LossyOverride(
     Map<String, Long> minNumbersBySurvivor,
     RepairState state,
     int revision,
-    boolean wasSkipped) {
+    boolean wasSkipped,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean blocksWrites) {
   /** A group serves only once it is repaired, because the discarded entries can include moves. */
   public enum RepairState {
     /** The group has yet to compare its regions with those of the other groups. */
@@ -56,6 +63,11 @@ public record LossyOverride(
   }
 
   LossyOverride withState(RepairState newState) {
+    return withState(newState, blocksWrites);
+  }
+
+  LossyOverride withState(RepairState newState, boolean newBlocksWrites) {
+    boolean isUnrepaired = newState != RepairState.REPAIRED;
     return new LossyOverride(
         group,
         number,
@@ -63,7 +75,8 @@ public record LossyOverride(
         minNumbersBySurvivor,
         newState,
         revision + 1,
-        newState == RepairState.SKIPPED || (wasSkipped && newState == RepairState.PENDING));
+        wasSkipped && isUnrepaired,
+        newBlocksWrites && isUnrepaired);
   }
 
   boolean isNewerThan(LossyOverride other) {

@@ -34,6 +34,14 @@ public record LossyOverrides(List<LossyOverride> overrides) {
     return listGroups(RepairState.SKIPPED);
   }
 
+  /** Returns the groups whose repair the cluster awaits before it takes writes again. */
+  public List<GroupId> listWriteBlockingGroups() {
+    return overrides.stream()
+        .filter(LossyOverride::blocksWrites)
+        .map(LossyOverride::group)
+        .toList();
+  }
+
   /**
    * Records an override of {@code group}.
    *
@@ -47,7 +55,14 @@ public record LossyOverrides(List<LossyOverride> overrides) {
             Maps.toMap(survivors, previous::getMinNumber), minNumber -> minNumber > 0);
     return withEntry(
         new LossyOverride(
-            group, number, survivors, minNumbers, RepairState.PENDING, 0, previous.wasSkipped()));
+            group,
+            number,
+            survivors,
+            minNumbers,
+            RepairState.PENDING,
+            0,
+            previous.wasSkipped(),
+            previous.blocksWrites()));
   }
 
   /** Changes the state of {@code expected}, unless its entry has changed since it was read. */
@@ -55,12 +70,34 @@ public record LossyOverrides(List<LossyOverride> overrides) {
     return overrides.contains(expected) ? withEntry(expected.withState(state)) : this;
   }
 
-  /** Records that repairs and moves continue without {@code group}. */
+  /**
+   * Records that repairs continue without {@code group}, which makes the cluster read-only. A
+   * repaired group can serve an older copy of keys that {@code group} holds, and a write to that
+   * copy could not be reconciled. Needs protocol version 4.
+   */
   public LossyOverrides withSkippedGroup(GroupId group) {
     LossyOverride override = getEntry(group);
-    return override.state() == RepairState.SKIPPED
+    return override.state() == RepairState.SKIPPED && override.blocksWrites()
         ? this
-        : withEntry(override.withState(RepairState.SKIPPED));
+        : withEntry(override.withState(RepairState.SKIPPED, /* newBlocksWrites= */ true));
+  }
+
+  /**
+   * Records that the skipped group of {@code expected} has a leader, unless its entry has changed
+   * since it was read. The overridden groups repeat their repair first, and so erase their older
+   * copies of its keys.
+   */
+  public LossyOverrides withReturnedGroup(LossyOverride expected) {
+    if (!overrides.contains(expected)) {
+      return this;
+    }
+    LossyOverrides updated = this;
+    for (LossyOverride override : overrides) {
+      if (expected.blocksWrites() && override.state() != RepairState.SKIPPED) {
+        updated = updated.withEntry(override.withState(RepairState.PENDING));
+      }
+    }
+    return updated.withEntry(expected.withState(RepairState.PENDING));
   }
 
   /**
@@ -94,7 +131,14 @@ public record LossyOverrides(List<LossyOverride> overrides) {
     return findOverride(group)
         .orElse(
             new LossyOverride(
-                group, 0, List.of(), Map.of(), RepairState.REPAIRED, 0, /* wasSkipped= */ false));
+                group,
+                0,
+                List.of(),
+                Map.of(),
+                RepairState.REPAIRED,
+                0,
+                /* wasSkipped= */ false,
+                /* blocksWrites= */ false));
   }
 
   private List<GroupId> listGroups(RepairState state) {

@@ -80,7 +80,8 @@ class MetadataRebuildTest {
             Map.of(),
             RepairState.REPAIRED,
             1,
-            /* wasSkipped= */ false);
+            /* wasSkipped= */ false,
+            /* blocksWrites= */ false);
     LossyOverrides overrides =
         new LossyOverrides(List.of(repaired)).withOverride(new GroupId(99), NODE_NAMES, 7);
     record.updateValue(_ -> overrides);

@@ -9,12 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.GroupId;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.KeyRanges;
+import io.tidemark.api.proto.KeyRangeMessage;
 import io.tidemark.api.proto.MoveRegionRequest;
 import io.tidemark.api.proto.NodeAdminGrpc;
 import io.tidemark.client.Snapshot;
@@ -38,14 +38,10 @@ import io.tidemark.placement.metadata.LossyOverrides;
 import io.tidemark.placement.metadata.ReplicaProgress;
 import io.tidemark.placement.metadata.StoreMetadata;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.MethodOrderer;
@@ -57,6 +53,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** A cluster in which a group waits for the repair of its regions after an override. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class PendingRepairTest {
+  private static final String READ_ONLY_ERROR = "the cluster is read-only";
+
   @RegisterExtension static final InProcessCluster cluster = new InProcessCluster(Map.of());
 
   @AfterEach
@@ -92,7 +90,7 @@ class PendingRepairTest {
   void skipsAGroupOnlyOnceItHasLostAllReplicasAndCreatesNoRange() {
     Map<Key, ByteString> values = createValues("a/", 10, 10);
     cluster.putValues(values);
-    long startTs = cluster.getClient().fetchTimestamp();
+    RegionClaims earlierClaims = listClaims(new GroupId(1));
     applyRepair(
         new GroupId(2),
         RepairRegions.newBuilder().addStaleRanges(KeyRange.ofPrefix(Key.ofUtf8("k")).toMessage()));
@@ -133,60 +131,52 @@ class PendingRepairTest {
     assertThat(cluster.scanPrefix("a/")).isEqualTo(values);
     assertThat(GROUPS).noneMatch(group -> holdsKey(group, Key.ofUtf8("k")));
     assertThat(metadata.getLossyOverrides().readValue().listSkippedGroups()).contains(lostGroup);
-    assertThat(listClaims(new GroupId(1)).getClaimsList())
-        .allMatch(claim -> claim.getRegion().getEpoch() > startTs);
+    assertThat(listClaims(new GroupId(1)).getClaimsList()).isEqualTo(earlierClaims.getClaimsList());
+    assertThatThrownBy(() -> cluster.putValues(values)).hasMessageContaining(READ_ONLY_ERROR);
   }
 
   @Test
   @Order(1)
-  void repairsASkippedGroupOnceItHasALeaderAndSavesTheRowsThatItErases() throws IOException {
+  void groupThatRelease060SkippedReturnsOnlyIfNoOtherGroupHasServedItsKeys() {
     var group = new GroupId(3);
-    cluster.putValues(
-        Map.of(Key.ofUtf8("y"), ByteString.EMPTY, Key.ofUtf8("z1"), ByteString.copyFromUtf8("v")));
-    Transaction transaction = cluster.getClient().beginTransaction();
-    transaction.put(Key.ofUtf8("a"), ByteString.EMPTY);
-    transaction.put(Key.ofUtf8("z2"), ByteString.copyFromUtf8("w"));
-    transaction.prepare();
-    Document<LossyOverrides> record = StoreMetadata.of(cluster.getMetadata()).getLossyOverrides();
-    // Group 1 takes a copy of a range of group 3 at a later epoch, as after a repair without it.
+    Map<Key, ByteString> values = createValues("z/", 3, 10);
+    cluster.putValues(values);
+    assertThat(skipAsRelease060(group).state()).isEqualTo(RepairState.REPAIRED);
+    KeyRangeMessage range = KeyRange.ofPrefix(Key.ofUtf8("z")).toMessage();
+    // Group 1 takes a copy of a range of group 3 at a later epoch, as in a repair of that release.
     applyRepair(
         new GroupId(1),
         RepairRegions.newBuilder()
             .setTimestamp(cluster.getClient().fetchTimestamp())
-            .addMissingRanges(KeyRange.ofPrefix(Key.ofUtf8("z")).toMessage()));
-    assertThat(holdsKey(group, Key.ofUtf8("z"))).isTrue();
+            .addMissingRanges(range));
 
-    record.updateValue(current -> current.withSkippedGroup(group));
+    assertThat(skipAsRelease060(group).state()).isEqualTo(RepairState.SKIPPED);
 
-    waitUpToTimeout()
-        .until(
-            () ->
-                record.readValue().findOverride(group).orElseThrow().state()
-                    == RepairState.REPAIRED);
-    assertThat(GROUPS)
-        .filteredOn(holder -> holdsKey(holder, Key.ofUtf8("z")))
-        .containsExactly(new GroupId(1));
-    assertThat(holdsKey(group, Key.ofUtf8("y"))).isTrue();
-    transaction.close();
-    assertThat(readConflictLines())
-        .hasSize(3)
-        .contains("{\"format_version\":1,\"ranges\":[\"7a..7b\"]}")
-        .anyMatch(line -> line.startsWith("{\"key\":\"7a31\",\"value\":\"76\",\"commit_ts\":"))
-        .anyMatch(line -> line.startsWith("{\"key\":\"7a32\",\"value\":\"77\",\"start_ts\":"));
+    cluster.putValues(createValues("c/", 1, 10));
+    applyRepair(new GroupId(1), RepairRegions.newBuilder().addStaleRanges(range));
+    clearOverrides();
+    assertThat(cluster.scanPrefix("z/")).isEqualTo(values);
   }
 
-  /** Returns the distinct lines, because each leader that attempts a repair writes a file. */
-  private static Set<String> readConflictLines() throws IOException {
-    Set<String> lines = new HashSet<>();
-    for (String node : NODE_NAMES) {
-      Path directory = cluster.getDataDirectory(node).resolve("conflicts");
-      if (Files.exists(directory)) {
-        for (Path file : MoreFiles.listFiles(directory)) {
-          lines.addAll(Files.readAllLines(file));
-        }
-      }
-    }
-    return lines;
+  /** Returns the entry of {@code group}, which has a leader, once its repair has been attempted. */
+  private static LossyOverride skipAsRelease060(GroupId group) {
+    Document<LossyOverrides> record = StoreMetadata.of(cluster.getMetadata()).getLossyOverrides();
+    int revision = record.readValue().findOverride(group).map(LossyOverride::revision).orElse(0);
+    var skipped =
+        new LossyOverride(
+            group,
+            0,
+            List.of(),
+            Map.of(),
+            RepairState.SKIPPED,
+            revision + 1,
+            /* wasSkipped= */ true,
+            /* blocksWrites= */ false);
+    record.updateValue(current -> current.withNewerEntries(new LossyOverrides(List.of(skipped))));
+    return waitUpToTimeout()
+        .until(
+            () -> record.readValue().findOverride(group).orElseThrow(),
+            entry -> entry.revision() > skipped.revision() && entry.state() != RepairState.PENDING);
   }
 
   @Test
@@ -233,7 +223,7 @@ class PendingRepairTest {
 
   @Test
   @Order(Integer.MAX_VALUE - 1) // Its group would slow the repairs of the other tests.
-  void beginsMovesAfterAnUnrepairedGroupHasLostAllReplicas() throws IOException {
+  void givesUpAnUnrepairedGroupThatHasLostAllReplicas() throws IOException {
     var lostGroup = new GroupId(5);
     GroupAssignment assignment =
         new GroupAssignment(
@@ -246,9 +236,7 @@ class PendingRepairTest {
     waitUpToTimeout()
         .until(
             () -> metadata.getLossyOverrides().readValue().listSkippedGroups().contains(lostGroup));
-    waitUpToTimeout().ignoreExceptions().untilAsserted(() -> requestMove(key, 2, 3));
-
-    waitUpToTimeout().until(() -> holdsKey(new GroupId(3), key));
+    assertMovesOnlyAfterTheRepair(key, 2, 3);
   }
 
   @Test
@@ -274,8 +262,20 @@ class PendingRepairTest {
       fleet.overrideGroup(lostGroup);
     }
 
-    waitUpToTimeout().ignoreExceptions().untilAsserted(() -> requestMove(key, 1, 2));
-    waitUpToTimeout().until(() -> holdsKey(new GroupId(2), key));
+    assertMovesOnlyAfterTheRepair(key, 1, 2);
+  }
+
+  private void assertMovesOnlyAfterTheRepair(Key key, int sourceGroup, int targetGroup) {
+    waitUpToTimeout()
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(() -> requestMove(key, sourceGroup, targetGroup))
+                    .hasMessageContaining(READ_ONLY_ERROR));
+    clearOverrides();
+    waitUpToTimeout()
+        .ignoreExceptions()
+        .untilAsserted(() -> requestMove(key, sourceGroup, targetGroup));
+    waitUpToTimeout().until(() -> holdsKey(new GroupId(targetGroup), key));
   }
 
   /** Adds an unrepaired group whose replica on node-1 lacks a recorded entry. */
@@ -327,34 +327,6 @@ class PendingRepairTest {
           .hasMessageContaining("b/locked");
       clearOverrides();
     }
-  }
-
-  /** Expected to fail: the group that has served the range meanwhile keeps its own rows. */
-  @Test
-  @Order(2) // Before other tests add groups that slow each repair.
-  void knownIssueKeysHaveTheWritesOfASkippedGroupThatReturns() {
-    var group = new GroupId(3);
-    Map<Key, ByteString> values = createValues("x/", 3, 10);
-    cluster.putValues(values);
-    // Group 1 takes an empty copy of the range, as after a repair without group 3.
-    applyRepair(
-        new GroupId(1),
-        RepairRegions.newBuilder()
-            .setTimestamp(cluster.getClient().fetchTimestamp())
-            .addMissingRanges(KeyRange.ofPrefix(Key.ofUtf8("x/")).toMessage()));
-    Document<LossyOverrides> record = StoreMetadata.of(cluster.getMetadata()).getLossyOverrides();
-
-    record.updateValue(current -> current.withSkippedGroup(group));
-    waitUpToTimeout()
-        .until(
-            () ->
-                record.readValue().findOverride(group).orElseThrow().state()
-                    == RepairState.REPAIRED);
-
-    Map<Key, ByteString> actual = cluster.scanPrefix("x/");
-    assertThatThrownBy(() -> assertThat(actual).as("the returned group's rows").isEqualTo(values))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("the returned group's rows");
   }
 
   /** Sends one request, without the retries of a client. */

@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
     description =
         "Declare the intact disk of a group's only replica permanently lost. The group continues"
             + " from an older copy of that disk, and every backup task fails. With an empty disk,"
-            + " the repairs of other groups continue without it.",
+            + " the group is given up, and the cluster becomes read-only.",
     footer = "  tidemark group override 3")
 final class OverrideGroupCommand extends BaseCommand {
   @Parameters(paramLabel = "GROUP", description = "The group, as shown by 'node list'.")
@@ -27,6 +27,9 @@ final class OverrideGroupCommand extends BaseCommand {
   @Override
   protected void execute() {
     try (var admin = new FleetAdmin(clusterOption.loadConfig())) {
+      printProgress(
+          "If the group's disk is empty, this gives the group up, and the cluster becomes read-only"
+              + " until its disk returns.");
       admin.overrideGroup(group);
       printResult(
           new Result(group.value(), "overridden"),

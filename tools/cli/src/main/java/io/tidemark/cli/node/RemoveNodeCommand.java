@@ -24,7 +24,8 @@ final class RemoveNodeCommand extends BaseCommand {
       description =
           "Declare the node's replicas permanently lost. A group that cannot elect a leader without"
               + " them continues from its other replicas. Unless those are known to hold every"
-              + " acknowledged write, every backup task fails.")
+              + " acknowledged write, every backup task fails. If a group has lost all replicas,"
+              + " it is given up, and the cluster becomes read-only.")
   private boolean isForced;
 
   @Option(
@@ -43,6 +44,11 @@ final class RemoveNodeCommand extends BaseCommand {
       throw createUsageError("--survivor-disks-intact requires --force");
     }
     try (var admin = new FleetAdmin(clusterOption.loadConfig())) {
+      if (isForced) {
+        printProgress(
+            "If a group of this node has lost all replicas, this gives it up, and the cluster becomes"
+                + " read-only until the group's disks return.");
+      }
       if (hasIntactDisks) {
         admin.removeNodeWithIntactSurvivors(name);
       } else {
