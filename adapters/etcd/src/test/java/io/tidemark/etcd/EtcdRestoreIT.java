@@ -4,6 +4,7 @@ import static io.tidemark.etcd.Programs.runTidemark;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Key;
 import io.tidemark.api.KeyRange;
@@ -61,13 +62,11 @@ class EtcdRestoreIT {
       putKey(source, "app/short", Leases.grantLease(client, SHORT_TTL_SECONDS));
       putKey(source, "app/detached", 0);
       runTask("wait etcd --until=now --timeout=2m");
+      String incarnation = runTask("status etcd --json").getField("incarnation");
       runTask("remove etcd");
       runTidemark("backup compact %s --snapshot --grace-period=0s", backupOptions).checkSuccess();
       runTidemark("backup verify %s", backupOptions).checkSuccess();
-      Result resolved = runTidemark("backup resolve %s --to=latest --json", backupOptions);
-      restoreOptions =
-          "%s --incarnation=%s --to=latest"
-              .formatted(backupOptions, resolved.checkSuccess().getField("incarnation"));
+      restoreOptions = "%s --incarnation=%s --to=latest".formatted(backupOptions, incarnation);
 
       for (int count = 0; count < 200; count++) {
         putKey(source, "later", 0);
@@ -185,8 +184,9 @@ class EtcdRestoreIT {
         .checkSuccess();
   }
 
-  private static void runTask(String arguments) {
-    runTidemark("task %s --cluster=%s", arguments, directory.resolve("backup/cluster.toml"))
+  @CanIgnoreReturnValue
+  private static Result runTask(String arguments) {
+    return runTidemark("task %s --cluster=%s", arguments, directory.resolve("backup/cluster.toml"))
         .checkSuccess();
   }
 
